@@ -130,3 +130,43 @@ fn coordinator_state(coordinator: &CoordinatorStatus) -> &'static str {
         Some(_) => "up",
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::Incarnation;
+
+    use super::*;
+
+    /// For a healthy cluster that began with two nodes. Each has its index budget, and may be dead.
+    fn verdict_for(nodes: &[(u64, bool)]) -> String {
+        let node = |&(index_budget, alive)| NodeStatus {
+            incarnation: Incarnation(1),
+            address: String::new(),
+            state: MemberState::Active,
+            alive,
+            shards_owned: 0,
+            shards_pooled: 0,
+            busy: 0.0,
+            lookups_per_s: 0.0,
+            writes_per_s: 0.0,
+            index_budget,
+            index_bytes: 0,
+            cache_bytes: 0,
+            copy_bytes: 0,
+            counters: Default::default(),
+        };
+        let node_list: Vec<NodeStatus> = nodes.iter().map(node).collect();
+        let nodes = node_list.iter().filter(|node| node.alive).count() as u32;
+        verdict(&Status { healthy: true, first_nodes: 2, nodes, node_list, ..Status::default() })
+    }
+
+    #[test]
+    fn nodes_without_shards_do_not_make_up_for_a_lost_steward() {
+        let (steward, dead, no_shards) = ((1 << 20, true), (1 << 20, false), (0, true));
+        let short = "Healthy, but with only 1 of the 2 nodes that it began with";
+        assert_eq!(verdict_for(&[steward, steward]), "Healthy");
+        assert_eq!(verdict_for(&[steward, steward, no_shards]), "Healthy");
+        assert_eq!(verdict_for(&[steward, no_shards, no_shards]), short);
+        assert_eq!(verdict_for(&[steward, dead, no_shards]), short);
+    }
+}
