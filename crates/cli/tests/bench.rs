@@ -146,7 +146,52 @@ fn separate_generators_merge_into_one_report() {
         assert!(refusal(dir, "merge 0.json").contains("lacks 1 generators"));
         assert!(refusal(dir, "merge 0.json 0.json").contains("given twice"));
         assert_eq!(right_report(dir, "merge 0.json --lost 1")["lost_generators"], 1);
+        drift_is_told_from_a_stale_read(dir);
     });
+}
+
+/// Merges generator 0's file with altered copies of generator 1's.
+fn drift_is_told_from_a_stale_read(dir: &Path) {
+    let [first, second] = ["0.json", "1.json"].map(|name| {
+        serde_json::from_slice::<Value>(&std::fs::read(dir.join(name)).unwrap()).unwrap()
+    });
+    let wrong_answers = |alter: &dyn Fn(&mut Value), flags: &str| {
+        let mut file = second.clone();
+        alter(&mut file["runs"][0][0]);
+        std::fs::write(dir.join("altered.json"), file.to_string()).unwrap();
+        let output = command(dir, &format!("merge 0.json altered.json --json {flags}")).output();
+        serde_json::from_slice::<Value>(&output.unwrap().stdout).unwrap()["wrong_answers"].as_u64()
+    };
+    let add = |time: &mut Value, micros: i64| *time = time.as_i64().map(|at| at + micros).into();
+    let ahead = |part: &mut Value| {
+        for event in part["offered"]["events"].as_array_mut().unwrap() {
+            ["began", "acknowledged"].iter().for_each(|field| add(&mut event[field], 500_000));
+        }
+        for offset in part["clocks"].as_array_mut().unwrap() {
+            ["least", "most"].iter().for_each(|field| add(&mut offset[field], -500_000));
+        }
+    };
+    assert_eq!(wrong_answers(&ahead, ""), Some(0));
+    assert!(wrong_answers(&ahead, "--clock-skew-ms 100") > Some(0));
+
+    // This read misses an increment, and began 1 ms after the last moment at which that can have ended.
+    let events = first["runs"][0][0]["offered"]["events"].as_array().unwrap();
+    let is_increment = |it: &&Value| it["acknowledged"].is_u64() && it["seen"]["Count"].is_u64();
+    let mut read = events.iter().find(is_increment).unwrap().clone();
+    let bounds = |file: &Value, end: &str| -> Vec<i64> {
+        let clocks = file["runs"][0][0]["clocks"].as_array().unwrap();
+        clocks.iter().map(|offset| offset[end].as_i64().unwrap()).collect()
+    };
+    let gaps = bounds(&first, "most").into_iter().zip(bounds(&second, "least")).map(|(a, b)| a - b);
+    read["began"] = read["acknowledged"].take();
+    add(&mut read["began"], gaps.max().unwrap() + 1000);
+    add(&mut read["seen"]["Count"], -1);
+    let stale = |part: &mut Value| part["offered"]["events"] = vec![read.clone()].into();
+    assert_eq!(wrong_answers(&stale, ""), Some(1));
+    assert_eq!(wrong_answers(&stale, "--clock-skew-ms 1000"), Some(0));
+
+    std::fs::write(dir.join("altered.json"), second.to_string().replace("clocks", "none")).unwrap();
+    assert!(refusal(dir, "merge 0.json altered.json").contains("--clock-skew-ms"));
 }
 
 #[test]

@@ -3,17 +3,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
+use hotshard_client::Secret;
 use hotshard_control::Status;
+use hotshard_coordinator::admin::WallClock;
 use serde::{Deserialize, Serialize};
 
 use crate::args::{Access, Load, Via};
+use crate::check::{Offset, best_reference};
 use crate::generator::{Dataset, Generator, Part, Plan, Route, Setup, TICK, unix_now};
 use crate::observer::Observer;
 use crate::report::{Conditions, FORMAT, Purpose, Raw, Report, Rules, Run};
+use crate::rig::valkey;
+use crate::target::Endpoints;
 use crate::{machine, units};
 
 /// From a run's end until every generator's requests have ended, so that budgets can be audited.
@@ -22,6 +27,9 @@ const DRAIN: Duration = Duration::from_secs(4);
 const AUDIT: Duration = Duration::from_secs(4);
 /// No round of overwriting begins this close to the first run. In a full pool one takes seconds.
 const CALM: Duration = Duration::from_secs(20);
+/// The clocks of the target's first few servers are read, this long before and after each run.
+const REFERENCES: usize = 3;
+const QUIET: Duration = Duration::from_secs(2);
 
 #[derive(Debug, clap::Args)]
 pub struct GeneratorArgs {
@@ -57,9 +65,9 @@ pub struct MergeArgs {
     /// The generators' result files
     #[arg(required = true)]
     files: Vec<PathBuf>,
-    /// How far the hosts' clocks may differ
-    #[arg(long = "clock-skew-ms", value_name = "MS", default_value = "100", value_parser = units::millis)]
-    clock_skew: Duration,
+    /// Trust the hosts' clocks to be this close, instead of using the offsets that were measured
+    #[arg(long = "clock-skew-ms", value_name = "MS", value_parser = units::millis)]
+    clock_skew: Option<Duration>,
     /// How many generators may be missing from a run, because they were killed on purpose
     #[arg(long, default_value_t = 0)]
     lost: usize,
@@ -145,7 +153,8 @@ pub fn generate(args: &GeneratorArgs) -> Result<()> {
         observer.wake_cleaner(&results.dataset, Duration::MAX, round)?;
     }
     for plan in results.plans.clone() {
-        let run = carry_out(&mut generator, &plan, observer.as_ref().filter(|_| *index == 0))?;
+        let observer = observer.as_ref().filter(|_| *index == 0);
+        let run = carry_out(&mut generator, &plan, access, observer)?;
         eprintln!(
             "Ran {}/s: {} wrong.",
             units::Count(plan.lookups_per_s),
@@ -160,9 +169,25 @@ pub fn generate(args: &GeneratorArgs) -> Result<()> {
     Ok(())
 }
 
+/// Measures the clock of the coordinator or Redis-protocol server at `address` against `start`.
+fn offset(address: &str, access: &Access, start: Instant) -> Result<Offset> {
+    if access.via == Via::Library {
+        let secret = Secret::load(access.secret_file.as_deref())?;
+        let mut clock = WallClock::connect(address, secret.as_ref())?;
+        return Offset::measure(start, 1000, || Ok(clock.read()?.0.saturating_mul(1000)));
+    }
+    let password = Endpoints::password(access.password_file.as_ref())?;
+    let mut server = valkey::connect_within(QUIET / 2, address, password.as_deref())?;
+    Offset::measure(start, 1, || {
+        let (seconds, micros): (u32, u32) = redis::cmd("TIME").query(&mut server)?;
+        Ok(u64::from(seconds) * 1_000_000 + u64::from(micros))
+    })
+}
+
 fn carry_out(
     generator: &mut Generator,
     plan: &Plan,
+    access: &Access,
     observer: Option<&Observer>,
 ) -> Result<(Part, Option<[Status; 2]>)> {
     let edges = [plan.measured.start, plan.measured.end].map(|tick| plan.unix_start + TICK * tick);
@@ -171,13 +196,36 @@ fn carry_out(
         sleep_until(at);
         observer.status().ok()
     };
-    plan.start().context("this generator was not ready in time; give a later --start-at")?;
-    let (part, status) = std::thread::scope(|scope| {
+    let start =
+        plan.start().context("this generator was not ready in time; give a later --start-at")?;
+    let bracket = |address| {
+        sleep_until(plan.unix_start - QUIET);
+        let before = offset(address, access, start).ok()?;
+        sleep_until(edges[1] + QUIET);
+        Some(before.until(offset(address, access, start).ok()?))
+    };
+    let (part, status, clocks) = std::thread::scope(|scope| {
         let watcher = scope.spawn(|| observe(edges[0]).zip(observe(edges[1])));
-        (generator.run(plan, |_, _| {}), watcher.join().ok().flatten())
+        let references = access.coordinators.iter().chain(&access.addresses).take(REFERENCES);
+        let readers: Vec<_> = references.map(|address| scope.spawn(|| bracket(address))).collect();
+        let part = generator.run_from(start, plan, |_, _| {});
+        let clocks = readers.into_iter().map(|reader| reader.join().ok().flatten()).collect();
+        (part, watcher.join().ok().flatten(), clocks)
     });
     sleep_until(edges[1] + DRAIN);
-    Ok((Part { audit: generator.audit()?, ..part? }, status.map(Into::into)))
+    Ok((Part { audit: generator.audit()?, clocks, ..part? }, status.map(Into::into)))
+}
+
+/// Puts all parts' events on one clock. Returns the greatest doubt in any generator's times.
+fn align(parts: &mut [Part], trusted: Option<Duration>) -> Option<Duration> {
+    let offsets = match trusted {
+        Some(skew) => vec![Offset::trusted(skew); parts.len()],
+        None => best_reference(&parts.iter().map(|part| &part.clocks[..]).collect::<Vec<_>>())?,
+    };
+    for (part, offset) in parts.iter_mut().zip(&offsets) {
+        part.offered.events.iter_mut().for_each(|event| offset.apply(event));
+    }
+    offsets.into_iter().map(Offset::doubt).max()
 }
 
 pub fn merge(args: &MergeArgs) -> Result<()> {
@@ -194,22 +242,28 @@ pub fn merge(args: &MergeArgs) -> Result<()> {
         ensure!(indexes.insert(file.index), "generator {} is given twice", file.index);
     }
     files.sort_by_key(|file| file.index);
-    let rules =
-        Rules { waive_update_limit: args.waive_update_limit, clock_skew: Some(args.clock_skew) };
-    let mut runs = Vec::new();
+    let rules = Rules { waive_update_limit: args.waive_update_limit, separate_machines: true };
+    let (mut runs, mut doubt) = (Vec::new(), Duration::ZERO);
     for (at, plan) in plans.into_iter().enumerate() {
-        let (parts, status): (Vec<_>, Vec<_>) =
+        let (mut parts, status): (Vec<_>, Vec<_>) =
             files.iter().filter_map(|file| file.runs.get(at).cloned()).unzip();
         let missing = dataset.generators as usize - parts.len();
         ensure!(missing <= args.lost, "run {} lacks {missing} generators; see --lost", at + 1);
+        let aligned = align(&mut parts, args.clock_skew).with_context(|| {
+            format!("in run {}, no server's clock was read by all; see --clock-skew-ms", at + 1)
+        });
+        doubt = doubt.max(aligned?);
         let (cpu, status) = (BTreeMap::new(), status.into_iter().flatten().next());
         let raw = Raw { plan, parts, generator_kind, cpu, status, kill_tick: None };
         runs.push(Run::new(&raw, &dataset, rules, Purpose::Full));
     }
     let hardware: BTreeSet<_> = files.into_iter().map(|file| file.hardware).collect();
+    let known = if args.clock_skew.is_some() { "trusted to" } else { "measured to" };
     let notes = [
         Some("CPU time covers the generators' processes only.".to_owned()),
-        Some(format!("Order across machines was checked on a sample, to {:?}.", args.clock_skew)),
+        Some(format!(
+            "Order across machines was checked on a sample, with clocks {known} {doubt:.1?}."
+        )),
         args.waive_update_limit.then(|| "The limit on the updates' latency was waived.".to_owned()),
         (args.lost > 0).then(|| "A lost generator is in none of its run's figures.".to_owned()),
     ];

@@ -76,7 +76,7 @@ impl<'a> Sitting<'a> {
         let plan = load.plan(&self.rig.dataset, self.runs.len(), rate, seconds, start);
         let kill_tick = kill_at.map(|at| plan.measured.start + at * TICKS_PER_SECOND);
         let raw = self.rig.guarded(|rig| rig.run(plan, kill_tick, progress))?;
-        let rules = Rules { waive_update_limit: *waive_update_limit, clock_skew: None };
+        let rules = Rules { waive_update_limit: *waive_update_limit, separate_machines: false };
         Ok(self.runs.push_mut(Run::new(&raw, &self.rig.dataset, rules, purpose)))
     }
 

@@ -2,9 +2,11 @@
 //! time.
 
 mod client;
+mod clock;
 mod server;
 
 pub use client::{Client, Error};
+pub use clock::WallClock;
 pub use hotshard_control::{Progress, Refusal, Request};
 use hotshard_format::ids::ShardId;
 use hotshard_map::{Placement, Shard};

@@ -1,5 +1,5 @@
-//! The order check for generators on separate machines, on a sample of the keys and by the wall
-//! clock. It sees a stale read only if it is stale by more than the clocks may differ.
+//! The order check for generators on separate machines, on a sample of the keys. It sees a stale
+//! read only if it is stale by more than the doubt in the clocks' [`Offset`](super::Offset)s.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,8 @@ pub enum Seen {
     Count(u32),
 }
 
-/// An answered lookup or an acknowledged update. Times are microseconds from the run's start.
+/// An answered lookup or an acknowledged update. Times are microseconds from the run's start,
+/// until an offset is applied.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Event {
     pub key: Key,
@@ -26,15 +27,12 @@ pub struct Event {
     pub acknowledged: Option<u64>,
 }
 
-/// Checks all generators' events of one run. Returns how many lookups followed an update.
-pub fn check_order<'a>(
-    events: impl Iterator<Item = &'a Event>,
-    skew_micros: u64,
-    wrongs: &mut Wrongs,
-) -> u64 {
+/// Checks all generators' events of one run, which must be on one clock. Returns how many lookups
+/// followed an update.
+pub fn check_order<'a>(events: impl Iterator<Item = &'a Event>, wrongs: &mut Wrongs) -> u64 {
     let mut events: Vec<&Event> = events.collect();
     // Updates sort to the time from which every lookup must reflect them.
-    events.sort_by_key(|event| event.acknowledged.map_or(event.began, |at| at + skew_micros + 1));
+    events.sort_by_key(|event| event.acknowledged.map_or(event.began, |at| at.saturating_add(1)));
     let mut ends: FxHashMap<(Key, Stamp), u64> = FxHashMap::default();
     // For a feature the latest start of an acknowledged put; for a budget the highest count.
     let mut floors: FxHashMap<Key, u64> = FxHashMap::default();
@@ -55,7 +53,7 @@ pub fn check_order<'a>(
             let stale = match seen {
                 Seen::Count(count) => u64::from(count) < floor,
                 Seen::Put(stamp) => {
-                    let overwritten = |end: &u64| end + skew_micros < floor;
+                    let overwritten = |end: &u64| *end < floor;
                     stamp.version == 0 || ends.get(&(key, stamp)).is_some_and(overwritten)
                 }
                 Seen::Nothing => false,
@@ -71,6 +69,7 @@ pub fn check_order<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::check::Offset;
     use crate::traffic::Kind;
 
     /// Whether a lookup is stale after these updates, with clocks within 10 of each other.
@@ -80,7 +79,8 @@ mod tests {
         let mut events: Vec<Event> = updates.iter().map(update).collect();
         events.push(Event { key, seen, began, acknowledged: None });
         let mut wrongs = Wrongs::default();
-        check_order(events.iter(), 10, &mut wrongs);
+        events.iter_mut().for_each(|event| Offset { least: 0, most: 10 }.apply(event));
+        check_order(events.iter(), &mut wrongs);
         wrongs.count > 0
     }
 

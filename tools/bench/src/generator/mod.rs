@@ -9,14 +9,14 @@ mod ticks;
 use std::path::PathBuf;
 use std::sync::{OnceLock, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use hotshard_client::Store;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::check::{Judge, Ledger, SharedFile, Total, Wrongs};
+use crate::check::{Judge, Ledger, Offset, SharedFile, Total, Wrongs};
 use crate::target::{Embedded, Endpoints, NodeSetup, Resp};
 use crate::traffic::{Arrivals, Key, Keyspace, Kind, Values, Workload};
 pub use open_loop::Offered;
@@ -72,6 +72,9 @@ pub struct Part {
     pub ticks: Vec<Tick>,
     pub watched: Watched,
     pub audit: Audit,
+    /// On a separate machine: its offset from each reference clock, if that answered.
+    #[serde(default)]
+    pub clocks: Vec<Option<Offset>>,
 }
 
 /// The budgets as they were after a run.
@@ -157,14 +160,23 @@ impl Generator {
     }
 
     /// Offers this generator's share of the load, and tells `progress` of each tick as it ends.
-    pub fn run(&mut self, plan: &Plan, mut progress: impl FnMut(u32, &Tick)) -> Result<Part> {
+    pub fn run(&mut self, plan: &Plan, progress: impl FnMut(u32, &Tick)) -> Result<Part> {
+        self.run_from(plan.start()?, plan, progress)
+    }
+
+    /// The same, for a caller that has to know from when the events' times count.
+    pub fn run_from(
+        &mut self,
+        start: Instant,
+        plan: &Plan,
+        mut progress: impl FnMut(u32, &Tick),
+    ) -> Result<Part> {
         let store = self.store().cloned();
         let Self { dataset, index, judge, reach } = self;
         let rate = plan.lookups_per_s / f64::from(dataset.generators);
         let seed = plan.seed.wrapping_add(u64::from(*index) + 1).rotate_left(17);
         let arrivals = Arrivals::new(&dataset.workload, dataset.space(), rate, seed);
         let heats: Vec<_> = (0..=plan.shifts.len()).map(|_| OnceLock::new()).collect();
-        let start = plan.start()?;
         let sampler = sampler::Sampler::new(dataset, plan, store, *index == 0, &heats)?;
         let (sender, ended) = mpsc::channel();
         let run = open_loop::Run { plan, start, heats: &heats, arrivals, judge, ended: sender };
@@ -182,7 +194,7 @@ impl Generator {
             let watched = sampler.watch(start, &mut collect);
             let offered = thread.join().map_err(|_| anyhow!("the generator panicked"))??;
             collect();
-            Ok(Part { offered, ticks, watched, audit: Audit::default() })
+            Ok(Part { offered, ticks, watched, ..Part::default() })
         })
     }
 

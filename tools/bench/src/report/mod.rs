@@ -7,7 +7,6 @@ mod timeline;
 
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hotshard_control::Status;
@@ -39,8 +38,8 @@ pub struct Raw {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Rules {
     pub waive_update_limit: bool,
-    /// For generators on separate machines, how far their clocks may differ.
-    pub clock_skew: Option<Duration>,
+    /// The generators shared no ledger, so the order of their events is checked.
+    pub separate_machines: bool,
 }
 
 /// What was measured on.

@@ -197,11 +197,10 @@ impl Checks {
         }
         let totals: Vec<_> =
             raw.parts.iter().flat_map(|part| &part.audit.totals).copied().collect();
-        let every_ledger = rules.clock_skew.is_none() || lost_generators == 0;
+        let every_ledger = !rules.separate_machines || lost_generators == 0;
         let budgets = check_totals(&totals, every_ledger, &mut wrongs);
         let events = raw.parts.iter().flat_map(|part| &part.offered.events);
-        let order =
-            rules.clock_skew.map(|skew| check_order(events, skew.as_micros() as u64, &mut wrongs));
+        let order = rules.separate_machines.then(|| check_order(events, &mut wrongs));
         Self { wrongs, budgets, order }
     }
 }

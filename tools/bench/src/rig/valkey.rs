@@ -186,10 +186,19 @@ fn eventually<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
 
 /// A plain blocking connection to any server that speaks the Redis protocol.
 pub fn connect(address: &str, password: Option<&str>) -> Result<Connection> {
+    connect_within(PATIENCE, address, password)
+}
+
+/// The same, with this limit on connecting and on each answer.
+pub fn connect_within(
+    limit: Duration,
+    address: &str,
+    password: Option<&str>,
+) -> Result<Connection> {
     let client = redis::Client::open(format!("redis://{address}"));
-    let connection = client.and_then(|client| client.get_connection_with_timeout(PATIENCE));
+    let connection = client.and_then(|client| client.get_connection_with_timeout(limit));
     let mut connection = connection.with_context(|| format!("connect to {address:?}"))?;
-    connection.set_read_timeout(Some(PATIENCE))?;
+    connection.set_read_timeout(Some(limit))?;
     if let Some(password) = password {
         cmd("AUTH").arg(password).exec(&mut connection).context("give the password")?;
     }
