@@ -45,3 +45,27 @@ at a 2 MiB boundary, and the kernel did not align it. 670c204 does.
 At first the benchmark began when one segment had been freed. That came after 0.2 to 1 s of
 overwriting, while nearly all segments were still of one age. Overwriting as many keys as there are
 took 16 s for 2M keys, too slow for 20M. So it goes on for 10 s, and the report gives the share.
+
+## Clocks across machines
+
+`merge` allowed the hosts' clocks 100 ms. Hosts that drifted to 123 ms gave 22,151 false stale reads
+([scale.md](scale.md#stale-reads-that-were-clocks)), and a read that was really stale by less went unseen.
+
+| Reference | For | Against |
+|---|---|---|
+| Generator 0, on a port of its own | Works for every target | A new flag and an unauthenticated port; generator 0 may be the one that is killed |
+| A new admin question | Microseconds | Changes the wire version, and does nothing for Valkey |
+| The wall clock in a coordinator's grant, and `TIME` for Valkey (chosen) | No new flag, port or message | Whole milliseconds; hotshard's Redis ports have neither |
+
+Intersecting the bounds of 32 questions takes back most of the grant's rounding. We take the range of the readings before and after, not
+a line through them, because a line assumes steady drift and would save only about 2 ms in a 40 s run at the 40 ppm that we saw.
+
+Two generators on one machine, `storm` at 20,000 lookups/s for 4 s, one run of each:
+
+| Case | With `--clock-skew-ms 100` | With measured offsets |
+|---|---|---|
+| A sound cluster; one generator's clock 300 ms ahead, by `faketime` | 39 false stale reads | None; the offset was found as 299.4 to 300.6 ms |
+| Valkey; one generator's reads go to a replica that a proxy keeps 20 ms behind | None in 164 sampled reads | 7 in 176 |
+
+In the second case that generator's own ledger found 798 more, against its own writes.
+It has not been run on separate machines.
