@@ -46,6 +46,7 @@ impl Launch {
         let child = Command::new(env::current_exe().unwrap())
             .args(["--exact", "group::coordinator_process", "--ignored", "--nocapture"])
             .env(VARIABLE, serde_json::to_string(self).unwrap())
+            .env("MIMALLOC_PURGE_DELAY", "-1")
             .process_group(0)
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
@@ -115,7 +116,7 @@ impl Group {
     pub fn new(count: u16) -> Self {
         let ports = {
             let _no_fork = FORKING.lock();
-            PortRange::reserve(16).unwrap()
+            PortRange::reserve(20).unwrap()
         };
         Self {
             processes: (0..count).map(|_| None).collect(),

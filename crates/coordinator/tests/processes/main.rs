@@ -2,8 +2,18 @@
 
 mod admin;
 mod disks;
+mod full_size;
 mod group;
 mod leadership;
 mod measure;
+#[allow(dead_code, unused_imports)]
+#[path = "../../../control/tests/cluster/model/mod.rs"]
+mod model;
 mod node;
 mod replacement;
+mod stand_ins;
+
+/// The allocator of the `hotshard` command, so that measurements hold for that. There, too, it is
+/// told never to give memory back.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

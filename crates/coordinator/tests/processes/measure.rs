@@ -10,7 +10,7 @@ use crate::admin::with_servers;
 use crate::group::{Group, copy_folder};
 use crate::node::{Node, commit_until};
 
-fn report(name: &str, mut times: Vec<Duration>) {
+pub fn report(name: &str, mut times: Vec<Duration>) {
     times.sort();
     let [least, median, p99, most] = [0, 50, 99, 100].map(|at| times[(times.len() - 1) * at / 100]);
     let count = times.len();
@@ -19,7 +19,7 @@ fn report(name: &str, mut times: Vec<Duration>) {
     );
 }
 
-fn timed(work: impl FnOnce()) -> Duration {
+pub fn timed(work: impl FnOnce()) -> Duration {
     let began = Instant::now();
     work();
     began.elapsed()

@@ -17,16 +17,19 @@ pub struct Link(pub TcpStream);
 
 impl Link {
     pub fn dial(address: &str, role: Role) -> io::Result<Self> {
-        let mut link = Self(TcpStream::connect(address)?);
+        Self::open(TcpStream::connect(address)?, Side::Dialer, Identity::anonymous(role))
+    }
+
+    pub fn open(stream: TcpStream, side: Side, local: Identity) -> io::Result<Self> {
+        let mut link = Self(stream);
         link.0.set_nodelay(true)?;
         link.0.set_read_timeout(Some(Duration::from_secs(2)))?;
         let mut out = Vec::new();
-        let mut handshake =
-            start_handshake(Side::Dialer, Identity::anonymous(role), None, &mut out);
+        let mut handshake = start_handshake(side, local, None, &mut out);
         loop {
             link.0.write_all(&std::mem::take(&mut out))?;
             if handshake.receive(&link.frame()?, &mut out).unwrap().is_some() {
-                return Ok(link);
+                return link.0.write_all(&out).map(|()| link);
             }
         }
     }
@@ -39,8 +42,11 @@ impl Link {
     }
 
     pub fn send(&mut self, message: &ToCoordinator) -> io::Result<()> {
-        let body = postcard::to_stdvec(message).unwrap();
-        self.0.write_all(&[&(body.len() as u32).to_le_bytes()[..], &body].concat())
+        self.send_frame(&postcard::to_stdvec(message).unwrap())
+    }
+
+    pub fn send_frame(&mut self, body: &[u8]) -> io::Result<()> {
+        self.0.write_all(&[&(body.len() as u32).to_le_bytes()[..], body].concat())
     }
 }
 

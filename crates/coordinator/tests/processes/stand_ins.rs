@@ -1,0 +1,156 @@
+//! The model's nodes and memory servers on real sockets and in real time. They store no data.
+
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+use std::{io, thread};
+
+use hotshard_format::ids::SegmentId;
+use hotshard_format::time::{Moment, RENEWAL};
+use hotshard_link::clock;
+use hotshard_map::{HotKey, Proposal, Report, ToCoordinator, ToNode};
+use hotshard_wire::handshake::Side;
+use hotshard_wire::verb::DONE;
+use hotshard_wire::{Identity, Role};
+use parking_lot::Mutex;
+use rand::rngs::Xoshiro256PlusPlus;
+
+use crate::model::traffic::Traffic;
+use crate::model::{self, STEP, World};
+use crate::node::Link;
+
+const HOT_KEYS: usize = 8;
+
+/// Answers probes as the world's `nth` server, for as long as this process lives.
+pub fn serve_probes(nth: usize, world: Arc<Mutex<World>>) {
+    let listener = TcpListener::bind(&world.lock().servers[nth].address).unwrap();
+    let answer = move |stream: TcpStream| {
+        let model::Server { incarnation, region_bytes, answers, .. } = world.lock().servers[nth];
+        if !answers {
+            return Ok(());
+        }
+        let local = Identity { role: Role::MemoryServer, cluster: 0, incarnation, region_bytes };
+        let mut link = Link::open(stream, Side::Acceptor, local)?;
+        link.frame()?;
+        link.send_frame(&[&[DONE][..], &0u64.to_le_bytes()].concat())
+    };
+    thread::spawn(move || listener.incoming().for_each(|stream| _ = stream.and_then(&answer)));
+}
+
+/// A node on a thread of its own. Dropping it ends the thread and closes its links.
+pub struct StandIn(pub Arc<Mutex<Life>>);
+
+pub struct Life {
+    pub node: model::Node,
+    /// The least time that its lease has had left.
+    pub least_lease: Duration,
+    /// Its own, so that nodes do not wait for the world while one of them draws its report.
+    traffic: Traffic,
+    random: Xoshiro256PlusPlus,
+    links: Vec<Option<Link>>,
+}
+
+impl StandIn {
+    pub fn start(
+        nth: usize,
+        coordinators: &[String],
+        traffic: &Traffic,
+        world: &Arc<Mutex<World>>,
+    ) -> Self {
+        let life = Arc::new(Mutex::new(Life {
+            node: model::Node::new(nth, 4 << 30),
+            least_lease: Duration::MAX,
+            traffic: traffic.clone(),
+            random: rand::make_rng(),
+            links: coordinators.iter().map(|_| None).collect(),
+        }));
+        let (sender, inbox) = mpsc::channel();
+        for (id, address) in coordinators.iter().cloned().enumerate() {
+            let (life, sender) = (Arc::downgrade(&life), sender.clone());
+            thread::spawn(move || {
+                while life.strong_count() > 0 {
+                    listen(id, &address, &life, &sender).ok();
+                    thread::sleep(RENEWAL);
+                }
+            });
+        }
+        let (alive, world) = (Arc::downgrade(&life), world.clone());
+        thread::spawn(move || {
+            // The model must see every step, so a thread that is late makes up for them.
+            let mut now = clock::now().moment;
+            while let Some(life) = alive.upgrade() {
+                life.lock().step(now, &inbox, &world);
+                drop(life);
+                now = now + STEP;
+                thread::sleep(now - clock::now().moment);
+            }
+        });
+        Self(life)
+    }
+}
+
+fn listen(
+    id: usize,
+    address: &str,
+    life: &Weak<Mutex<Life>>,
+    inbox: &Sender<ToNode>,
+) -> io::Result<()> {
+    let mut link = Link::dial(address, Role::Node)?;
+    let gone = io::ErrorKind::BrokenPipe;
+    life.upgrade().ok_or(gone)?.lock().links[id] = Some(Link(link.0.try_clone()?));
+    loop {
+        inbox.send(postcard::from_bytes(&link.frame()?).unwrap()).or(Err(gone))?;
+    }
+}
+
+impl Life {
+    fn step(&mut self, now: Moment, inbox: &Receiver<ToNode>, world: &Mutex<World>) {
+        inbox.try_iter().for_each(|message| self.node.receive(message));
+        let left = self.node.lease_until() - clock::now().moment;
+        if self.node.lease_until() > Moment::default() {
+            self.least_lease = self.least_lease.min(left);
+        }
+        let messages = self.node.step(now, &mut world.lock());
+        for (id, mut message) in messages {
+            if self.links[id].is_some() {
+                self.enlarge(&mut message);
+                self.links[id].take_if(|link| link.send(&message).is_err());
+            }
+        }
+    }
+
+    /// Makes a message cost what a real node's does. A report names every shard of this node, and a
+    /// survey every segment of the pool, as it does once shards have moved for long enough.
+    fn enlarge(&mut self, message: &mut ToCoordinator) {
+        let map = &self.node.map;
+        match message {
+            ToCoordinator::Report(id, report) => {
+                let Report { shards, busy_micros, .. } =
+                    self.traffic.report(*id, map, 1.0, &mut self.random);
+                let hot = HotKey { key: vec![b'k'; 24], requests: 1000, sharers: 39 };
+                (report.shards, report.busy_micros) = (shards, busy_micros);
+                report.hot_keys = vec![hot; HOT_KEYS];
+            }
+            ToCoordinator::Survey(_, survey) => {
+                survey.live.extend((0..map.segments.len() as u32).map(|id| (SegmentId(id), 0)));
+            }
+            // A real node seals a segment some time after it has asked for the next.
+            ToCoordinator::Propose(_, proposals) => {
+                if let [.., Proposal::Seal { segments, .. }, Proposal::Allocate { .. }] =
+                    &proposals[..]
+                    && segments.len() == 1
+                {
+                    proposals.remove(proposals.len() - 2);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Life {
+    fn drop(&mut self) {
+        self.links.iter().flatten().for_each(|link| _ = link.0.shutdown(Shutdown::Both));
+    }
+}
