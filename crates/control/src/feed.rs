@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::time::Moment;
-use hotshard_map::{Change, Delta, Deltas, Map, Packed, Renewal, ToNode};
+use hotshard_map::{Change, Delta, Deltas, Globals, Map, Packed, Renewal, ToNode};
 
 use crate::{LinkId, Output};
 
@@ -41,6 +41,8 @@ pub(crate) struct Feed {
     history_bytes: usize,
     /// When every link is next brought up to date, if any is behind.
     broadcast: Option<Moment>,
+    /// As of the newest delta.
+    globals: Globals,
 }
 
 impl Feed {
@@ -73,11 +75,15 @@ impl Feed {
 
     /// Keeps a new delta. A leader also sends it on: at once to those that may be waiting for it.
     pub fn record(&mut self, delta: &Delta, map: &Map, leading: bool, now: Moment) {
+        let before = std::mem::replace(&mut self.globals, map.globals);
         if leading {
             let mut due = now + GATHER;
             for change in &delta.changes {
                 match change {
                     Change::Segment(..) => {}
+                    // Every allocation changes the headroom, which only paces the cleaner.
+                    Change::Globals(new)
+                        if *new == Globals { headroom: new.headroom, ..before } => {}
                     Change::Member(id, _) if self.hurry(*id) => {}
                     _ => due = now,
                 }
@@ -152,6 +158,17 @@ mod tests {
     use hotshard_format::ids::SegmentId;
 
     use super::*;
+
+    #[test]
+    fn a_new_headroom_is_gathered_but_a_barrier_is_sent_at_once() {
+        let (mut feed, mut map, now) = (Feed::default(), Map::default(), Moment(0));
+        for (headroom, awaited, due) in [(9, 0, now + GATHER), (8, 1, now), (7, 1, now + GATHER)] {
+            map.globals = Globals { headroom, awaited: MapVersion(awaited), ..map.globals };
+            let changes = vec![Change::Globals(map.globals)];
+            feed.record(&Delta { version: map.version, changes }, &map, true, now);
+            assert_eq!(feed.broadcast.take(), Some(due));
+        }
+    }
 
     #[test]
     fn the_history_stays_small_and_a_node_beyond_it_gets_the_map() {
