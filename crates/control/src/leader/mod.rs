@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hotshard_format::POOL_FORMAT;
 use hotshard_format::time::Moment;
-use hotshard_map::{Map, Proposal, Settings, ToCoordinator, ToNode};
+use hotshard_map::{Map, Proposal, Settings, Space, ToCoordinator, ToNode};
 
 use crate::cleaner::Cleaner;
 use crate::clock::{Awake, TICK};
@@ -97,7 +97,11 @@ impl Leader {
                     if let Proposal::Spare { round, segment } = each {
                         self.cleaner.spared(round, segment, view.map);
                     }
-                    self.batcher.push(Step::Proposal(from, each));
+                    if is_routine(&each, view.map) {
+                        self.batcher.push_routine(Step::Proposal(from, each));
+                    } else {
+                        self.batcher.push(Step::Proposal(from, each));
+                    }
                 }
             }
             ToCoordinator::Report(from, report) if state.may_propose(from) => {
@@ -134,7 +138,8 @@ impl Leader {
             command.hints = self.hints(&command.steps, view);
             out.push(Output::Propose(command));
         }
-        self.next_tick
+        let held = self.batcher.held_for(view.awake);
+        held.map_or(self.next_tick, |span| self.next_tick.min(view.now + span))
     }
 
     /// What requests may be waiting for is decided at once, the rest about once a tick.
@@ -186,6 +191,17 @@ impl Leader {
         }
         hints
     }
+}
+
+/// While there is room, a node asks for segments well ahead of its need, unless it has to get away
+/// from a server.
+fn is_routine(proposal: &Proposal, map: &Map) -> bool {
+    map.globals.space == Space::Ample
+        && match proposal {
+            Proposal::Allocate { avoid, .. } => avoid.iter().all(Option::is_none),
+            Proposal::Seal { segments, .. } => !segments.is_empty(),
+            _ => false,
+        }
 }
 
 fn create(view: View) -> Step {
