@@ -8,6 +8,10 @@ use redis::{Connection, Pipeline, cmd};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Holds {
     Values,
+    /// Each sample has keys of its own, so that no copy or cache answers.
+    NewValues,
+    /// Every sample has the same keys, which were read often before the first.
+    HotValues,
     /// The operation removes them, so they are put back before each sample.
     ValuesOnce,
     Counters,
@@ -53,19 +57,20 @@ fn expire(expiry: Expiry) -> Write {
 pub fn all() -> Vec<Case> {
     use Condition::{Always, Equals, Present};
     use Expiry::Never;
-    use Holds::{Counters, Nothing, Values, ValuesOnce};
+    use Holds::{Counters, HotValues, NewValues, Nothing, Values, ValuesOnce};
     use Redis::{All, Each};
     const HOUR: Expiry = Expiry::AfterMillis(3_600_000);
     let read = |name, holds, library, redis| Case { name, holds, library, redis };
     let write = |name, holds, write, words| read(name, holds, Library::Write(write), Each(words));
     vec![
-        read("get", Values, Library::Get, Each(&["GET", "K"])),
-        read("get_many", Values, Library::GetMany, All(&["MGET"], &["K"])),
-        read("HS.MGET", Values, Library::None, All(&["HS.MGET", "1800000"], &["K"])),
-        read("EXISTS", Values, Library::None, All(&["EXISTS"], &["K"])),
-        read("STRLEN", Values, Library::None, Each(&["STRLEN", "K"])),
-        read("TYPE", Values, Library::None, Each(&["TYPE", "K"])),
-        read("TTL", Values, Library::None, Each(&["TTL", "K"])),
+        read("get", NewValues, Library::Get, Each(&["GET", "K"])),
+        read("get_many", NewValues, Library::GetMany, All(&["MGET"], &["K"])),
+        read("HS.MGET", NewValues, Library::None, All(&["HS.MGET", "1800000"], &["K"])),
+        read("EXISTS", NewValues, Library::None, All(&["EXISTS"], &["K"])),
+        read("STRLEN", NewValues, Library::None, Each(&["STRLEN", "K"])),
+        read("TYPE", NewValues, Library::None, Each(&["TYPE", "K"])),
+        read("TTL", NewValues, Library::None, Each(&["TTL", "K"])),
+        read("get, hot", HotValues, Library::Get, Each(&["GET", "K"])),
         write("put", Values, |v| put(v, Always, Never, false), &["SET", "K", "V"]),
         read("MSET", Values, Library::None, All(&["MSET"], &["K", "V"])),
         write(
@@ -126,7 +131,18 @@ impl Library {
                     ensure!(end?.applied, "a write did not apply");
                 }
             }
-            Self::Scan => drop(store.scan(0, 100).wait()?),
+            // A page ends with its shard, and `SCAN` goes on to the next by itself.
+            Self::Scan => {
+                let (mut cursor, mut missing) = (0, 100);
+                while missing > 0 {
+                    let page = store.scan(cursor, missing).wait()?;
+                    missing = missing.saturating_sub(page.entries.len() as u32);
+                    cursor = page.cursor;
+                    if cursor == 0 {
+                        break;
+                    }
+                }
+            }
             Self::Count => drop(store.count().wait()?),
             Self::None => {}
         }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
-use hotshard_client::{Config, Error, Lookups, MAX_KEYS, MAX_VALUE, REQUEST_LIMIT, Store};
+use hotshard_client::{Config, Error, Lookups, MAX_KEYS, MAX_VALUE, REQUEST_LIMIT, Store, Write};
 use hotshard_cluster::{Cluster, Role, Spec};
 use serde::Serialize;
 
@@ -18,10 +18,12 @@ use crate::worker::JOIN_PATIENCE;
 use crate::{machine, units};
 use cases::{Case, Holds, Library, Redis};
 
-/// A case goes round this many keys, so that none turns hot, unless they would pass `KEY_SET_BYTES`.
+/// A case that writes goes round this many keys, unless they would pass `KEY_SET_BYTES`.
 const KEY_SET: u64 = 20_000;
 const KEY_SET_BYTES: u64 = 64 << 20;
 const LEAST_SAMPLES: usize = 3;
+/// Enough reads of a key for it to be copied.
+const WARMING_READS: usize = 8;
 /// Earlier rows may leave the cleaner with a backlog.
 const PATIENCE: Duration = Duration::from_secs(30);
 const COUNTER: &[u8] = b"1000000000";
@@ -35,6 +37,9 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "1,20,500",
           value_parser = value_parser!(u64).range(1..=MAX_KEYS as u64))]
     batches: Vec<u64>,
+    /// Time only the operations with these names
+    #[arg(long, value_delimiter = ',', value_name = "NAMES")]
+    only: Vec<String>,
     /// Time for each row, which has at least three samples
     #[arg(long = "each-ms", value_name = "MS", default_value = "150", value_parser = units::millis)]
     each: Duration,
@@ -69,12 +74,21 @@ struct Timer<'a> {
 pub fn run(args: &Args) -> Result<()> {
     let largest = args.sizes.iter().copied().max().unwrap_or(0);
     ensure!(largest <= MAX_VALUE as u64, "a value is at most 1 MiB");
+    for name in &args.only {
+        ensure!(
+            cases::all().iter().any(|case| case.name == name),
+            "no operation is named {name:?}"
+        );
+    }
     let folder = tempfile::Builder::new().prefix("hotshard-bench-").tempdir()?;
     let mut spec = Spec::new(std::env::current_exe()?, folder.path());
-    spec.memory = (1 << 29) + 4 * largest * args.batches.iter().copied().max().unwrap_or(0);
+    let batch_bytes = largest * args.batches.iter().copied().max().unwrap_or(0);
+    spec.memory = (1 << 29) + 4 * batch_bytes;
     spec.add_flags(Role::MemoryServer, ["--delay-us", "10", "--prefault"]);
     spec.add_flags(Role::Node, ["--prefault"]);
     let cluster = Cluster::start(spec)?;
+    // As the other nodes do. Otherwise the first rows of each size would time page faults.
+    hotshard_link::prefault_heap(3 * batch_bytes);
     let store = Store::join(Config::new(cluster.manifest().coordinators()))?;
     ensure!(store.wait_ready(JOIN_PATIENCE), "the cluster did not serve this node");
     let redis_address = cluster.process(Role::Node, 0).redis.context("no Redis port")?.to_string();
@@ -83,7 +97,8 @@ pub fn run(args: &Args) -> Result<()> {
     timer.say("operation        via         value batch     p50 µs     p99 µs")?;
     timer.group(COUNTER, &[Holds::Counters, Holds::Nothing])?;
     for &size in &args.sizes {
-        timer.group(&vec![b'v'; size as usize], &[Holds::Values, Holds::ValuesOnce])?;
+        let kinds = [Holds::Values, Holds::NewValues, Holds::HotValues, Holds::ValuesOnce];
+        timer.group(&vec![b'v'; size as usize], &kinds)?;
     }
     let hardware = machine::describe()?;
     if args.json {
@@ -127,7 +142,9 @@ impl Timer<'_> {
         let count = batches.iter().copied().fold(count, u64::max);
         let keys: Vec<String> = (0..count).map(|key| format!("{}:{key}", value.len())).collect();
         self.fill(&keys, value)?;
-        for case in cases::all().iter().filter(|case| kinds.contains(&case.holds)) {
+        let only = &self.args.only;
+        let chosen = |case: &Case| only.is_empty() || only.iter().any(|name| name == case.name);
+        for case in cases::all().iter().filter(|case| kinds.contains(&case.holds) && chosen(case)) {
             for &batch in if case.holds == Holds::Nothing { &[1][..] } else { batches } {
                 if !matches!(case.library, Library::None) {
                     self.row(case, false, &keys, value, batch as usize)?;
@@ -147,6 +164,12 @@ impl Timer<'_> {
         batch: usize,
     ) -> Result<()> {
         let mut connection = connect(&self.redis_address, None)?;
+        let is_hot = case.holds == Holds::HotValues;
+        let keys = if is_hot { &keys[..batch] } else { keys };
+        for _ in 0..if is_hot { WARMING_READS } else { 0 } {
+            // A failure shows again in the samples.
+            _ = self.time(case, redis.then_some(&mut connection), keys, value);
+        }
         let (mut micros, mut errors, start) = (Vec::new(), Vec::new(), Instant::now());
         let done = (self.keys_used % keys.len()).div_ceil(batch);
         for keys in keys.chunks_exact(batch).cycle().skip(done) {
@@ -154,17 +177,17 @@ impl Timer<'_> {
                 break;
             }
             self.keys_used += batch;
-            if case.holds == Holds::ValuesOnce {
+            let new = keys.iter().filter(|_| case.holds == Holds::NewValues);
+            let new: Vec<_> = new.map(|key| format!("{key}:{}", self.keys_used)).collect();
+            let keys = if new.is_empty() { keys } else { &new };
+            if matches!(case.holds, Holds::NewValues | Holds::ValuesOnce) {
                 self.fill(keys, value)?;
             }
-            let request = redis.then(|| case.redis.prepare(keys, value));
-            let began = Instant::now();
-            let end = match &request {
-                Some(request) => Redis::call(&mut connection, request),
-                None => case.library.call(&self.store, keys, value),
-            };
+            let end = self.time(case, redis.then_some(&mut connection), keys, value);
+            let delete = Library::Write(|_| Write::Delete { return_old: false });
+            delete.call(&self.store, &new, value).context("remove the keys")?;
             match end {
-                Ok(()) => micros.push(began.elapsed().as_nanos() as f64 / 1e3),
+                Ok(took) => micros.push(took.as_nanos() as f64 / 1e3),
                 Err(error) => {
                     errors.push(error.to_string());
                     connection = connect(&self.redis_address, None)?;
@@ -187,6 +210,23 @@ impl Timer<'_> {
         self.say(&row.line())?;
         self.rows.push(row);
         Ok(())
+    }
+
+    /// Takes one sample, through the Redis port if there is a `connection`.
+    fn time(
+        &self,
+        case: &Case,
+        connection: Option<&mut redis::Connection>,
+        keys: &[String],
+        value: &[u8],
+    ) -> Result<Duration> {
+        let request = connection.map(|connection| (connection, case.redis.prepare(keys, value)));
+        let began = Instant::now();
+        match request {
+            Some((connection, ref request)) => Redis::call(connection, request)?,
+            None => case.library.call(&self.store, keys, value)?,
+        }
+        Ok(began.elapsed())
     }
 
     /// Reads a few keys until they have copies here, and then times reads that the node's counter
