@@ -102,8 +102,7 @@ impl Access {
         Ok(match self.via {
             Via::Library => vec![Route::Library(self.node(dataset)); count],
             Via::Redis => {
-                let addresses = addresses.iter().cycle().take(count);
-                addresses.map(|address| endpoints(vec![address.clone()], None)).collect()
+                even_shares(addresses, count).map(|share| endpoints(share, None)).collect()
             }
             Via::Valkey => {
                 let password = Endpoints::password(self.password_file.as_ref())?;
@@ -120,5 +119,28 @@ impl Access {
             Via::Redis => format!("{} running Redis-protocol servers", self.addresses.len()),
             Via::Valkey => "a running Valkey Cluster".to_owned(),
         }
+    }
+}
+
+/// The fewest addresses for each of `count` generators that load all of them equally.
+fn even_shares(addresses: &[String], count: usize) -> impl Iterator<Item = Vec<String>> {
+    let each = (1..).find(|each| (each * count).is_multiple_of(addresses.len())).unwrap_or(1);
+    let mut addresses = addresses.iter().cloned().cycle();
+    (0..count).map(move |_| addresses.by_ref().take(each).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_server_gets_the_same_load() {
+        let shares = |servers: &str, count| {
+            let addresses: Vec<_> = servers.chars().map(String::from).collect();
+            even_shares(&addresses, count).map(|share| share.concat()).collect::<Vec<_>>()
+        };
+        assert_eq!(shares("ab", 4), ["a", "b", "a", "b"]);
+        assert_eq!(shares("abcd", 2), ["ab", "cd"]);
+        assert_eq!(shares("abcdef", 4), ["abc", "def", "abc", "def"]);
     }
 }

@@ -51,6 +51,8 @@ impl Connection {
     pub fn open(address: &str, gather: Duration, confirms: bool) -> io::Result<Self> {
         let stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
+        // As the servers' sockets have it. BBR, where it is the default, would pace requests out.
+        rustix::net::sockopt::set_tcp_congestion(&stream, "reno")?;
         stream.set_nonblocking(true)?;
         Ok(Self {
             stream: Some(stream),

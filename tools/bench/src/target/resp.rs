@@ -22,7 +22,7 @@ const CONFIRMED_GATHER: Duration = Duration::from_millis(3);
 pub struct Endpoints {
     pub addresses: Vec<String>,
     /// For a cluster, each slot's place in `addresses`, and writes are confirmed with `WAIT 1`.
-    /// Without it there is one address.
+    /// Without it any address takes any key, and they take turns.
     pub slots: Option<Vec<u16>>,
     pub password_file: Option<PathBuf>,
     pub gather: Duration,
@@ -42,6 +42,7 @@ pub struct Resp {
     unconfirmed: Vec<Vec<(u64, Outcome)>>,
     slots: Option<Vec<u16>>,
     jobs: Slab<(u64, Lookups)>,
+    submitted: usize,
     ready: Vec<usize>,
     complaint: Option<String>,
 }
@@ -65,30 +66,33 @@ impl Resp {
         }
         let (unconfirmed, slots) = (vec![Vec::new(); connections.len()], endpoints.slots.clone());
         let (jobs, ready) = (Slab::new(), Vec::new());
-        Ok(Self { connections, unconfirmed, slots, jobs, ready, complaint: None })
+        Ok(Self { connections, unconfirmed, slots, jobs, submitted: 0, ready, complaint: None })
     }
 
     /// The connection for a key's lookups. The benchmark's keys have no hash tags.
     #[inline]
     fn route(&self, key: &[u8]) -> usize {
         let slot = || usize::from(crc16::State::<crc16::XMODEM>::calculate(key)) % SLOTS;
-        self.slots.as_ref().map_or(0, |slots| 2 * usize::from(slots[slot()]))
+        let in_turn = || self.submitted % (self.connections.len() / 2);
+        2 * self.slots.as_ref().map_or_else(in_turn, |slots| usize::from(slots[slot()]))
     }
 
     fn look_up(&mut self, token: u64, lookups: Lookups) {
         let (job, count) = (self.jobs.vacant_key(), lookups.len());
         if self.slots.is_none() {
-            let keys = (0..count).map(|index| lookups.key(index));
-            self.connections[0].command(count + 1, [&b"MGET"[..]].into_iter().chain(keys));
-            self.connections[0].expect(Expected::Array(count));
-        }
-        for index in 0..count {
-            let at = self.route(lookups.key(index));
+            let at = self.route(&[]);
+            let (connection, keys) = (&mut self.connections[at], 0..count);
+            let words = keys.clone().map(|index| lookups.key(index));
+            connection.command(count + 1, [&b"MGET"[..]].into_iter().chain(words));
+            connection.expect(Expected::Array(count));
+            keys.for_each(|index| connection.expect(Expected::Key { job, index }));
+        } else {
             // A cluster refuses an MGET across slots.
-            if self.slots.is_some() {
+            for index in 0..count {
+                let at = self.route(lookups.key(index));
                 self.connections[at].command(2, [b"GET", lookups.key(index)]);
+                self.connections[at].expect(Expected::Key { job, index });
             }
-            self.connections[at].expect(Expected::Key { job, index });
         }
         self.jobs.insert((token, lookups));
     }
@@ -137,6 +141,7 @@ enum Step {
 impl Target for Resp {
     #[inline]
     fn submit(&mut self, token: u64, job: Job, _within: Duration) {
+        self.submitted += 1;
         let (key, write) = match job {
             Job::Lookups(lookups) => return self.look_up(token, lookups),
             Job::Write { key, write } => (key, write),
