@@ -28,6 +28,8 @@ pub use ticks::Tick;
 const THREAD: &str = "generator";
 /// So many rounds of overwriting make as many puts as there are features.
 pub const CHURN_ROUNDS: u32 = 50;
+/// What a generator without a node needs for its connections and a backlog.
+const RESP_HEAP: u64 = 128 << 20;
 const LEAVE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What all generators of a benchmark have in common.
@@ -124,7 +126,11 @@ impl Generator {
         let judge = Judge::new(ledger, Values::new(&dataset.workload, dataset.seed), index);
         let reach = match route {
             Route::Library(node) => Reach::Library(node.join(patience)?),
-            Route::Resp(endpoints) => Reach::Resp(endpoints),
+            Route::Resp(endpoints) => {
+                // Page faults would slow a generator most just when it has fallen behind.
+                hotshard_link::prefault_heap(RESP_HEAP);
+                Reach::Resp(endpoints)
+            }
         };
         Ok(Self { dataset, index, judge, reach })
     }

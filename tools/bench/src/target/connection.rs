@@ -9,8 +9,8 @@ use rustix::event::{PollFd, PollFlags};
 
 use super::reply::{self, Reply};
 
-/// Holds the longest reply element with room to spare.
-const INPUT_BYTES: usize = 4 << 20;
+/// The room for input at first. It doubles when one element fills it.
+const INPUT_BYTES: usize = 256 << 10;
 const WAIT: [&[u8]; 3] = [b"WAIT", b"1", b"1800"];
 
 /// What the next element of the replies answers.
@@ -152,6 +152,9 @@ impl Connection {
         }
         self.input.copy_within(at..self.filled, 0);
         self.filled -= at;
+        if self.filled == self.input.len() {
+            self.input.resize(2 * self.filled, 0);
+        }
         Ok(())
     }
 
