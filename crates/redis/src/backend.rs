@@ -16,15 +16,34 @@ pub trait Backend {
 /// Jobs that come closer together than this keep the front end from sleeping for as long.
 const DENSE: Duration = Duration::from_micros(300);
 
+/// Whether the front end does the node's work too, in a process with one core.
+///
+/// Only idle time counts as a gap between jobs. If long turns did, the heaviest load would be left
+/// to two threads that take turns on the core, each for milliseconds.
+#[derive(Default)]
+struct Driving {
+    drives: bool,
+    /// Since when the front end has had nothing to do, if it has had no job since.
+    idle_since: Option<Instant>,
+}
+
+impl Driving {
+    fn job(&mut self, now: Instant) {
+        self.drives |= self.idle_since.take().is_none_or(|since| now - since < DENSE);
+    }
+
+    fn idle(&mut self, now: Instant) {
+        self.drives &= now - *self.idle_since.get_or_insert(now) < DENSE;
+    }
+}
+
 /// A pipeline to the node in this process.
 pub struct Embedded {
     store: Store,
     pipeline: Pipeline,
-    /// The process has one core, so while jobs are dense this thread does the node's work too.
     shares_core: bool,
-    drives: bool,
+    driving: Driving,
     submitted: bool,
-    last_job: Instant,
 }
 
 impl Embedded {
@@ -33,9 +52,8 @@ impl Embedded {
             pipeline: store.pipeline(wake),
             store,
             shares_core: std::thread::available_parallelism().is_ok_and(|cores| cores.get() == 1),
-            drives: false,
+            driving: Driving::default(),
             submitted: false,
-            last_job: Instant::now(),
         }
     }
 }
@@ -47,12 +65,14 @@ impl Backend for Embedded {
     }
 
     fn flush(&mut self) {
-        if self.shares_core {
-            let (now, submitted) = (Instant::now(), std::mem::take(&mut self.submitted));
-            self.drives = now - self.last_job < DENSE && (submitted || self.drives);
-            self.last_job = if submitted { now } else { self.last_job };
+        if std::mem::take(&mut self.submitted) && self.shares_core {
+            self.driving.job(Instant::now());
         }
-        if self.drives { self.pipeline.drive(Duration::ZERO) } else { self.pipeline.flush() }
+        if self.driving.drives {
+            self.pipeline.drive(Duration::ZERO)
+        } else {
+            self.pipeline.flush()
+        }
     }
 
     fn drain(&mut self, out: &mut Vec<(u64, Done)>) {
@@ -60,10 +80,31 @@ impl Backend for Embedded {
     }
 
     fn arm(&mut self) -> bool {
-        !self.drives && self.pipeline.arm()
+        self.driving.idle(Instant::now());
+        !self.driving.drives && self.pipeline.arm()
     }
 
     fn wall(&self) -> UnixMillis {
         self.store.wall()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_idle_time_ends_driving() {
+        let (start, mut driving) = (Instant::now(), Driving::default());
+        let at = |micros| start + Duration::from_micros(micros);
+        driving.idle(at(0));
+        driving.job(at(1000));
+        assert!(!driving.drives);
+        driving.job(at(5000));
+        driving.idle(at(9000));
+        driving.idle(at(9200));
+        assert!(driving.drives);
+        driving.idle(at(9400));
+        assert!(!driving.drives);
     }
 }
