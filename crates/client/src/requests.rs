@@ -12,8 +12,7 @@ use crate::jobs::Request;
 use crate::mailbox::Mailbox;
 use crate::pending::Convert;
 use crate::{
-    Answer, Condition, Done, Error, Expiry, Job, Lookups, Outcome, Page, Pending, REQUEST_LIMIT,
-    Store, Write,
+    Condition, Done, Expiry, Job, Lookups, Outcome, Page, Pending, REQUEST_LIMIT, Store, Write,
 };
 
 /// The bounds on the time that a batch's answers get to reach the caller.
@@ -50,16 +49,16 @@ impl Store {
             }
             let now = clock::now();
             if self.shared().answer_locally(lookups, now) {
-                return Pending::ready(only_value(lookups));
+                return Pending::ready(lookups.take_only());
             }
             let mailbox = self.send(Job::Lookups(mem::take(lookups)), now.moment + REQUEST_LIMIT);
-            Pending::sent(mailbox, |done| only_value(&unwrap_done!(done, Lookups)), None)
+            Pending::sent(mailbox, |done| unwrap_done!(done, Lookups).take_only(), None)
         })
     }
 
     /// Reads a batch of keys, and ends after `within` at the latest. Each key has its own answer,
-    /// and one that was late is [`Answer::Unavailable`]. Only a key that is too long, or too many
-    /// keys, fail the whole batch.
+    /// and one that was late is [`Unavailable`](crate::Answer::Unavailable). Only a key that is too
+    /// long, or too many keys, fail the whole batch.
     ///
     /// ```no_run
     /// # use std::time::Duration;
@@ -166,14 +165,5 @@ impl Store {
         let request = Request { job, deadline, token: 0, mailbox: mailbox.clone() };
         self.shared().submit(iter::once(request));
         mailbox
-    }
-}
-
-#[inline]
-fn only_value(lookups: &Lookups) -> Result<Option<Vec<u8>>, Error> {
-    match lookups.answer(0) {
-        Answer::Value { value, .. } => Ok(Some(value.to_vec())),
-        Answer::Absent => Ok(None),
-        Answer::Unavailable(error) => Err(error),
     }
 }

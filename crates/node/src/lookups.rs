@@ -9,6 +9,8 @@ use hotshard_wire::prefetch::{claim, prefetch, prefetch_at};
 
 /// The most bytes to prefetch at once.
 const CLAIM: usize = 1024;
+/// A value this long is kept apart. In the one buffer, it would be copied each time that grew.
+const LARGE: usize = 4 << 10;
 
 /// What a lookup found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,10 +24,12 @@ pub enum Answer<'a> {
     Unavailable(Error),
 }
 
-/// Keys and their answers in one buffer. Clear it and fill it again to avoid allocating.
+/// Keys and their answers. Clear it and fill it again to avoid allocating, except for values of
+/// 4 KiB or more.
 #[derive(Clone, Debug, Default)]
 pub struct Lookups {
     bytes: Vec<u8>,
+    large: Vec<Vec<u8>>,
     items: Vec<Item>,
     open: usize,
     last_key_length: usize,
@@ -54,7 +58,12 @@ pub(crate) struct Asked {
 #[derive(Clone, Copy, Debug)]
 enum State {
     Open(Asked),
-    Value { at: usize, length: u32, expires: UnixMillis },
+    /// `at` is a place in `bytes`, or for a large value in `large`.
+    Value {
+        at: usize,
+        length: u32,
+        expires: UnixMillis,
+    },
     Absent,
     Failed(Error),
 }
@@ -89,6 +98,7 @@ impl Lookups {
     /// Forgets keys and answers, and keeps the memory.
     pub fn clear(&mut self) {
         self.bytes.clear();
+        self.large.clear();
         self.items.clear();
         (self.open, self.claimed) = (0, 0);
     }
@@ -123,7 +133,10 @@ impl Lookups {
             State::Failed(error) => Answer::Unavailable(error),
             State::Absent => Answer::Absent,
             State::Value { at, length, expires } => Answer::Value {
-                value: &self.bytes[at..][..length as usize],
+                value: match length as usize {
+                    LARGE.. => &self.large[at],
+                    length => &self.bytes[at..][..length],
+                },
                 expires: (expires.0 != 0).then_some(expires),
             },
         }
@@ -132,6 +145,21 @@ impl Lookups {
     /// The answers, in the order of the keys.
     pub fn answers(&self) -> impl ExactSizeIterator<Item = Answer<'_>> {
         (0..self.len()).map(|index| self.answer(index))
+    }
+
+    /// The answer for the only key. A large value is moved out, and the batch is left empty.
+    #[doc(hidden)]
+    #[inline]
+    pub fn take_only(&mut self) -> Result<Option<Vec<u8>>, Error> {
+        debug_assert_eq!(self.len(), 1);
+        let only = match self.answer(0) {
+            Answer::Value { value, .. } if value.len() < LARGE => Ok(Some(value.to_vec())),
+            Answer::Value { .. } => Ok(self.large.pop()),
+            Answer::Absent => Ok(None),
+            Answer::Unavailable(error) => Err(error),
+        };
+        self.clear();
+        only
     }
 
     /// Gives the key at `index` its answer.
@@ -144,8 +172,13 @@ impl Lookups {
             Answer::Absent => State::Absent,
             Answer::Unavailable(error) => State::Failed(error),
             Answer::Value { value, expires } => {
-                let at = self.bytes.len();
-                self.bytes.extend_from_slice(value);
+                let at = if value.len() >= LARGE {
+                    self.large.push(value.to_vec());
+                    self.large.len() - 1
+                } else {
+                    self.bytes.extend_from_slice(value);
+                    self.bytes.len() - value.len()
+                };
                 State::Value {
                     at,
                     length: value.len() as u32,
@@ -211,5 +244,26 @@ impl Lookups {
                 Fingerprint::of(self.key(index), settings.seed, settings.shards);
         }
         self.items[index].fingerprint
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_of_any_size_come_back_in_their_places() {
+        let values = [LARGE, 0, 3 * LARGE, LARGE - 1].map(|length| vec![length as u8 ^ 7; length]);
+        let answers = values.each_ref().map(|value| Answer::Value { value, expires: None });
+        let mut lookups = Lookups::new();
+        answers.iter().for_each(|_| lookups.push(b"key").unwrap());
+        (0..answers.len()).rev().for_each(|index| lookups.set(index, answers[index]));
+        assert!(lookups.answers().eq(answers));
+        lookups.clear();
+        for (value, answer) in values.iter().zip(answers) {
+            lookups.push(b"key").unwrap();
+            lookups.set(0, answer);
+            assert_eq!(lookups.take_only(), Ok(Some(value.clone())));
+        }
     }
 }
