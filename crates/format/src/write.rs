@@ -112,11 +112,17 @@ pub enum Error {
 }
 
 /// Reads a counter: a decimal `i64` in its one shortest spelling.
+#[inline]
 pub fn parse_counter(bytes: &[u8]) -> Option<i64> {
+    // Summed below zero, where there is room for one more.
+    let negated = |digits: &[u8]| {
+        digits.iter().try_fold(0i64, |sum, &digit| {
+            sum.checked_mul(10)?.checked_sub(char::from(digit).to_digit(10)?.into())
+        })
+    };
     match bytes {
-        [b'0'] | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] => {
-            std::str::from_utf8(bytes).ok()?.parse().ok()
-        }
+        [b'0'] | [b'1'..=b'9', ..] => negated(bytes)?.checked_neg(),
+        [b'-', b'1'..=b'9', ..] => negated(&bytes[1..]),
         _ => None,
     }
 }
