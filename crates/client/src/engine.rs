@@ -119,7 +119,7 @@ impl Engine {
     fn turn(&mut self, start: Moment) -> Moment {
         self.outputs.links.serve(&self.events, &mut self.node, start);
         let now = clock::now();
-        while let Some((ticket, job, deadline)) = self.outputs.jobs.start_next() {
+        while let Some((ticket, job, deadline)) = self.outputs.jobs.start_next(now.moment) {
             self.node.submit(ticket, job, deadline, now);
         }
         self.node_due = self.node.poll(clock::now(), &mut self.outputs);

@@ -2,13 +2,24 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_format::write::Error;
+use hotshard_format::write::{Condition, Error, Write};
 use hotshard_node::{Done, Job, Lookups, Ticket};
 use slab::Slab;
 
 use crate::mailbox::Mailbox;
+
+/// Writes with this many bytes of values take turns, since a caller makes them faster than any
+/// network takes them, and the node would refuse a burst.
+const LARGE: usize = 64 << 10;
+/// The most bytes of large writes that the node has, and that wait for their turn.
+const MOST_RUNNING: usize = 64 << 20;
+const MOST_HELD: usize = 1 << 30;
+/// The longest wait for a turn, and the time that a write must have left after it.
+const HOLD: Duration = Duration::from_secs(1);
+const LEFT: Duration = Duration::from_millis(500);
 
 /// A job on its way to the engine.
 pub(crate) struct Request {
@@ -19,6 +30,17 @@ pub(crate) struct Request {
 }
 
 impl Request {
+    /// The bytes of its values if it is a large write, or else zero.
+    #[inline]
+    fn large_bytes(&self) -> usize {
+        let Job::Write { write: Write::Put { value, condition, .. }, .. } = &self.job else {
+            return 0;
+        };
+        let bytes =
+            value.len() + if let Condition::Equals(old) = condition { old.len() } else { 0 };
+        if bytes >= LARGE { bytes } else { 0 }
+    }
+
     /// Ends a request that the node never saw.
     pub fn refuse(self, write_error: Error) {
         self.mailbox.deliver([(self.token, refuse(self.job, write_error))]);
@@ -69,6 +91,7 @@ impl Kind {
 
 struct Running {
     kind: Kind,
+    large_bytes: usize,
     token: u64,
     mailbox: Arc<Mailbox>,
 }
@@ -78,20 +101,56 @@ struct Running {
 pub(crate) struct Jobs {
     /// Taken from the callers and not yet given to the node.
     pub arrived: VecDeque<Request>,
+    /// Large writes that wait for their turn, each with the end of its wait.
+    held: VecDeque<(Request, Moment)>,
+    held_bytes: usize,
     running: Slab<Running>,
+    running_bytes: usize,
     finished: Vec<(Running, Done)>,
 }
 
 impl Jobs {
-    /// Gives the next job that arrived its ticket.
-    pub fn start_next(&mut self) -> Option<(Ticket, Job, Moment)> {
-        let Request { job, deadline, token, mailbox } = self.arrived.pop_front()?;
-        let key = self.running.insert(Running { kind: Kind::of(&job), token, mailbox });
-        Some((Ticket(key as u64), job, deadline))
+    /// Gives the next job that may start its ticket.
+    pub fn start_next(&mut self, now: Moment) -> Option<(Ticket, Job, Moment)> {
+        let request = self.next_held(now).or_else(|| self.next_arrived(now))?;
+        let large_bytes = request.large_bytes();
+        let Request { job, deadline, token, mailbox } = request;
+        self.running_bytes += large_bytes;
+        let running = Running { kind: Kind::of(&job), large_bytes, token, mailbox };
+        Some((Ticket(self.running.insert(running) as u64), job, deadline))
+    }
+
+    /// Also refuses the writes that have waited in vain.
+    #[inline]
+    fn next_held(&mut self, now: Moment) -> Option<Request> {
+        let has_room = self.running_bytes < MOST_RUNNING;
+        loop {
+            let (request, until) = self.held.pop_front_if(|(_, end)| has_room || *end <= now)?;
+            self.held_bytes -= request.large_bytes();
+            if now < until {
+                return Some(request);
+            }
+            request.refuse(Error::TryAgain);
+        }
+    }
+
+    #[inline]
+    fn next_arrived(&mut self, now: Moment) -> Option<Request> {
+        loop {
+            let request = self.arrived.pop_front()?;
+            let bytes = if self.running_bytes < MOST_RUNNING { 0 } else { request.large_bytes() };
+            if bytes == 0 || self.held_bytes >= MOST_HELD || request.deadline < now + HOLD + LEFT {
+                return Some(request);
+            }
+            self.held_bytes += bytes;
+            self.held.push_back((request, now + HOLD));
+        }
     }
 
     pub fn finish(&mut self, ticket: Ticket, done: Done) {
-        self.finished.push((self.running.remove(ticket.0 as usize), done));
+        let running = self.running.remove(ticket.0 as usize);
+        self.running_bytes -= running.large_bytes;
+        self.finished.push((running, done));
     }
 
     /// Delivers the finished jobs, with one lock and at most one wake-up for each mailbox.
@@ -107,11 +166,49 @@ impl Jobs {
 
     /// Ends every job, because the node is gone.
     pub fn abandon(&mut self) {
-        self.arrived.drain(..).for_each(|request| request.refuse(Error::Unknown));
+        let held = self.held.drain(..).map(|(request, _)| request);
+        held.chain(self.arrived.drain(..)).for_each(|request| request.refuse(Error::Unknown));
         for job in self.running.drain() {
             let done = job.kind.failure(Error::Unknown);
             self.finished.push((job, done));
         }
         self.hand_back();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use hotshard_format::write::{Expiry, Outcome};
+
+    use super::*;
+
+    #[test]
+    fn large_writes_take_turns_and_hold_up_nothing_else() {
+        let (mut jobs, mailbox, start) = (Jobs::default(), Arc::<Mailbox>::default(), Moment(0));
+        let put = |bytes, within| {
+            let (value, condition, expiry) = (vec![0; bytes], Condition::Always, Expiry::Never);
+            let write = Write::Put { value, condition, expiry, return_old: false };
+            let job = Job::Write { key: Vec::new(), write };
+            Request { job, deadline: start + within, token: 0, mailbox: mailbox.clone() }
+        };
+        let started = |jobs: &mut Jobs, now| {
+            iter::from_fn(|| jobs.start_next(now)).map(|(ticket, ..)| ticket).collect::<Vec<_>>()
+        };
+        jobs.arrived.extend((0..70).map(|_| put(1 << 20, HOLD + LEFT)));
+        let first = started(&mut jobs, start);
+        assert_eq!(first.len(), 64);
+        jobs.finish(first[0], Done::Write(Ok(Outcome::default())));
+        assert_eq!(started(&mut jobs, start).len(), 1);
+
+        jobs.arrived.extend([put(LARGE - 1, HOLD + LEFT), put(LARGE, HOLD)]);
+        assert_eq!(started(&mut jobs, start).len(), 2);
+
+        assert_eq!(started(&mut jobs, start + HOLD), []);
+        let mut ends = Vec::new();
+        mailbox.drain(&mut ends);
+        assert!(ends.iter().all(|(_, end)| matches!(end, Done::Write(Err(Error::TryAgain)))));
+        assert_eq!((ends.len(), jobs.held_bytes), (5, 0));
     }
 }
