@@ -7,8 +7,8 @@ use hotshard_client::Done;
 
 use crate::backend::Backend;
 use crate::commands::{Context, Facts, Session};
-use crate::input::Input;
-use crate::limits::{LINGER, MAX_UNREAD, PATIENCE, STRANGER_BYTES};
+use crate::input::{Input, MAX_READ};
+use crate::limits::{LINGER, MAX_UNREAD, PATIENCE, STRANGER_BYTES, STUCK};
 use crate::replies::Replies;
 use crate::resp::{Parsed, Parser};
 use crate::schedule::{Schedule, Spares};
@@ -50,6 +50,8 @@ pub struct Connection {
     deaf: bool,
     /// Whether the input holds no whole command.
     starved: bool,
+    /// How many more bytes it may read although it can take no command.
+    read_ahead: usize,
     waiting: Waiting,
     /// When it last was authenticated, or else opened.
     trusted_at: Instant,
@@ -75,6 +77,7 @@ impl Connection {
             exhausted: false,
             deaf: false,
             starved: true,
+            read_ahead: 0,
             waiting: Waiting::default(),
             trusted_at: now,
             read_at: now,
@@ -174,6 +177,17 @@ impl Connection {
         .find_map(|(applies, since, what)| (applies && now - since > PATIENCE).then_some(what))
     }
 
+    /// Takes all of `room` to read ahead, if the client may be stuck. Returns whether it did.
+    pub fn claim_room(&mut self, room: &mut usize, now: Instant) -> bool {
+        let is_stuck = self.readable
+            && !self.exhausted
+            && !self.session.stranger
+            && !self.can_buffer_replies()
+            && now - self.written_at >= STUCK;
+        self.read_ahead = if is_stuck { std::mem::take(room) } else { 0 };
+        self.read_ahead > 0
+    }
+
     /// The bytes of its unread commands and unsent replies.
     pub fn buffered(&self) -> usize {
         self.input.len() + self.replies.held()
@@ -194,7 +208,8 @@ impl Connection {
     }
 
     fn wants_bytes(&self) -> bool {
-        self.readable && !self.exhausted && (self.starved || self.session.ending)
+        let reads_ahead = self.read_ahead >= MAX_READ;
+        self.readable && !self.exhausted && (self.starved || self.session.ending || reads_ahead)
     }
 
     fn wants_commands(&self) -> bool {
@@ -214,6 +229,7 @@ impl Connection {
             Ok(0) => self.exhausted = true,
             Ok(count) => {
                 self.input.fill(count);
+                self.read_ahead = self.read_ahead.saturating_sub(count);
                 stats.bytes_in += count as u64;
                 self.readable = count == asked || self.hung_up || !self.stream.short_read_empties();
                 (self.starved, self.read_at) = (false, now);
@@ -277,7 +293,7 @@ impl Connection {
             Ok(count) => {
                 self.replies.mark_sent(count);
                 stats.bytes_out += count as u64;
-                self.written_at = now;
+                (self.written_at, self.read_ahead) = (now, 0);
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}

@@ -222,6 +222,14 @@ impl<B: Backend> EventLoop<B> {
             self.shared.stats.dropped += 1;
             buffered = buffered.saturating_sub(bytes);
         }
+        let mut room = MAX_BUFFERED.saturating_sub(buffered);
+        let mut claimant = None;
+        for (&id, connection) in &mut self.connections {
+            claimant = connection.claim_room(&mut room, now).then_some(id).or(claimant);
+        }
+        if let Some(id) = claimant {
+            self.list(id);
+        }
         self.shared.stats.buffered_bytes = buffered as u64;
         self.shared.stats.clients = self.connections.len() as u64;
         if let Ok(mut published) = self.mailbox.stats.try_lock() {

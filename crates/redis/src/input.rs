@@ -2,8 +2,9 @@
 
 /// The first size of the buffer.
 const SMALL: usize = 4 << 10;
-/// The size that it grows to when reads keep filling it. Only a long command takes it further.
-const USUAL: usize = 128 << 10;
+/// The size that it grows to when reads keep filling it. Only a long command, or reading
+/// ahead, takes it further.
+pub const MAX_READ: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct Input {
@@ -29,11 +30,11 @@ impl Input {
     pub fn room(&mut self) -> &mut [u8] {
         let was_full = self.end == self.bytes.len();
         self.compact();
-        if self.end == self.bytes.len() || (was_full && self.bytes.len() < USUAL) {
-            let more = self.bytes.len().clamp(SMALL, USUAL);
+        if self.end == self.bytes.len() || (was_full && self.bytes.len() < MAX_READ) {
+            let more = self.bytes.len().clamp(SMALL, MAX_READ);
             self.bytes.resize(self.bytes.len() + more, 0);
         }
-        let limit = self.bytes.len().min(self.end + USUAL);
+        let limit = self.bytes.len().min(self.end + MAX_READ);
         &mut self.bytes[self.end..limit]
     }
 
@@ -44,7 +45,7 @@ impl Input {
 
     /// Gives back memory that a long command took.
     pub fn shrink(&mut self) {
-        let needed = USUAL.max(2 * self.len());
+        let needed = MAX_READ.max(2 * self.len());
         if self.bytes.len() > needed {
             self.compact();
             self.bytes.truncate(needed);

@@ -24,6 +24,9 @@ pub const MAX_UNREAD: usize = 128 << 20;
 /// The buffers of all connections together. Beyond it, those with the largest are closed.
 pub const MAX_BUFFERED: usize = 512 << 20;
 
+/// A client that leaves a full buffer of replies untouched for this long may be stuck in sending
+/// the rest of its pipeline. That is then read ahead, as far as `MAX_BUFFERED` allows.
+pub const STUCK: Duration = Duration::from_millis(200);
 /// How long a client may take to authenticate, pause inside a command, or leave a full buffer of
 /// replies untouched.
 pub const PATIENCE: Duration = Duration::from_secs(10);

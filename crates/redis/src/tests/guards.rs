@@ -169,6 +169,16 @@ fn a_client_may_send_a_long_pipeline_before_it_reads() {
 }
 
 #[test]
+fn a_client_may_go_on_sending_when_its_replies_fill_their_buffer() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    let (word, count) = ("w".repeat(MAX_VALUE), MAX_UNREAD / MAX_VALUE + 64);
+    let echo = encode(&["ECHO", &word]);
+    (0..count).for_each(|_| _ = client.send(&echo));
+    assert!((0..count).all(|_| client.reply() == word));
+}
+
+#[test]
 fn nothing_runs_before_the_password() {
     let rig = with_password();
     let mut client = rig.client();
