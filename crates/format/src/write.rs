@@ -126,3 +126,16 @@ pub fn parse_counter(bytes: &[u8]) -> Option<i64> {
         _ => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn a_counter_is_what_prints_as_itself(text in "[-+]?(922337203685477580)?[0-9a ]{0,3}") {
+            let expected = text.parse::<i64>().ok().filter(|number| number.to_string() == text);
+            assert_eq!(parse_counter(text.as_bytes()), expected);
+        }
+    }
+}
