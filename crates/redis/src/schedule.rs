@@ -14,10 +14,11 @@ use hotshard_client::{Answer, Done, Error, Job, Lookups, Outcome, Page, REQUEST_
 
 use crate::merge;
 
-/// The weight of the jobs that may run, or hold their results, at once.
-const WINDOW: usize = 2048;
-/// A key weighs one, and one more for each this many bytes of its value.
-const WEIGHT_BYTES: usize = 8 << 10;
+/// The weight of the jobs that may run, or hold their results, at once. It lets one connection fill
+/// the thread, at 2M lookups a second, with a round trip of 2 ms.
+const WINDOW: usize = 4096;
+/// A lookup weighs one and a write two, and each one more for this many bytes of its value.
+const WEIGHT_BYTES: usize = 4 << 10;
 /// The most keys in a batch of lookups.
 const BATCH_KEYS: usize = 128;
 /// The most keys looked up at once before any value's size is known. Each may bring 1 MiB.
@@ -138,7 +139,7 @@ impl Schedule {
         let bytes = if let Write::Put { value, .. } = &write { value.len() } else { 0 };
         let kind = Kind::Write { hash, group: Vec::new(), alone: false };
         let job = Job::Write { key: key.to_vec(), write };
-        self.push(job, kind, deadline, 1 + bytes / WEIGHT_BYTES, blockers);
+        self.push(job, kind, deadline, 2 + bytes / WEIGHT_BYTES, blockers);
     }
 
     /// Adds a scan or a count. It touches every key, so it weighs more than the window: it starts

@@ -57,6 +57,18 @@ fn only_commands_that_conflict_wait() {
 }
 
 #[test]
+fn one_connection_keeps_thousands_of_lookups_in_flight() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    assert_eq!(client.ask("GET a"), "nil");
+    rig.state().paused = true;
+    client.send("GET a\n".repeat(5000));
+    rig.until(|rig| rig.state().lookups > 4000);
+    rig.state().paused = false;
+    assert!(client.replies(5000).iter().all(|reply| reply == "nil"));
+}
+
+#[test]
 fn writes_in_line_for_one_key_share_jobs() {
     let rig = Rig::new();
     let mut client = rig.client();
