@@ -70,7 +70,7 @@ pub fn all() -> Vec<Case> {
         read("STRLEN", NewValues, Library::None, Each(&["STRLEN", "K"])),
         read("TYPE", NewValues, Library::None, Each(&["TYPE", "K"])),
         read("TTL", NewValues, Library::None, Each(&["TTL", "K"])),
-        read("get, hot", HotValues, Library::Get, Each(&["GET", "K"])),
+        read("hot get", HotValues, Library::Get, Each(&["GET", "K"])),
         write("put", Values, |v| put(v, Always, Never, false), &["SET", "K", "V"]),
         read("MSET", Values, Library::None, All(&["MSET"], &["K", "V"])),
         write(
