@@ -167,7 +167,7 @@ fn drift_is_told_from_a_stale_read(dir: &Path) {
         for event in part["offered"]["events"].as_array_mut().unwrap() {
             ["began", "acknowledged"].iter().for_each(|field| add(&mut event[field], 500_000));
         }
-        for offset in part["clocks"].as_array_mut().unwrap() {
+        for offset in part["clocks"].as_array_mut().unwrap().iter_mut().filter(|it| !it.is_null()) {
             ["least", "most"].iter().for_each(|field| add(&mut offset[field], -500_000));
         }
     };
@@ -178,11 +178,14 @@ fn drift_is_told_from_a_stale_read(dir: &Path) {
     let events = first["runs"][0][0]["offered"]["events"].as_array().unwrap();
     let is_increment = |it: &&Value| it["acknowledged"].is_u64() && it["seen"]["Count"].is_u64();
     let mut read = events.iter().find(is_increment).unwrap().clone();
-    let bounds = |file: &Value, end: &str| -> Vec<i64> {
+    let bounds = |file: &Value, end: &str| -> Vec<Option<i64>> {
         let clocks = file["runs"][0][0]["clocks"].as_array().unwrap();
-        clocks.iter().map(|offset| offset[end].as_i64().unwrap()).collect()
+        clocks.iter().map(|offset| offset[end].as_i64()).collect()
     };
-    let gaps = bounds(&first, "most").into_iter().zip(bounds(&second, "least")).map(|(a, b)| a - b);
+    let gaps = bounds(&first, "most")
+        .into_iter()
+        .zip(bounds(&second, "least"))
+        .filter_map(|(a, b)| Some(a? - b?));
     read["began"] = read["acknowledged"].take();
     add(&mut read["began"], gaps.max().unwrap() + 1000);
     add(&mut read["seen"]["Count"], -1);
