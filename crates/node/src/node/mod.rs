@@ -190,7 +190,7 @@ impl Node {
     /// Runs the timers and gives out all output. Returns when to call it again at the latest.
     pub fn poll(&mut self, now: Now, io: &mut impl Io) -> Moment {
         self.set_time(now);
-        self.origin.poll(&mut self.ctx);
+        self.origin.poll(&mut self.ctx, self.life.steward.behind);
         let held = self.lap_held_until();
         if self.lap == 0 && held.is_none() {
             self.begin_lap(io);
@@ -203,7 +203,7 @@ impl Node {
         }
         self.origin.done.drain(..).for_each(|(ticket, done)| io.complete(ticket, done));
         if let Some(until) = held {
-            return until;
+            return if self.origin.can_start() { self.ctx.now } else { until };
         }
         let whole_lap = self.lap == 0;
         self.send_some(io);

@@ -11,6 +11,8 @@ use crate::pace::Every;
 const WINDOW: usize = 8192;
 /// The window for a while after jobs were held back, so that the backlog leaves room for lookups.
 const NARROW: (usize, Duration) = (512, Duration::from_millis(500));
+/// The weight that one poll may start however far behind the node's steward is.
+const LEAST_QUOTA: usize = 256;
 /// Work stops counting against the window after one to two of these, so that a stalled shard does
 /// not hold up the others.
 const AGE: Duration = Duration::from_millis(10);
@@ -26,6 +28,21 @@ pub struct Pass {
     weight: usize,
     /// The period in which it started.
     started: Option<u64>,
+}
+
+/// The weight that one poll may start. It shrinks while the node's steward is behind.
+///
+/// Every batch in the cluster needs this node's shards, and only its own callers need its jobs. Long
+/// polls for those would starve the steward's writes and its cleaner, and so stop all puts.
+#[derive(Debug, Default)]
+pub struct Quota(usize);
+
+impl Quota {
+    /// The next poll's, for each class. Puts get less, since they make work for a cleaner too.
+    pub fn next(&mut self, behind: bool) -> [usize; 2] {
+        self.0 = if behind { self.0 / 2 } else { self.0 + self.0 / 4 }.clamp(LEAST_QUOTA, WINDOW);
+        [self.0, self.0 / 2]
+    }
 }
 
 /// The queue and the limits of one class of jobs.
@@ -90,10 +107,12 @@ impl Admission {
         !self.waiting.is_empty() && has_room && !self.held_back
     }
 
-    pub fn start(&mut self, pass: &mut Pass) {
+    /// Returns the job's weight.
+    pub fn start(&mut self, pass: &mut Pass) -> usize {
         self.young[0] += pass.weight;
         self.started += pass.weight;
         pass.started = Some(self.period);
+        pass.weight
     }
 
     pub fn finish(&mut self, pass: Pass) {
@@ -130,6 +149,14 @@ mod tests {
         assert_eq!(admission.next(Moment(20 * MS)), Some(2));
         admission.finish(stalled);
         assert_eq!((admission.total, admission.young), (1, [0, 0]));
+    }
+
+    #[test]
+    fn polls_start_less_while_the_steward_is_behind_and_then_recover() {
+        let mut quota = Quota(WINDOW);
+        let behind: Vec<_> = (0..6).map(|_| quota.next(true)[0]).collect();
+        assert_eq!(behind, [4096, 2048, 1024, 512, LEAST_QUOTA, LEAST_QUOTA]);
+        assert_eq!((0..20).map(|_| quota.next(false)).max(), Some([WINDOW, WINDOW / 2]));
     }
 
     #[test]

@@ -20,7 +20,7 @@ use hotshard_format::{MAX_KEY, MAX_VALUE};
 use hotshard_map::Space;
 use rustc_hash::FxHashMap;
 
-use self::admission::{Admission, Pass};
+use self::admission::{Admission, Pass, Quota};
 use self::orphans::Orphans;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
@@ -68,6 +68,7 @@ pub struct Origin {
     last_job: u64,
     /// For jobs that need no space in the pool, and for those that may.
     admissions: [Admission; 2],
+    quota: Quota,
     /// No job's deadline comes before this.
     next_deadline: Moment,
     soon: Vec<RequestId>,
@@ -137,7 +138,8 @@ impl Origin {
         }
     }
 
-    pub fn poll(&mut self, ctx: &mut Context) {
+    /// `behind` says that this node's steward left writes or relocations undone in the last poll.
+    pub fn poll(&mut self, ctx: &mut Context, behind: bool) {
         if ctx.now >= self.next_deadline {
             self.expire(ctx);
         }
@@ -146,9 +148,11 @@ impl Origin {
         others.hold_back(ctx.pool.is_congested(ctx.now), false, ctx.now);
         let shared = others.is_busy_and_prompt(ctx.now);
         stores.hold_back(ctx.map.globals.space == Space::Tight, shared, ctx.now);
-        for class in 0..self.admissions.len() {
-            while let Some(id) = self.admissions[class].next(ctx.now) {
-                self.start(ctx, id);
+        for (class, mut left) in self.quota.next(behind).into_iter().enumerate() {
+            while left > 0
+                && let Some(id) = self.admissions[class].next(ctx.now)
+            {
+                left = left.saturating_sub(self.start(ctx, id));
             }
         }
         if !self.soon.is_empty() && ctx.now >= self.soon_at {
@@ -176,9 +180,10 @@ impl Origin {
         self.unpark.reset();
     }
 
-    fn start(&mut self, ctx: &mut Context, id: u64) {
-        let Some(running) = self.jobs.get_mut(id) else { return };
-        self.admissions[running.work.class()].start(&mut running.pass);
+    /// Returns the job's weight.
+    fn start(&mut self, ctx: &mut Context, id: u64) -> usize {
+        let Some(running) = self.jobs.get_mut(id) else { return 0 };
+        let weight = self.admissions[running.work.class()].start(&mut running.pass);
         match &mut running.work {
             Work::Lookups(lookups) => {
                 for part in 0..lookups.len() {
@@ -190,6 +195,7 @@ impl Origin {
             }
             Work::Write(_) | Work::Scan(_) => self.send(ctx, request_of(id, 0)),
         }
+        weight
     }
 
     /// Sends one part of a job, or parks it.

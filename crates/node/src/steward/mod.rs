@@ -110,6 +110,8 @@ pub struct Steward {
     sketch: Sketch,
     hottest: Hottest,
     lanes: Lanes,
+    /// More lanes were ready than the last poll advanced.
+    pub behind: bool,
     unstall: Every,
     line: Line,
     log: Log,
@@ -238,6 +240,7 @@ impl Steward {
             }
             stride.iter().for_each(|&of| self.advance(ctx, of));
         }
+        self.behind = !self.lanes.ready.is_empty();
     }
 
     /// Does the background work, serves, and appends.
