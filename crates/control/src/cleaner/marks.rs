@@ -20,6 +20,9 @@ const EARLY: f64 = 1.25;
 const CATCH_UP: f64 = 0.9;
 /// The share of the headroom that a round's relocations may take. It is below [`ROUND_SHARE`].
 const MOVED_SHARE: f64 = 0.6;
+/// The same for repair. Clients get what is left of the round's share, so the pace is about twice
+/// theirs at this share, and nine times theirs at [`MOVED_SHARE`]. Only a lack of space is worth that.
+const REPAIRED_SHARE: f64 = 0.45;
 const SAMPLE: Duration = Duration::from_millis(250);
 
 /// Segments that clients' writes fill each second. Allocations would be a poor guide: they come in
@@ -61,8 +64,9 @@ pub(super) struct Marks {
     /// How many segments a round frees. One that begins at the low mark may use somewhat more, so
     /// under load the free space stays below that mark, and rounds follow each other with no rest.
     pub batch: f64,
-    /// The most live data that a round may have to move.
+    /// The most live data that a round may have to move, and the most that repair may bring it to.
     pub budget: f64,
+    pub repair_budget: f64,
 }
 
 impl Marks {
@@ -72,11 +76,13 @@ impl Marks {
                 .map(|count| count as f64);
         let (least, most) = (capacity * LEAD_SHARES.0, capacity * LEAD_SHARES.1);
         let lead = (demand.rate * LEAD_SECONDS).clamp(least, most).max(1.0);
-        let room = (headroom.min(most) * MOVED_SHARE).max((free.min(reserve) - deep) / 2.0);
         // Even with nothing to allocate, the members' open segments have some room.
-        let budget = room.max(if free > deep { 1.0 } else { 0.25 });
+        let room = ((free.min(reserve) - deep) / 2.0).max(if free > deep { 1.0 } else { 0.25 });
+        let [budget, repair_budget] =
+            [MOVED_SHARE, REPAIRED_SHARE].map(|share| (headroom.min(most) * share).max(room));
         let floor = reserve + (capacity / 24.0).max(1.0);
         let batch = (lead * ROUND_SHARE).min((headroom * CATCH_UP).max(reserve - deep)).max(1.0);
-        Self { free: supply.soon_free as f64, floor, low: reserve + lead * EARLY, batch, budget }
+        let low = reserve + lead * EARLY;
+        Self { free: supply.soon_free as f64, floor, low, batch, budget, repair_budget }
     }
 }

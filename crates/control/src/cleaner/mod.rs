@@ -268,7 +268,7 @@ impl Cleaner {
         }
         // Every other try after a stuck round frees only what needs no moving.
         if self.abandoned % 2 == 1 {
-            marks.budget = 0.0;
+            (marks.budget, marks.repair_budget) = (0.0, 0.0);
         }
 
         let findings = self.findings.as_ref().map(|(_, findings)| findings);

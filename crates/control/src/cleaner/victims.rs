@@ -99,8 +99,8 @@ impl Selection {
     /// takes more to make room for that, and leaves it a part of the budget.
     pub fn pick_for_space(&mut self, all: &[Candidate], marks: Marks, dense: f64, repair: bool) {
         let (extra, budget) = match repair && marks.free > marks.floor {
-            true => (marks.budget, marks.budget / 2.0),
-            false if repair => (marks.budget, marks.budget),
+            true => (marks.repair_budget, marks.repair_budget / 2.0),
+            false if repair => (marks.repair_budget, marks.budget),
             false => (0.0, marks.budget),
         };
         let wanted = marks.batch + extra - (marks.free - marks.low).max(0.0);
@@ -119,7 +119,7 @@ impl Selection {
     ) {
         for each in short {
             if each.gain() >= 0.0 || marks.free + self.gain + each.gain() >= marks.floor {
-                self.offer(each, marks.budget);
+                self.offer(each, marks.repair_budget);
             }
         }
     }
@@ -155,7 +155,8 @@ mod tests {
             frees: 1.0,
         };
         let all: Vec<_> = (0..).zip([0.0, 0.0, 0.0, 0.001, 0.2]).map(candidate).collect();
-        let marks = Marks { free: 10.0, floor: 5.0, low: 11.0, batch: 2.0, budget: 2.0 };
+        let (budget, repair_budget) = (2.0, 1.5);
+        let marks = Marks { free: 10.0, floor: 5.0, low: 11.0, batch: 2.0, budget, repair_budget };
         let mut selection = Selection::default();
         selection.pick_for_space(&all, marks, 0.9, false);
         assert!(selection.victims.into_keys().eq((0..4).map(SegmentId)));
