@@ -9,6 +9,7 @@ use hotshard_map::{Counters, Map, Proposal, Shard, Span, Survey};
 use hotshard_wire::prefetch::prefetch_whole;
 
 use crate::Config;
+use crate::density::Density;
 use crate::peers::Peers;
 use crate::pool::{Pool, Reader, Unreadable};
 
@@ -32,6 +33,7 @@ pub struct Context {
     pub proposals: Vec<Proposal>,
     pub surveys: Vec<Survey>,
     pub counters: Counters,
+    pub density: Density,
     /// The earliest time that any part asked for in this poll.
     pub wake: Moment,
 }
@@ -53,6 +55,7 @@ impl Context {
             proposals: Vec::new(),
             surveys: Vec::new(),
             counters: Counters::default(),
+            density: Density::default(),
             wake: Moment::NEVER,
         }
     }

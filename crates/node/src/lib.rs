@@ -9,6 +9,7 @@ mod config;
 mod context;
 mod coordinators;
 mod copies;
+mod density;
 mod departure;
 mod dial;
 mod io;

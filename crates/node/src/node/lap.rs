@@ -11,34 +11,14 @@
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_map::Counters;
 
 use super::Node;
 use crate::{Io, Tuning};
 
 /// The most frames sent in one poll.
 const FRAMES: usize = 4;
-/// While a node sends more frames a second than this, they take much of its time. If as many lookups
-/// want that time, verbs that none waits for leave on a link at most once in `UNHURRIED`.
-const DENSE: u64 = 40_000;
+/// While a node sends densely, verbs that no lookup waits for leave on a link at most this often.
 const UNHURRIED: Duration = Duration::from_micros(500);
-
-/// Whether the node sends densely.
-#[derive(Default)]
-pub struct Density {
-    sampled: (Moment, u64, u64),
-    dense: bool,
-}
-
-impl Density {
-    pub fn sample(&mut self, now: Moment, counters: &Counters) {
-        let frames = counters.peer_frames + counters.pool_frames;
-        let lookups = counters.lookups_served + counters.lookups_owner + counters.lookups_direct;
-        let before = std::mem::replace(&mut self.sampled, (now, frames, lookups));
-        let fewer = (frames - before.1).min(lookups - before.2);
-        self.dense = fewer * 1_000_000 > DENSE * (now - before.0).as_micros() as u64;
-    }
-}
 
 impl Node {
     /// When the next lap may begin, if that is not yet.
@@ -56,7 +36,7 @@ impl Node {
                 return;
             }
             sent += usize::from(match self.lap.checked_sub(servers) {
-                None => match ctx.pool.may_wait_since(self.lap).filter(|_| self.density.dense) {
+                None => match ctx.pool.may_wait_since(self.lap).filter(|_| ctx.density.is_dense()) {
                     Some(since) if ctx.now < since + UNHURRIED => {
                         ctx.wake_at(since + UNHURRIED);
                         false
@@ -68,21 +48,5 @@ impl Node {
             self.lap += 1;
         }
         self.lap = 0;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn writes_are_held_back_only_for_the_sake_of_lookups() {
-        let (mut density, mut counters) = (Density::default(), Counters::default());
-        counters.pool_frames += 500;
-        density.sample(Moment(5_000_000), &counters);
-        assert!(!density.dense);
-        (counters.pool_frames, counters.lookups_served) = (1000, 500);
-        density.sample(Moment(10_000_000), &counters);
-        assert!(density.dense);
     }
 }

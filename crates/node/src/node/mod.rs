@@ -15,7 +15,6 @@ use hotshard_format::time::{Moment, Now};
 use hotshard_map::Map;
 use hotshard_wire::{Identity, Role};
 
-use self::lap::Density;
 use self::report::Reporter;
 use crate::context::Context;
 use crate::coordinators::Coordinators;
@@ -64,7 +63,6 @@ pub struct Node {
     /// The next link to send on, or zero between laps.
     lap: usize,
     lap_began: Moment,
-    density: Density,
     own_frames: Vec<u8>,
     /// The slots in the frame that is being read.
     found: Vec<(RequestId, Slot)>,
@@ -88,7 +86,6 @@ impl Node {
             tick: Every::default(),
             lap: 0,
             lap_began: Moment::default(),
-            density: Density::default(),
             own_frames: Vec::new(),
             found: Vec::new(),
         }
@@ -257,7 +254,7 @@ impl Node {
         if ctx.now - self.copies_used < KEEP_COPIES_LEASED && self.departure.takes_jobs() {
             ctx.peers.renew(ctx.now, |seat| self.sharer.holds_copies_of(seat));
         }
-        self.density.sample(ctx.now, &ctx.counters);
+        ctx.density.sample(ctx.now, &ctx.counters);
         self.sharer.age(ctx.now, steward.copy_budget);
         self.life.sweeper.poll(ctx);
     }

@@ -80,7 +80,14 @@ impl Asker {
             Ok(outcome) => Message::Written(self.request, Cow::Owned(outcome)),
             Err(error) => Message::Failed(self.request, error),
         };
-        ctx.peers.send(self.peer, &message);
+        let Some(session) = ctx.peers.session(self.peer) else { return };
+        // Writes have more time than lookups, and a frame of its own would cost the origin too.
+        if ctx.density.is_dense() && self.peer.incarnation != ctx.me {
+            let due = session.ride(ctx.now);
+            session.push(&message, due);
+        } else {
+            session.send(&message);
+        }
     }
 
     fn turn_away(self, ctx: &mut Context, why: Unreadable) {
