@@ -8,7 +8,7 @@ mod victims;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::ids::{MapVersion, SegmentId};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_format::time::REQUEST_LIMIT;
 use hotshard_map::{Counters, Map, Space, Survey};
 use tracing::warn;
@@ -113,11 +113,11 @@ impl Cleaner {
         }
     }
 
-    pub fn surveyed(&mut self, survey: &Survey) {
+    pub fn surveyed(&mut self, from: Incarnation, survey: &Survey) {
         let finished = self.findings.as_mut().map(|(_, findings)| findings);
         let mut both = self.gathering.iter_mut().chain(finished);
         if let Some(findings) = both.find(|findings| findings.round == survey.round) {
-            findings.add(survey);
+            findings.add(from, survey);
         }
     }
 

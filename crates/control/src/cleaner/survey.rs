@@ -1,6 +1,6 @@
 //! What the stewards' walks have found.
 
-use hotshard_format::ids::{MapVersion, SegmentId};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_map::Survey;
 
 use crate::state::{Kind, State};
@@ -11,6 +11,8 @@ pub(super) struct Findings {
     pub round: MapVersion,
     /// By segment id.
     live: Vec<u32>,
+    /// By segment id: the steward that reported the most at once, and how much.
+    movers: Vec<(u32, Incarnation)>,
     shards: u64,
     pub live_bytes: u64,
     /// How many segments had ever been opened when the round began.
@@ -26,17 +28,19 @@ impl Findings {
             opened: state.tally.segments_opened,
             round: state.map.version,
             live: vec![0; state.map.segments.len()],
+            movers: vec![Default::default(); state.map.segments.len()],
             shards: 0,
             live_bytes,
         }
     }
 
-    pub fn add(&mut self, survey: &Survey) {
+    pub fn add(&mut self, from: Incarnation, survey: &Survey) {
         self.shards += u64::from(survey.shards);
         for &(id, bytes) in &survey.live {
             self.live_bytes += u64::from(bytes);
             if let Some(live) = self.live.get_mut(id.index()) {
                 *live = live.saturating_add(bytes);
+                self.movers[id.index()] = self.movers[id.index()].max((bytes, from));
             }
         }
     }
@@ -47,6 +51,11 @@ impl Findings {
         let indexed =
             state.census.count(|kind, homes| kind == Kind::Tables && homes.servers().count() > 0);
         self.shards >= indexed - indexed / 16
+    }
+
+    /// Who would have to empty a segment. Unless shards have moved, one steward has all its records.
+    pub fn mover(&self, id: SegmentId) -> Option<Incarnation> {
+        self.movers.get(id.index()).map(|(_, steward)| *steward)
     }
 
     /// The most that can be live in a sealed segment. One that was sealed after the round began may

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
 use hotshard_map::SegmentState;
 
 use super::marks::Marks;
@@ -16,6 +16,9 @@ const MAX_VICTIMS: usize = 4096;
 /// A segment with no more than this share live is taken even by a round that has enough. Waiting
 /// could save next to nothing, and beside a stream of dead segments its turn would never come.
 const NEARLY_DEAD: f64 = 1.0 / 64.0;
+/// To even out the stewards' work, a round takes victims that gain down to this share of what its worst
+/// victim would otherwise have gained.
+const LESSER_GAIN: f64 = 0.5;
 
 /// A sealed segment that could be emptied. Sizes are in segments.
 #[derive(Clone, Copy, Debug)]
@@ -28,11 +31,17 @@ pub(super) struct Candidate {
     /// What its extents add to the supply. That is one, unless it is short of a copy or the servers
     /// are unevenly full.
     frees: f64,
+    mover: Option<Incarnation>,
 }
 
 impl Candidate {
     pub fn gain(&self) -> f64 {
         self.frees - self.live
+    }
+
+    /// What must be moved for each segment that is freed.
+    fn cost(&self) -> f64 {
+        self.live / self.frees.max(f64::EPSILON)
     }
 
     /// Whether emptying it costs less than `dense` for each segment that it frees.
@@ -69,12 +78,26 @@ pub(super) fn candidates(
                 homes,
                 live,
                 frees,
+                mover: findings.and_then(|findings| findings.mover(id)),
             })
         })
         .collect();
     // The bits of floats that are not negative sort as the floats do.
-    all.sort_by_cached_key(|each| (each.live / each.frees.max(f64::EPSILON)).to_bits());
+    all.sort_by_cached_key(|each| each.cost().to_bits());
     all
+}
+
+/// Keeps each steward's candidates in order, but gives the next turn to the one with the least to move.
+/// A round lasts as long as its busiest steward takes.
+fn in_turns<'a>(all: impl Iterator<Item = &'a Candidate>) -> impl Iterator<Item = &'a Candidate> {
+    let mut moved = BTreeMap::new();
+    let mut all = Vec::from_iter(all.map(|each| {
+        let sum: &mut f64 = moved.entry(each.mover).or_default();
+        *sum += each.live;
+        (*sum, each)
+    }));
+    all.sort_by(|a, b| a.0.total_cmp(&b.0));
+    all.into_iter().map(|(_, each)| each)
 }
 
 /// The victims picked so far. Sizes are in segments.
@@ -104,7 +127,14 @@ impl Selection {
             false => (0.0, marks.budget),
         };
         let wanted = marks.batch + extra - (marks.free - marks.low).max(0.0);
-        for each in all.iter().filter(|each| each.pays(dense)) {
+        let mut freed = 0.0;
+        let needed = all.iter().take_while(|each| {
+            freed += each.frees;
+            freed - each.frees < wanted
+        });
+        let worst = needed.last().map_or(0.0, Candidate::cost);
+        let dense = dense.min(1.0 - (1.0 - worst) * LESSER_GAIN);
+        for each in in_turns(all.iter().filter(|each| each.pays(dense))) {
             if self.live + self.gain < wanted || each.live <= NEARLY_DEAD {
                 self.offer(each, budget);
             }
@@ -117,7 +147,7 @@ impl Selection {
         short: impl Iterator<Item = &'a Candidate>,
         marks: Marks,
     ) {
-        for each in short {
+        for each in in_turns(short) {
             if each.gain() >= 0.0 || marks.free + self.gain + each.gain() >= marks.floor {
                 self.offer(each, marks.repair_budget);
             }
@@ -145,20 +175,36 @@ impl Selection {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_nearly_dead_segment_is_taken_though_dead_ones_would_do() {
-        let candidate = |(id, live)| Candidate {
+    /// The victims of a round that frees `batch`, from each candidate's steward and live share.
+    fn picked(candidates: &[(u64, f64)], batch: f64) -> Vec<u32> {
+        let candidate = |(id, &(steward, live))| Candidate {
             id: SegmentId(id),
             born: MapVersion(1),
             homes: Homes::of(&[]),
             live,
             frees: 1.0,
+            mover: Some(Incarnation(steward)),
         };
-        let all: Vec<_> = (0..).zip([0.0, 0.0, 0.0, 0.001, 0.2]).map(candidate).collect();
-        let (budget, repair_budget) = (2.0, 1.5);
-        let marks = Marks { free: 10.0, floor: 5.0, low: 11.0, batch: 2.0, budget, repair_budget };
+        let all: Vec<_> = (0..).zip(candidates).map(candidate).collect();
+        let (budget, repair_budget) = (4.0, 3.0);
+        let marks = Marks { free: 10.0, floor: 5.0, low: 11.0, batch, budget, repair_budget };
         let mut selection = Selection::default();
         selection.pick_for_space(&all, marks, 0.9, false);
-        assert!(selection.victims.into_keys().eq((0..4).map(SegmentId)));
+        selection.victims.into_keys().map(|id| id.0).collect()
+    }
+
+    #[test]
+    fn a_nearly_dead_segment_is_taken_though_dead_ones_would_do() {
+        assert_eq!(
+            picked(&[(1, 0.0), (1, 0.0), (1, 0.0), (1, 0.001), (1, 0.2)], 2.0),
+            [0, 1, 2, 3]
+        );
+    }
+
+    #[test]
+    fn stewards_share_a_round_unless_that_gains_much_less() {
+        let mut all = vec![(1, 0.5); 4];
+        all.extend([(2, 0.55), (3, 0.7), (4, 0.8)]);
+        assert_eq!(picked(&all, 4.0), [0, 1, 4, 5]);
     }
 }

@@ -108,7 +108,7 @@ impl Leader {
                 self.reports.record(from, *report, view.awake);
             }
             ToCoordinator::Survey(from, survey) if state.may_propose(from) => {
-                self.cleaner.surveyed(&survey);
+                self.cleaner.surveyed(from, &survey);
             }
             _ => {}
         }

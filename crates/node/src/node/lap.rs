@@ -36,13 +36,15 @@ impl Node {
                 return;
             }
             sent += usize::from(match self.lap.checked_sub(servers) {
-                None => match ctx.pool.may_wait_since(self.lap).filter(|_| ctx.density.is_dense()) {
-                    Some(since) if ctx.now < since + UNHURRIED => {
-                        ctx.wake_at(since + UNHURRIED);
-                        false
+                None => {
+                    match ctx.pool.may_wait_since(self.lap).filter(|_| ctx.density.is_dense()) {
+                        Some(since) if ctx.now < since + UNHURRIED => {
+                            ctx.wake_at(since + UNHURRIED);
+                            false
+                        }
+                        _ => ctx.pool.send_frames(self.lap, ctx.now, &mut ctx.counters, io),
                     }
-                    _ => ctx.pool.send_frames(self.lap, ctx.now, &mut ctx.counters, io),
-                },
+                }
                 Some(seat) => ctx.peers.send_frames(seat, terms, &mut ctx.counters, io),
             });
             self.lap += 1;
