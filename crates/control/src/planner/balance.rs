@@ -1,6 +1,6 @@
 //! Moves hot shards from pressed nodes to idle ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::Incarnation;
 
@@ -16,6 +16,9 @@ const EVEN: f64 = 1.03;
 const LEAST_MARGIN: f64 = 0.12;
 const LEAST_CPU: f64 = 0.05;
 const WANDERS: f64 = 3.0;
+/// A node that is busy for less than this share of its time starts no balancing, however idle the
+/// others are. It is half of the share at which latency climbs.
+const AT_EASE: f64 = 0.3;
 /// How much excess over the margin must add up, turn by turn, and the most that one turn adds. A
 /// large shift is acted on in two turns, a slight one later, and one odd report never.
 const EVIDENCE: f64 = 0.3;
@@ -40,6 +43,8 @@ const LOAD_BYTES_PER_SECOND: f64 = 50e6;
 pub(super) struct Balancer {
     evidence: BTreeMap<Incarnation, f64>,
     turns_left: u32,
+    /// The members that it has taken shards from.
+    pub relieved: BTreeSet<Incarnation>,
 }
 
 fn margin(gauge: &Gauge) -> f64 {
@@ -61,12 +66,12 @@ fn pays(piece: &Piece, relief: f64) -> bool {
 impl Balancer {
     pub fn plan(&mut self, board: &mut Board, gauge: &Gauge) {
         if !gauge.loaded {
-            *self = Self::default();
+            (self.evidence, self.turns_left) = Default::default();
             return;
         }
         let weigh = |at: usize| {
             let node = &board.nodes[at];
-            let limit = (1.0 + margin(gauge)).max(EVEN + chance(node));
+            let limit = (1.0 + margin(gauge)).max(EVEN + chance(node)).max(AT_EASE / gauge.busy);
             let excess = node.pressure.at(node.newest_load) - limit;
             let before = self.evidence.get(&node.id).copied().unwrap_or(0.0);
             let evidence = (before + excess.min(EVIDENCE_IN_TURN)).max(0.0);
@@ -74,22 +79,23 @@ impl Balancer {
             let is_stuck = || node.shards.iter().all(|it| target(board, at, it, gauge).is_none());
             (node.id, if evidence >= EVIDENCE && is_stuck() { EVIDENCE_IN_TURN } else { evidence })
         };
-        self.evidence = board.open().map(weigh).collect();
+        self.evidence = board.serving().map(weigh).collect();
         if self.evidence.values().any(|evidence| *evidence >= EVIDENCE) {
             self.evidence.clear();
             self.turns_left = EPISODE;
         }
         if self.turns_left > 0 {
             self.turns_left -= 1;
-            level(board, gauge);
+            self.relieved.retain(|id| board.view.map.members.contains_key(id));
+            level(board, gauge, &mut self.relieved);
         }
     }
 }
 
 /// Always relieves the most pressed node next, so that a turn's allowance goes where it matters.
-fn level(board: &mut Board, gauge: &Gauge) {
+fn level(board: &mut Board, gauge: &Gauge, relieved: &mut BTreeSet<Incarnation>) {
     let pressed = |node: &Node| node.pressure_with(0.0) > EVEN.max(1.0 + chance(node));
-    let mut sources: Vec<(usize, Vec<Piece>)> = (board.open())
+    let mut sources: Vec<(usize, Vec<Piece>)> = (board.serving())
         .filter(|at| pressed(&board.nodes[*at]))
         .map(|at| {
             let mut pieces = board.nodes[at].shards.clone();
@@ -105,6 +111,7 @@ fn level(board: &mut Board, gauge: &Gauge) {
         let piece = pieces.pop().expect("sources with no shards were dropped");
         if let Some(to) = target(board, *from, &piece, gauge) {
             board.place(&piece, *from, to, piece.owned);
+            relieved.insert(board.nodes[*from].id);
         }
     }
 }

@@ -9,7 +9,7 @@ use hotshard_map::{Advice, MemberState, Placement};
 
 use super::heat::{Heat, Rates, WRITE_COST};
 use super::pressure::Pressure;
-use crate::leader::View;
+use crate::leader::{Reports, View};
 use crate::state::{Holding, poolable};
 
 /// A shard stays with its steward for at least this long, unless that node leaves. It is a little
@@ -23,7 +23,9 @@ const INTAKE: u64 = 32 << 20;
 pub(super) struct Node {
     pub id: Incarnation,
     pub draining: bool,
-    /// It is active and well, so it may be given shards.
+    /// It takes shards and reports, even if it is too swamped to hear its peers.
+    pub serving: bool,
+    /// It is also well, so it may be given shards.
     pub open: bool,
     pub budget: u64,
     pub holding: Holding,
@@ -89,15 +91,17 @@ impl<'a> Board<'a> {
     pub fn new(
         view: View<'a>,
         heat: &Heat,
-        shunned: &[Incarnation],
+        reports: &Reports,
         outstanding: impl Fn(ShardId) -> Option<Placement>,
         allowance: usize,
     ) -> Self {
+        let shunned = reports.shunned(view);
         let members = view.map.members.iter().filter(|(id, _)| view.state.may_propose(**id));
         let mut nodes: Vec<Node> = members
             .map(|(&id, member)| Node {
                 id,
                 draining: member.state == MemberState::Draining,
+                serving: member.takes_shards() && reports.is_fresh(id, view.awake),
                 open: member.takes_shards() && !shunned.contains(&id),
                 budget: member.applicant.index_budget,
                 ..Node::default()
@@ -141,6 +145,11 @@ impl<'a> Board<'a> {
 
     pub fn poolable(&self, piece: &Piece) -> bool {
         poolable(&self.view.map.shards[piece.id.index()].tables, self.view.map)
+    }
+
+    /// The positions of the nodes that may be relieved.
+    pub fn serving(&self) -> impl Iterator<Item = usize> {
+        (0..self.nodes.len()).filter(|at| self.nodes[*at].serving)
     }
 
     /// The positions of the nodes that may be given shards.

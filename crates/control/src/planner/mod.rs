@@ -66,7 +66,7 @@ impl Planner {
         let allowance =
             (view.map.shards.len() / 32).max(128).saturating_sub(self.outstanding.len());
         let advised = |id| self.outstanding.get(&id).map(|(advice, _)| advice.placement);
-        let mut board = Board::new(view, &self.heat, &reports.shunned(view), advised, allowance);
+        let mut board = Board::new(view, &self.heat, reports, advised, allowance);
         self.gauge.measure(&mut board, reports);
         self.plan(&mut board);
         for (id, advice) in board.advice {
@@ -85,7 +85,7 @@ impl Planner {
             policy == Policy::Planner && self.gauge.loaded && self.gauge.busy >= RELAXED;
         // While a node is dead or dying, its shards are about to land on the others.
         let calm = board.view.state.holdings().all(|(id, _)| {
-            board.nodes.iter().any(|node| node.id == id && (node.open || node.draining))
+            board.nodes.iter().any(|node| node.id == id && (node.serving || node.draining))
         });
         spread::drain(board, policy != Policy::Pooled);
         match policy {
@@ -95,7 +95,7 @@ impl Planner {
             Policy::Rank if self.turns.is_multiple_of(RANK_TURNS) => self.ranker.plan(board),
             _ => {}
         }
-        self.filler.plan(board, by_pressure);
+        self.filler.plan(board, by_pressure, &self.balancer.relieved);
         match policy {
             Policy::Pooled => ownership::pool_all(board),
             Policy::Static => self.fitter.plan(board, false),

@@ -23,7 +23,7 @@ const CHANGE: f64 = 4.0;
 /// Below this mean share of busy time, it shows timers more than requests.
 const IDLE: f64 = 0.02;
 
-/// A straight line from load to pressure. The mean pressure of the open nodes is one.
+/// A straight line from load to pressure. The mean pressure of the serving nodes is one.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Pressure {
     base: f64,
@@ -80,13 +80,13 @@ impl Gauge {
         let view = board.view;
         self.costs.retain(|id, _| view.map.members.contains_key(id));
         let busy_share = |id| {
-            let report = reports.last(id).filter(|_| reports.is_fresh(id, view.awake))?;
+            let report = reports.last(id)?;
             Some((report.busy_micros as f64 / report.micros.max(1) as f64).min(1.0))
         };
-        let open = || board.nodes.iter().filter(|node| node.open);
-        let mean_load = mean(open().map(|node| node.load));
-        let mean_newest = mean(open().map(|node| node.newest_load)).max(1.0);
-        let shares: Vec<_> = open().filter_map(|n| Some((n, busy_share(n.id)?))).collect();
+        let serving = || board.nodes.iter().filter(|node| node.serving);
+        let mean_load = mean(serving().map(|node| node.load));
+        let mean_newest = mean(serving().map(|node| node.newest_load)).max(1.0);
+        let shares: Vec<_> = serving().filter_map(|n| Some((n, busy_share(n.id)?))).collect();
         let mean_busy = mean(shares.iter().map(|(_, busy)| *busy));
         self.busy += (mean_busy - self.busy) * 0.3;
         self.loaded = mean_load >= 1.0 && mean_busy >= IDLE;
@@ -101,10 +101,10 @@ impl Gauge {
             self.costs.entry(id).or_default().learn(sample - usual, self.wander)
         });
 
-        self.shard_load = mean_load / mean(open().map(|node| node.holding.shards().into()));
+        self.shard_load = mean_load / mean(serving().map(|node| node.holding.shards().into()));
         self.wander = self.median_wander();
         let cost = |id| self.costs.get(&id).map_or(1.0, |cost| cost.lasting.exp().clamp(0.25, 4.0));
-        let mean_use = mean(open().map(|node| cost(node.id) * work(node.load / mean_load)));
+        let mean_use = mean(serving().map(|node| cost(node.id) * work(node.load / mean_load)));
         for node in &mut board.nodes {
             // A change in all nodes' load together shows here first, and is no imbalance.
             node.newest_load *= mean_load / mean_newest;

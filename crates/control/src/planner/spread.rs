@@ -40,7 +40,8 @@ pub(super) struct Filler(BTreeSet<Incarnation>);
 
 impl Filler {
     /// With `by_pressure`, a node that is as pressed as the rest has enough, however few it has.
-    pub fn plan(&mut self, board: &mut Board, by_pressure: bool) {
+    /// So has one that was `relieved`: the balancer would take its shards away again.
+    pub fn plan(&mut self, board: &mut Board, by_pressure: bool, relieved: &BTreeSet<Incarnation>) {
         let open: Vec<usize> = board.open().collect();
         let total: u32 = open.iter().map(|at| board.nodes[*at].holding.shards()).sum();
         let fair = total.checked_div(open.len() as u32).unwrap_or(0);
@@ -51,7 +52,8 @@ impl Filler {
         let filling = std::mem::take(&mut self.0);
         for &to in &open {
             let id = board.nodes[to].id;
-            if !filling.contains(&id) && !wants(board, to, (fair * 3).div_ceil(4), SLACK) {
+            let is_short = filling.contains(&id) || wants(board, to, (fair * 3).div_ceil(4), SLACK);
+            if !is_short || relieved.contains(&id) {
                 continue;
             }
             for _ in 0..fair.div_ceil(FILL_TURNS) {

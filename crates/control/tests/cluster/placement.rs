@@ -79,6 +79,38 @@ fn a_node_that_turns_slow_for_good_is_relieved() {
 }
 
 #[test]
+fn a_slow_node_is_not_given_back_its_shards_when_the_load_eases() {
+    let mut cluster = loaded(&shape(), 5e6);
+    cluster.nodes[3].slowness = 2.0;
+    cluster.run(ms(15_000));
+    let moves = cluster.status().moves;
+    assert!(moves > 30);
+    for demand in [0.1, 0.5, 0.0, 0.5] {
+        cluster.world.traffic.demand = demand;
+        cluster.run(ms(12_000));
+        assert_eq!(cluster.status().moves, moves, "at {demand} of a CPU");
+    }
+}
+
+#[test]
+fn nodes_that_are_unequal_but_all_far_from_their_limit_are_left_alone() {
+    let mut cluster = loaded(&shape(), 5e6);
+    cluster.world.traffic.demand = 0.12;
+    cluster.nodes.iter_mut().step_by(3).for_each(|node| node.slowness = 2.0);
+    cluster.run(ms(30_000));
+    assert_eq!(cluster.status().moves, 0);
+}
+
+#[test]
+fn a_steward_too_swamped_to_hear_its_peers_is_relieved() {
+    let mut cluster = loaded(&shape(), 5e6);
+    cluster.run(ms(5000));
+    cluster.nodes[0].silent_peers = cluster.nodes[1..].iter().filter_map(|node| node.id).collect();
+    let spell = cluster.spell(&[0, 1]);
+    assert!(spell.imbalance[0] > 1.4 && spell.imbalance[1] <= 1.15, "{spell:?}");
+}
+
+#[test]
 fn a_shard_too_hot_for_any_node_does_not_keep_the_others_moving() {
     let mut cluster = loaded(&shape(), 5e6);
     cluster.world.traffic.hosts = Hosts::SHARED;
