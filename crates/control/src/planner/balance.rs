@@ -16,9 +16,9 @@ const EVEN: f64 = 1.03;
 const LEAST_MARGIN: f64 = 0.12;
 const LEAST_CPU: f64 = 0.05;
 const WANDERS: f64 = 3.0;
-/// A node that is busy for less than this share of its time starts no balancing, however idle the
-/// others are. It is half of the share at which latency climbs.
-const AT_EASE: f64 = 0.3;
+/// A node that is busy for no more than this share of its time is not relieved, however idle the
+/// others are. Latency climbs only at over twice that.
+const AT_EASE: f64 = 0.25;
 /// How much excess over the margin must add up, turn by turn, and the most that one turn adds. A
 /// large shift is acted on in two turns, a slight one later, and one odd report never.
 const EVIDENCE: f64 = 0.3;
@@ -43,8 +43,15 @@ const LOAD_BYTES_PER_SECOND: f64 = 50e6;
 pub(super) struct Balancer {
     evidence: BTreeMap<Incarnation, f64>,
     turns_left: u32,
+    /// As it was when balancing started. A backlog that is being worked off makes every node busy.
+    par: f64,
     /// The members that it has taken shards from.
     pub relieved: BTreeSet<Incarnation>,
+}
+
+/// The pressure that any node may have.
+fn par(gauge: &Gauge) -> f64 {
+    (AT_EASE / gauge.busy).max(1.0)
 }
 
 fn margin(gauge: &Gauge) -> f64 {
@@ -71,7 +78,7 @@ impl Balancer {
         }
         let weigh = |at: usize| {
             let node = &board.nodes[at];
-            let limit = (1.0 + margin(gauge)).max(EVEN + chance(node)).max(AT_EASE / gauge.busy);
+            let limit = par(gauge) + margin(gauge).max(EVEN - 1.0 + chance(node));
             let excess = node.pressure.at(node.newest_load) - limit;
             let before = self.evidence.get(&node.id).copied().unwrap_or(0.0);
             let evidence = (before + excess.min(EVIDENCE_IN_TURN)).max(0.0);
@@ -82,36 +89,37 @@ impl Balancer {
         self.evidence = board.serving().map(weigh).collect();
         if self.evidence.values().any(|evidence| *evidence >= EVIDENCE) {
             self.evidence.clear();
-            self.turns_left = EPISODE;
+            (self.turns_left, self.par) = (EPISODE, par(gauge));
         }
         if self.turns_left > 0 {
             self.turns_left -= 1;
-            self.relieved.retain(|id| board.view.map.members.contains_key(id));
-            level(board, gauge, &mut self.relieved);
+            self.level(board, gauge);
         }
     }
-}
 
-/// Always relieves the most pressed node next, so that a turn's allowance goes where it matters.
-fn level(board: &mut Board, gauge: &Gauge, relieved: &mut BTreeSet<Incarnation>) {
-    let pressed = |node: &Node| node.pressure_with(0.0) > EVEN.max(1.0 + chance(node));
-    let mut sources: Vec<(usize, Vec<Piece>)> = (board.serving())
-        .filter(|at| pressed(&board.nodes[*at]))
-        .map(|at| {
-            let mut pieces = board.nodes[at].shards.clone();
-            pieces.sort_by(|a, b| a.load().total_cmp(&b.load()));
-            (at, pieces)
-        })
-        .collect();
-    while !board.spent() {
-        sources.retain(|(at, pieces)| !pieces.is_empty() && pressed(&board.nodes[*at]));
-        let pressure = |at: usize| board.nodes[at].pressure_with(0.0);
-        let most = sources.iter_mut().max_by(|a, b| pressure(a.0).total_cmp(&pressure(b.0)));
-        let Some((from, pieces)) = most else { return };
-        let piece = pieces.pop().expect("sources with no shards were dropped");
-        if let Some(to) = target(board, *from, &piece, gauge) {
-            board.place(&piece, *from, to, piece.owned);
-            relieved.insert(board.nodes[*from].id);
+    /// Always relieves the most pressed node next, so that a turn's allowance goes where it matters.
+    fn level(&mut self, board: &mut Board, gauge: &Gauge) {
+        self.relieved.retain(|id| board.view.map.members.contains_key(id));
+        let pressed =
+            |node: &Node| node.pressure_with(0.0) > self.par + (EVEN - 1.0).max(chance(node));
+        let mut sources: Vec<(usize, Vec<Piece>)> = (board.serving())
+            .filter(|at| pressed(&board.nodes[*at]))
+            .map(|at| {
+                let mut pieces = board.nodes[at].shards.clone();
+                pieces.sort_by(|a, b| a.load().total_cmp(&b.load()));
+                (at, pieces)
+            })
+            .collect();
+        while !board.spent() {
+            sources.retain(|(at, pieces)| !pieces.is_empty() && pressed(&board.nodes[*at]));
+            let pressure = |at: usize| board.nodes[at].pressure_with(0.0);
+            let most = sources.iter_mut().max_by(|a, b| pressure(a.0).total_cmp(&pressure(b.0)));
+            let Some((from, pieces)) = most else { return };
+            let piece = pieces.pop().expect("sources with no shards were dropped");
+            if let Some(to) = target(board, *from, &piece, gauge) {
+                board.place(&piece, *from, to, piece.owned);
+                self.relieved.insert(board.nodes[*from].id);
+            }
         }
     }
 }
