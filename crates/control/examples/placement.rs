@@ -41,16 +41,22 @@ struct Case {
 
 const EVEN: Case = Case {
     name: "even",
-    hot_set: HotSet { keys: 1, share: 0.0 },
+    hot_set: HotSet { keys: 1, share: 0.0, top: 1 },
     on_two_nodes: false,
     slowness: 1.0,
 };
 const STORM: Case = Case { name: "storm", hot_set: HotSet::STORM, ..EVEN };
-const CASES: [Case; 5] = [
+const CASES: [Case; 6] = [
     EVEN,
     Case { name: "auction", hot_set: HotSet::AUCTION, ..EVEN },
     STORM,
     Case { name: "clustered", on_two_nodes: true, ..STORM },
+    Case {
+        name: "clustered, shared reads",
+        hot_set: HotSet::SHARED_READS,
+        on_two_nodes: true,
+        ..EVEN
+    },
     Case { name: "clustered, unequal", on_two_nodes: true, slowness: 2.0, ..STORM },
 ];
 

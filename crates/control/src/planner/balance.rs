@@ -20,9 +20,11 @@ const WANDERS: f64 = 3.0;
 /// others are. Latency climbs only at over twice that.
 const AT_EASE: f64 = 0.25;
 /// How much excess over the margin must add up, turn by turn, and the most that one turn adds. A
-/// large shift is acted on in two turns, a slight one later, and one odd report never.
+/// large shift is acted on in two turns, a slight one later, and one odd report never. But an excess
+/// as large as the mean pressure cannot wait: such a node's backlog grows with every turn.
 const EVIDENCE: f64 = 0.3;
 const EVIDENCE_IN_TURN: f64 = 0.2;
+const OBVIOUS: f64 = 1.0;
 /// How many standard deviations of chance an excess must clear.
 const DEVIATIONS: f64 = 3.0;
 /// For how many turns balancing goes on once it has started, while reports catch up with the shift.
@@ -81,7 +83,8 @@ impl Balancer {
             let limit = par(gauge) + margin(gauge).max(EVEN - 1.0 + chance(node));
             let excess = node.pressure.at(node.newest_load) - limit;
             let before = self.evidence.get(&node.id).copied().unwrap_or(0.0);
-            let evidence = (before + excess.min(EVIDENCE_IN_TURN)).max(0.0);
+            let added = if excess >= OBVIOUS { EVIDENCE } else { excess.min(EVIDENCE_IN_TURN) };
+            let evidence = (before + added).max(0.0);
             // A node that no move can relieve must not keep all the others moving.
             let is_stuck = || node.shards.iter().all(|it| target(board, at, it, gauge).is_none());
             (node.id, if evidence >= EVIDENCE && is_stuck() { EVIDENCE_IN_TURN } else { evidence })

@@ -1,8 +1,10 @@
 //! Each shard's load, from the members' reports.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, ShardId};
+use hotshard_format::time::RENEWAL;
 use hotshard_map::Map;
 
 use crate::HotShard;
@@ -15,6 +17,10 @@ pub(super) const WRITE_COST: f32 = 4.0;
 const QUICK: f32 = 0.6;
 /// Their weight in the heat that ownership follows.
 const CALM: f32 = 0.25;
+/// A load that changes by this many standard deviations of chance is not smoothed.
+const JUMP: f32 = 4.0;
+/// For this long after a move, the new steward's report may cover only a part of its time.
+const ARRIVING: Duration = RENEWAL.saturating_mul(2);
 
 /// Requests a second.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,6 +34,11 @@ impl Rates {
     pub fn load(self, owned: bool) -> f32 {
         WRITE_COST * self.writes + if owned { self.lookups } else { 0.0 }
     }
+}
+
+fn jumps(from: Rates, to: Rates) -> bool {
+    let (from, to) = (from.load(true), to.load(true));
+    (to - from).powi(2) > JUMP * JUMP * (from + to) / RENEWAL.as_secs_f32()
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,10 +59,13 @@ impl Heat {
     pub(super) fn update(&mut self, view: View, reports: &Reports) {
         self.shards.resize(view.map.shards.len(), ShardHeat::default());
         self.shards.iter_mut().for_each(|shard| shard.newest = Rates::default());
-        for (_, heard) in reports.fresh(view.awake) {
+        let is_arriving = |id| view.moves.within(id, ARRIVING, view.now);
+        for (from, heard) in reports.fresh(view.awake) {
             let per_second = 1e6 / heard.report.micros.max(10_000) as f32;
             for load in &heard.report.shards {
-                if let Some(shard) = self.shards.get_mut(load.shard.index()) {
+                let Some(row) = view.map.shards.get(load.shard.index()) else { continue };
+                if row.placement.steward == from || !is_arriving(load.shard) {
+                    let shard = &mut self.shards[load.shard.index()];
                     shard.newest.lookups += load.lookups as f32 * per_second;
                     shard.newest.writes += load.writes as f32 * per_second;
                 }
@@ -61,7 +75,7 @@ impl Heat {
         let blend = |old: f32, new: f32, weight| {
             Some(old + (new - old) * weight).filter(|rate| *rate > 1e-3).unwrap_or(0.0)
         };
-        for (heat, row) in self.shards.iter_mut().zip(&view.map.shards) {
+        for (heat, (id, row)) in self.shards.iter_mut().zip(view.map.all_shards()) {
             // A dead steward reports nothing, but its shards will be as hot as they were.
             let steward = row.placement.steward;
             if heat.newest.load(true) == 0.0
@@ -70,8 +84,13 @@ impl Heat {
             {
                 continue;
             }
-            heat.quick.lookups = blend(heat.quick.lookups, heat.newest.lookups, QUICK);
-            heat.quick.writes = blend(heat.quick.writes, heat.newest.writes, QUICK);
+            // A taker that seemed idler than it is would be given more, which could not move again.
+            if heat.newest.load(true) < heat.quick.load(true) && is_arriving(id) {
+                heat.newest = heat.quick;
+            }
+            let weight = if jumps(heat.quick, heat.newest) { 1.0 } else { QUICK };
+            heat.quick.lookups = blend(heat.quick.lookups, heat.newest.lookups, weight);
+            heat.quick.writes = blend(heat.quick.writes, heat.newest.writes, weight);
             heat.calm = blend(heat.calm, heat.newest.lookups + heat.newest.writes, CALM);
         }
     }

@@ -45,6 +45,18 @@ fn a_clustered_hot_set_is_spread_within_half_a_second_and_no_shard_moves_twice()
 }
 
 #[test]
+fn no_node_of_forty_is_given_too_much_while_its_new_shards_go_unreported() {
+    let shape = Shape { nodes: 40, shards: 4096, segments_per_server: 2000, ..shape() };
+    let mut cluster = loaded(&shape, 20e6);
+    cluster.world.traffic.hot_set = HotSet::SHARED_READS;
+    cluster.run(ms(5000));
+    for nth in 0..4 {
+        let spell = cluster.spell(&[2 * nth, 2 * nth + 1]);
+        assert!(spell.imbalance[0] > 4.0 && spell.imbalance[1] <= 1.1, "{spell:?}");
+    }
+}
+
+#[test]
 fn unequal_nodes_settle_and_stay() {
     for seed in 0..8 {
         let mut cluster = loaded(&Shape { seed, ..shape() }, 5e6);
@@ -82,7 +94,7 @@ fn a_node_that_turns_slow_for_good_is_relieved() {
 fn a_slow_node_is_not_given_back_its_shards_when_the_load_eases() {
     let mut cluster = loaded(&shape(), 5e6);
     cluster.nodes[3].slowness = 2.0;
-    cluster.run(ms(15_000));
+    cluster.run(ms(40_000));
     let moves = cluster.status().moves;
     assert!(moves > 30);
     for demand in [0.1, 0.5, 0.0, 0.5] {

@@ -22,13 +22,17 @@ const FIXED_SHARE: f64 = 0.4;
 pub struct HotSet {
     pub keys: u32,
     pub share: f64,
+    /// No key has more load than the one of this rank, as when shared reads merge its lookups.
+    pub top: u32,
 }
 
 impl HotSet {
     /// Every hot key is written too often to be copied.
-    pub const STORM: Self = Self { keys: 3000, share: 1.0 / 3.0 };
+    pub const STORM: Self = Self { keys: 3000, share: 1.0 / 3.0, top: 1 };
     /// Copies answer for all but the budgets.
-    pub const AUCTION: Self = Self { keys: 600, share: 0.15 };
+    pub const AUCTION: Self = Self { keys: 600, share: 0.15, top: 1 };
+    /// No key fills one node of 40.
+    pub const SHARED_READS: Self = Self { top: 3, ..Self::STORM };
 }
 
 /// What other tenants of the nodes' hosts do to them.
@@ -167,7 +171,7 @@ impl Cluster {
         let total: f64 = rates.iter().sum();
         let each = total * (1.0 - hot.share) / rates.len() as f64;
         rates.fill(each);
-        let weights = || (1..=hot.keys).map(|rank| f64::from(rank).powf(-0.99));
+        let weights = || (1..=hot.keys).map(|rank| f64::from(rank.max(hot.top)).powf(-0.99));
         let scale = total * hot.share / weights().sum::<f64>();
         weights()
             .for_each(|weight| rates[theirs.choose(random).unwrap().index()] += weight * scale);
