@@ -234,6 +234,12 @@ impl Session {
             && self.kept.iter().map(|kept| kept.bytes.len()).sum::<usize>() > SWAMPED.1
     }
 
+    /// The age of the oldest frame that is not confirmed.
+    #[inline]
+    pub fn lag(&self, now: Moment) -> Duration {
+        self.kept.front().map_or(Duration::ZERO, |kept| now - kept.at)
+    }
+
     /// How long the peer has been silent while it owed a confirmation.
     #[inline]
     pub fn silence(&self, now: Moment) -> Duration {

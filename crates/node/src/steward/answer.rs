@@ -1,5 +1,7 @@
 //! Answering lookups and scans from the index and the value cache.
 
+use std::time::Duration;
+
 use hotshard_format::Fingerprint;
 use hotshard_format::peer::{Cursor, Message};
 use hotshard_format::record::Record;
@@ -8,11 +10,17 @@ use hotshard_format::slot::Slot;
 use super::held::STRIDE;
 use super::index::PAGE_BUCKETS;
 use super::{Asker, Steward, Waiter};
+use crate::Tuning;
 use crate::context::Context;
 use crate::pool::{Reader, Unreadable};
 
 /// A page of a scan ends once its records add up to this.
 const PAGE_BYTES: u32 = 1 << 20;
+/// An asker that has not confirmed what was sent this long ago gets slots in place of cached values,
+/// unless those are short. A hot steward's values can fill its network link, and the appends and
+/// proposals that would move its shards away then queue behind them.
+const BACKED_UP: Duration = Tuning::MOST_GATHER.saturating_mul(3);
+const SHORT_VALUE: usize = 64;
 
 impl Steward {
     /// Answers the lookups that came in since the last poll.
@@ -56,8 +64,16 @@ impl Steward {
             }
             let (Record { key, value, expires }, grant) =
                 (cached.record.get(), grant.then_some(of));
-            ctx.peers.send(asker.peer, &Message::Value { request, key, value, expires, grant });
-            ctx.counters.cache_hits += 1;
+            if grant.is_none()
+                && value.len() > SHORT_VALUE
+                && ctx.peers.session(asker.peer).is_some_and(|link| link.lag(ctx.now) > BACKED_UP)
+                && let Some(&[(_, slot)]) = held.index.find(of.tag()).as_deref()
+            {
+                ctx.peers.send(asker.peer, &Message::Found(request, slot));
+            } else {
+                ctx.peers.send(asker.peer, &Message::Value { request, key, value, expires, grant });
+                ctx.counters.cache_hits += 1;
+            }
         } else {
             let Some(found) = held.index.find(of.tag()) else {
                 let fetched = held.fetch_buckets(ctx, of, Waiter::Lookup(asker));
