@@ -19,12 +19,32 @@ use crate::{Io, Tuning};
 const FRAMES: usize = 4;
 /// While a node sends densely, verbs that no lookup waits for leave on a link at most this often.
 const UNHURRIED: Duration = Duration::from_micros(500);
+/// While a move waits, the pool and the coordinators are sent to this often, or after a quarter of
+/// the wait so far. A long wait thus costs few frames.
+const HURRIED: Duration = Duration::from_micros(250);
 
 impl Node {
     /// When the next lap may begin, if that is not yet.
     pub(super) fn lap_held_until(&self) -> Option<Moment> {
         let until = self.lap_began + self.ctx.config.tuning.gather.min(Tuning::MOST_GATHER);
         (self.lap == 0 && self.ctx.now < until).then_some(until)
+    }
+
+    /// A freeze lasts two round trips to the pool and one to the coordinators. None of the three waits
+    /// for a lap, which is longest on the node that most needs the move. Returns when to call it again.
+    pub(super) fn hurry_moves(&mut self, io: &mut impl Io) -> Moment {
+        let (ctx, steward) = (&mut self.ctx, &mut self.life.steward);
+        let Some(waited) = steward.advice_waited(ctx.now) else { return Moment::NEVER };
+        let pause = HURRIED.max(waited / 4);
+        if ctx.now >= self.hurried + pause {
+            self.hurried = ctx.now;
+            steward.hurry_reshapes(ctx);
+            for at in 0..ctx.pool.len() {
+                ctx.pool.send_frames(at, ctx.now, &mut ctx.counters, io);
+            }
+            self.keep_in_touch(io);
+        }
+        self.hurried + pause
     }
 
     /// Sends on the next few links that have something due: the servers', then the peers'.

@@ -63,6 +63,8 @@ pub struct Node {
     /// The next link to send on, or zero between laps.
     lap: usize,
     lap_began: Moment,
+    /// When a move was last hurried.
+    hurried: Moment,
     own_frames: Vec<u8>,
     /// The slots in the frame that is being read.
     found: Vec<(RequestId, Slot)>,
@@ -86,6 +88,7 @@ impl Node {
             tick: Every::default(),
             lap: 0,
             lap_began: Moment::default(),
+            hurried: Moment::default(),
             own_frames: Vec::new(),
             found: Vec::new(),
         }
@@ -199,8 +202,9 @@ impl Node {
             }
         }
         self.origin.done.drain(..).for_each(|(ticket, done)| io.complete(ticket, done));
+        let hurry = self.hurry_moves(io);
         if let Some(until) = held {
-            return if self.origin.can_start() { self.ctx.now } else { until };
+            return if self.origin.can_start() { self.ctx.now } else { until.min(hurry) };
         }
         let whole_lap = self.lap == 0;
         self.send_some(io);
@@ -208,7 +212,7 @@ impl Node {
         if !whole_lap || self.lap != 0 || self.life.steward.has_work() || self.origin.can_start() {
             return ctx.now;
         }
-        ctx.wake.min(self.origin.wake()).min(ctx.pool.wake()).min(ctx.peers.wake())
+        ctx.wake.min(hurry).min(self.origin.wake()).min(ctx.pool.wake()).min(ctx.peers.wake())
     }
 
     /// Does all that is not worth doing more often than a link gets a turn.

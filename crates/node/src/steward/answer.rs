@@ -47,13 +47,13 @@ impl Steward {
             return logged.readers.push(asker);
         }
         let request = asker.request;
-        let frozen = held.frozen.is_some();
+        let reshaping = held.frozen.is_some() || held.advised.is_some();
         // A lookup that gets a copy will not come again, so it is no reason to move the shard.
         let mut is_load = true;
         if let Some(cached) = held.cache.get_mut(of.tag()) {
             cached.requested(1);
             let grant = cached.read(ctx, self.horizon)
-                && !frozen
+                && !reshaping
                 && !ctx.config.tuning.no_copies
                 && !ctx.has_direct_readers(of.shard())
                 && self.lanes.logged_mut(of).is_none();

@@ -15,7 +15,7 @@ use super::cache::Cache;
 use super::clean::Cleaning;
 use super::index::{Index, Search};
 use super::rebuild::Rebuild;
-use super::reshape::Frozen;
+use super::reshape::{Advised, Frozen};
 use crate::context::Context;
 use crate::pool::{Purpose, Unreadable};
 
@@ -46,6 +46,7 @@ pub struct Held {
     pub full: bool,
     /// The vacancies taken since the last review.
     pub inserts: u32,
+    pub advised: Option<Advised>,
     pub frozen: Option<Frozen>,
     pub rebuild: Option<Box<Rebuild>>,
     pub cleaning: Cleaning,
@@ -73,6 +74,7 @@ impl Held {
             crowded: false,
             full: false,
             inserts: 0,
+            advised: None,
             frozen: None,
             rebuild: None,
             cleaning: Cleaning::default(),

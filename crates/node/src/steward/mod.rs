@@ -127,7 +127,8 @@ pub struct Steward {
     pub catch_up: CatchUp,
     /// Lanes whose change is committed but may not be visible yet.
     hidden: Vec<Fingerprint>,
-    freezing: Vec<ShardId>,
+    /// The shards that are advised or frozen.
+    reshaping: Vec<ShardId>,
     /// Releases for epochs that this node's map has not reached.
     early_releases: FxHashMap<ShardId, Epoch>,
     rebuilding: Vec<ShardId>,
@@ -266,7 +267,7 @@ impl Steward {
         if self.evict.due(ctx.now, EVICT) {
             self.evict(ctx);
         }
-        if !(self.hidden.is_empty() && self.lanes.stalled.is_empty() && self.freezing.is_empty()) {
+        if !(self.hidden.is_empty() && self.lanes.stalled.is_empty() && self.reshaping.is_empty()) {
             ctx.wake_at(ctx.now + RECHECK);
         }
     }

@@ -17,6 +17,17 @@ use crate::pace::Every;
 
 const LONG_FREEZE: Duration = Duration::from_millis(10);
 
+/// The longest that advice waits for copies to go. The sharers of a swamped steward answer late.
+const RECALL_AHEAD: Duration = Duration::from_millis(20);
+
+/// A shard that is to be frozen once its copies are gone, so that no write waits for that. It grants
+/// no more of them.
+#[derive(Clone, Copy)]
+pub struct Advised {
+    since: Moment,
+    placement: Placement,
+}
+
 /// A shard that begins no write and grants no copy. Only a new epoch thaws it.
 pub struct Frozen {
     since: Moment,
@@ -29,30 +40,46 @@ pub struct Frozen {
 impl Steward {
     /// Takes the planner's advice, if the shard is free to be reshaped.
     pub fn advised(&mut self, ctx: &mut Context, Advice { shard, epoch, placement }: Advice) {
-        if self.shards.get(shard).is_some_and(|held| held.epoch == epoch && held.rebuild.is_none())
+        if let Some(held) = self.shards.get_mut(shard).filter(|held| held.epoch == epoch)
+            && (held.rebuild.is_none() && held.frozen.is_none() && held.advised.is_none())
             && ctx.shard(shard).placement != placement
         {
-            self.freeze(ctx, shard, placement);
+            held.advised = Some(Advised { since: ctx.now, placement });
+            self.reshaping.push(shard);
         }
     }
 
-    /// Begins a reshape. One cannot begin before the barriers of the last have passed.
+    /// For how long the newest advice has waited for sharers or the log, if any does.
+    pub fn advice_waited(&self, now: Moment) -> Option<Duration> {
+        let mut newest_first = self.reshaping.iter().rev().filter_map(|&id| self.shards.get(id));
+        let since = newest_first.find_map(|held| match &held.frozen {
+            Some(frozen) => {
+                (frozen.proposed.is_none() && held.rebuild.is_none()).then_some(frozen.since)
+            }
+            None => held.advised.map(|advised| advised.since),
+        })?;
+        Some(now - since)
+    }
+
+    /// The part of a poll that reshapes wait for.
+    pub fn hurry_reshapes(&mut self, ctx: &mut Context) {
+        self.log.append(ctx);
+        self.log.poll(ctx, self.has_shards());
+        self.poll_reshapes(ctx);
+    }
+
     pub(super) fn freeze(&mut self, ctx: &mut Context, shard: ShardId, placement: Placement) {
-        if let Some(held) = self.shards.get_mut(shard).filter(|held| held.takes_writes(ctx)) {
-            held.frozen = Some(Frozen {
-                since: ctx.now,
-                placement,
-                proposed: None,
-                repeat: Every::default(),
-            });
-            self.freezing.push(shard);
+        let Some(held) = self.shards.get_mut(shard) else { return };
+        if freeze(ctx, held, placement) && held.advised.take().is_none() {
+            self.reshaping.push(shard);
         }
     }
 
     pub(super) fn poll_reshapes(&mut self, ctx: &mut Context) {
-        self.freezing.retain(|&shard| {
+        self.reshaping.retain(|&shard| {
             let Some(held) = self.shards.get_mut(shard) else { return false };
-            let Some(frozen) = &mut held.frozen else { return false };
+            follow_advice(ctx, held);
+            let Some(frozen) = &mut held.frozen else { return held.advised.is_some() };
             if frozen.proposed.is_none() {
                 let recalled = held.cache.recall_all(ctx, shard) || !upheld(Rule::Recall);
                 let flushed = held.needed <= self.log.finished || !upheld(Rule::FlushBeforeReshape);
@@ -116,6 +143,26 @@ impl Steward {
         }
         self.unstall.reset();
     }
+}
+
+fn follow_advice(ctx: &mut Context, held: &mut Held) {
+    let is_ready = |advised: &mut Advised| {
+        held.cache.recall_all(ctx, held.id) || ctx.now - advised.since >= RECALL_AHEAD
+    };
+    if let Some(advised) = held.advised.take_if(is_ready).filter(|_| held.rebuild.is_none()) {
+        freeze(ctx, held, advised.placement);
+    }
+}
+
+/// Begins a reshape, and says whether it could. One cannot begin before the barriers of the last
+/// have passed.
+fn freeze(ctx: &Context, held: &mut Held, placement: Placement) -> bool {
+    let begins = held.takes_writes(ctx);
+    if begins {
+        let repeat = Every::default();
+        held.frozen = Some(Frozen { since: ctx.now, placement, proposed: None, repeat });
+    }
+    begins
 }
 
 fn thaw(ctx: &mut Context, held: &mut Held) {
