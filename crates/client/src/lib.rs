@@ -42,7 +42,7 @@ pub use hotshard_format::write::{
     Condition, Error, Expiry, ExpiryGuard, Outcome, Write, parse_counter,
 };
 pub use hotshard_format::{MAX_KEY, MAX_KEYS, MAX_VALUE};
-pub use hotshard_link::{Secret, SecretError};
+pub use hotshard_link::{Secret, SecretError, ask_for_short_slices};
 pub use hotshard_map::Counters;
 pub use hotshard_node::{Answer, Done, Entry, Job, Lookups, Page, Phase, Status, Tuning};
 pub use pending::Pending;

@@ -56,6 +56,7 @@ impl Server {
         let mailbox = Arc::<Mailbox>::default();
         let event_loop = EventLoop::new(poll, listener, shared, mailbox.clone());
         let thread = thread::Builder::new().name("hotshard-redis".into()).spawn(|| {
+            hotshard_client::ask_for_short_slices();
             if let Err(error) = event_loop.run() {
                 tracing::error!(%error, "the Redis front end has stopped");
             }
