@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::pool::{Reader, Unreadable};
 
 /// A page of a scan ends once its records add up to this.
-const PAGE_BYTES: u32 = 1 << 20;
+const SCANNED_BYTES: u32 = 1 << 20;
 /// An asker that has not confirmed what was sent this long ago gets slots in place of cached values,
 /// unless those are short. A hot steward's values can fill its network link, and the appends and
 /// proposals that would move its shards away then queue behind them.
@@ -124,7 +124,7 @@ impl Steward {
         }
         let (mut slots, mut bytes, mut bucket) = (Vec::new(), 0, first);
         while bucket < index.page_range(page).end
-            && (count == 0 || slots.len() < count as usize && bytes < PAGE_BYTES)
+            && (count == 0 || slots.len() < count as usize && bytes < SCANNED_BYTES)
         {
             let used = index.slots(bucket).filter(|slot| !slot.is_empty());
             slots.extend(used.inspect(|slot| bytes = slot.size().saturating_add(bytes)));

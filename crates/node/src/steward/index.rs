@@ -14,6 +14,7 @@ use wide::i32x4;
 
 /// The number of buckets that are loaded, walked and written together.
 pub const PAGE_BUCKETS: u32 = 64;
+pub const PAGE_BYTES: u64 = PAGE_BUCKETS as u64 * BUCKET_BYTES;
 const SLOTS: u32 = BUCKET_SLOTS as u32;
 
 /// The slots that have one tag, each with its position in the table.

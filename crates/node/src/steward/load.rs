@@ -7,7 +7,7 @@ use hotshard_format::ids::{Epoch, ServerId};
 use hotshard_format::slot::buckets_of;
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 
-use super::index::PAGE_BUCKETS;
+use super::index::PAGE_BYTES;
 use super::{Steward, Waiter, rebuild};
 use crate::context::Context;
 use crate::pool::Unreadable;
@@ -125,7 +125,7 @@ impl Steward {
                 continue;
             }
             self.loads += 1;
-            self.bulk.spend(ctx.last_lap, u64::from(PAGE_BUCKETS) * BUCKET_BYTES, bulk_rate(ctx));
+            self.bulk.spend(ctx.last_lap, PAGE_BYTES, bulk_rate(ctx));
         }
     }
 

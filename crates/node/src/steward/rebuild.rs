@@ -16,14 +16,13 @@ use hotshard_wire::verb::Verb;
 use super::Steward;
 use super::growth::Growth;
 use super::held::Held;
-use super::index::{Index, PAGE_BUCKETS, page_of};
+use super::index::{Index, PAGE_BYTES, page_of};
 use super::load::bulk_rate;
 use super::segments::is_usable;
 use crate::context::Context;
 use crate::pace::Every;
 use crate::pool::Purpose;
 
-const PAGE_BYTES: u64 = PAGE_BUCKETS as u64 * BUCKET_BYTES;
 const AHEAD: usize = 8;
 /// The most writes to a draft that may be unanswered.
 const IN_FLIGHT: u32 = 16;
