@@ -36,6 +36,8 @@ and the hand-off left in place. `MGET`s of 20 keys with 355-byte values, from 8 
 copying values, and the next were in the kernel. No function of parsing or scheduling took more than an
 eighth of what the copy took.
 
+[Operation gaps](operation-gaps.md) has the later work under full load, and why the window grew.
+
 ## A surprise
 
 `MULTI` is answered with an error, so that a person sees the reason at once. redis-rs 1.8 subtracts one
