@@ -86,6 +86,13 @@ impl Pool {
         self.position(id).is_some_and(|at| self.servers[at].is_healthy())
     }
 
+    /// Whether what waits on the server would be better sent to another.
+    #[inline]
+    pub fn is_stuck(&self, id: ServerId, now: Moment) -> bool {
+        let server = self.position(id).map(|at| &self.servers[at]);
+        server.is_none_or(|server| !server.ready || server.slow && server.has_stopped(now))
+    }
+
     /// Whether new lookups should wait. One full link is no reason, since the other copies can be
     /// read, and neither is a server that has stopped.
     pub fn is_congested(&self, now: Moment) -> bool {

@@ -166,8 +166,8 @@ impl Server {
         self.sent.front().map_or(Duration::ZERO, |sent| now - sent.at.max(self.heard))
     }
 
-    /// Whether it has been silent for longer than its queue takes. A read that is moved sooner would
-    /// only lose its place in the queue, perhaps again and again.
+    /// Whether it has been silent for longer than its queue takes. A read or an append that is moved
+    /// sooner would only lose its place in the queue, perhaps again and again.
     pub fn has_stopped(&self, now: Moment) -> bool {
         self.waited(now) >= self.round_trip * 2
     }

@@ -172,7 +172,7 @@ impl Log {
         }
     }
 
-    /// Closes the open batches, and appends every batch that has no place or waits on a slow server.
+    /// Closes the open batches, and appends every batch that has no place or waits on a stuck server.
     pub fn append(&mut self, ctx: &mut Context) {
         self.close(ctx);
         let mut all_placed = true;
@@ -181,7 +181,8 @@ impl Log {
             (self.committed.0..).map(BatchNumber).zip(self.closed.range_mut(skip..))
         {
             let hedge = closed.address.is_some();
-            let is_late = || !closed.awaited.iter().all(|&server| ctx.pool.is_healthy(server));
+            let is_late =
+                || closed.awaited.iter().any(|&server| ctx.pool.is_stuck(server, ctx.now));
             if hedge && !(is_late() && self.hedging.free_at() <= ctx.now + HEDGE_AHEAD) {
                 continue;
             }
