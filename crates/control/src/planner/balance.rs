@@ -103,9 +103,8 @@ impl Balancer {
     /// Always relieves the most pressed node next, so that a turn's allowance goes where it matters.
     fn level(&mut self, board: &mut Board, gauge: &Gauge) {
         self.relieved.retain(|id| board.view.map.members.contains_key(id));
-        // Speeds are not known more closely than they wander.
-        let leeway = gauge.wander.max(EVEN - 1.0);
-        let pressed = |node: &Node| node.pressure_with(0.0) > self.par + leeway.max(chance(node));
+        let pressed =
+            |node: &Node| node.pressure_with(0.0) > self.par + (EVEN - 1.0).max(chance(node));
         let mut sources: Vec<(usize, Vec<Piece>)> = (board.serving())
             .filter(|at| pressed(&board.nodes[*at]))
             .map(|at| {
