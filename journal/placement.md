@@ -80,6 +80,111 @@ The middle three were settings of one draft and were not committed. Ignoring sma
 lasting difference between one-core and two-core nodes (52% busy against 40%) is about that small. Stillness has a price: on uneven hosts the chosen design is no
 better balanced than static placement until the load shifts.
 
+## Forty unequal machines
+
+Three sittings had 40 + 8 small VMs, 8M keys and `--gather-us 4000`; [docs/scale.md](../docs/scale.md#hot-keys-at-40-nodes) has the
+shape. The first two ran drafts with switches, on `clustered` at 4M with two or three shifts. One run each, and the hot stewards are drawn at
+random, so single rows prove little. The third ran `b2c70de` on hosts that were 1.7 times slower, and is in the docs.
+
+| Sitting, build | p99 | Updates failed | Moves a shift | Busiest over mean | Freeze: mean, median |
+|---|---|---|---|---|---|
+| 1: before (3e52c8c) | 430 | 0.55% | 551 | 2.3, 3.3, 2.6 | 100 |
+| 1: no refilling | 220 | 0.12% | 356 | 3.2, 3.4, 2.1 | 126, 20 |
+| 1: and truer loads, 512 moves a turn, hurried frames | 336 | 0.43% | 637 | 2.7, 2.7, 2.2 | 117, 25 |
+| 1: that, with early recall and acting in one turn | 214 | 0.005% | 475 | 1.7, 3.5 | 86, 28 |
+| 1: that, in two turns, by recent speeds, with a flush for each shard | 455 | 0.37% | 849 | 2.9, 1.6 | 41, 25 |
+| 2: par, truer loads, early recall, hurried frames | 401 | 1.0% | 224 | 2.8, 1.8, 2.8 | 117, 14 |
+| 2: that, with slots on a backed-up link | 46 | 3 updates | 217 | 1.8, 1.9, 2.6 | 53, 30 |
+| 2: that, without hurried frames | 416 | 0.08% | 355 | 2.5, 1.7, 1.5 | 84, 15 |
+
+### Churn
+
+`20d305b` made 11,017 moves in loading 200M keys, and 690 in 30 s of `auction` on nodes that were 17% busy. The second run's timeline gave
+it away: moves came in sevens, and seven is what the rule that fills new nodes gives in a turn. That rule looked at pressure only
+while the mean node was over 15% busy. Under that, as in each pause of a bulk load, it gave slow nodes their shards back, and the
+balancer then took them again. The model did the same: 260 moves in 12 s, where there are now none.
+
+A relieved node is no longer filled, and nobody is relieved below 25% busy. Loading 8M keys and overwriting until the cleaner ran
+now made 642 moves, against 4,204 for 20M keys on the larger machines. The load of 200M was not repeated. Loading alone still
+makes 320 to 870 on these machines: in the two that we traced, one slow node began a single round that levelled all of them.
+
+### A stall after a shift
+
+With `20d305b`, one shift stalled most auctions for 2 s. The stall began 200 ms before the first move, so moves did not cause
+it. The hot set had fallen on the slowest machine, whose packets fell to a sixth, and 4 s later it still had its hottest shards. We found four
+reasons why a steward is not relieved. The records cannot say how much each added there.
+
+1. **Its shards were pinned.** The filling rule had been at work 2 to 4 s before, and a shard stays for 10 s.
+2. **A node that misses its peers stopped all balancing,** since it looked as if it were dying. The model reproduced that.
+3. **A freeze took three laps,** and a swamped node's laps took up to 140 ms. Flushes took up to 900 ms.
+4. **Its link may be full of values,** with its appends queued behind them. This is the least sure. One steward's load stuck at 480,000 a
+   second while it was under two thirds busy, but others served 900,000, with slots in place of values or without. We did not measure their links.
+
+All four have a remedy. In the second sitting, one shift of three had a p99 of 2 s without slots and none of six with them, but a one-core hot
+steward still took 1.5 s to clear its backlog. Hurrying was then cut off after 10 ms, just where it was needed, and now backs off instead. In the
+third sitting, three of four shifts failed up to 6,000 requests in their first 600 ms, and none had a p99 over 200 ms after that.
+
+### Freezes
+
+Ten nodes on one machine, `clustered` at 8.75M under the rank rule for its many moves: about 2,500 in the last 8 s of each run.
+Mean and p99, in ms. Recall and flush overlap, and the commit includes the map's way back.
+
+| | Recall | Flush | Commit | All | Over 10 ms |
+|---|---|---|---|---|---|
+| Before | 1.6, 8.1 | 0.2, 3.0 | 1.8, 2.6 | 3.3, 10.4 | 33 |
+| Recall before the freeze | 0 | 0.3, 3.2 | 1.4, 2.3 | 1.7, 4.6 | 0 |
+| And hurried frames (chosen) | 0 | 0.2, 1.1 | 1.5, 2.1 | 1.7, 2.7 | 0 |
+| And a flush that ignores other shards' recalls | 0 | 0.2, 1.9 | 2.0, 7.3 | 2.2, 7.3 | 0 |
+
+At 11M the same four had p99s of 4.5, 269, 8.8 and 3.5 ms; the last three runs were overloaded and the first was not. The fourth design showed no
+clear gain and touches a rule, so it was dropped.
+
+On 40 VMs, the median freeze of the first sitting had 2 ms of recall, 7 of flush and 10 of commit. An entry took the
+coordinators 3 to 4 ms; the rest is queueing and the way to and from 40 nodes, which we did not separate. Turns of 512 moves
+raised the commit's mean from 11 to 17 ms, so turns stay at 128. With a round trip of 1 to 2 ms and these tunnels, 10 ms is out of reach.
+
+### Balance
+
+The measure has a floor above the aim. This is the busiest node over the mean in any half second of `steady`, with no hot key:
+
+| | Least | Median | Most | `clustered`, 500 ms after a shift |
+|---|---|---|---|---|
+| 10 nodes on one machine, 6.25M | 1.05 | 1.15 | 1.34 | 1.05 to 1.42 |
+| 40 nodes sharing 32 cores, 2M | 1.15 | 1.29 | 1.50 | 1.25 to 1.52; before these changes 1.22 to 1.34 |
+| 40 VMs, 4M | 1.36 | 1.73 | 2.09 | 1.36 to 1.67 |
+
+On the VMs, three nodes that had ten shards or fewer were still at 1.19 times the mean: their own callers' work cannot move. The hottest
+key adds a floor of 1.3 in the model, but shared reads hide it on real nodes. So the attempts were judged on the model's `clustered, shared
+reads` at 40 nodes, as the median and worst of 20 shifts:
+
+| Attempt | Quiet hosts | Shared | Uneven | Moves a shift, shared |
+|---|---|---|---|---|
+| Before | 1.08 (1.89) | 1.16 (1.43) | 1.47 (1.77) | 188 |
+| A moved shard keeps its load until its new steward has reported | 1.04 (1.09) | 1.16 (1.21) | 1.49 (1.76) | 163 |
+| And a jump in load is not smoothed | 1.04 (1.13) | 1.14 (1.18) | 1.46 (1.68) | 160 |
+| Those two, with 512 moves a turn | 1.04 (1.15) | 1.14 (1.24) | 1.39 (1.56) | 168 |
+| Those two, levelling by the last second's speeds | 1.08 (1.22) | 1.10 (1.79) | 1.64 (4.07) | 293 |
+| Those two, acting in one turn on a great excess (chosen) | 1.04 (1.23) | 1.15 (1.28) | 1.47 (1.64) | 194 |
+| That, levelling only to the hosts' wander | 1.04 (1.23) | 1.13 (1.19) | 1.42 (1.75) | 181 |
+
+The first two mend a real fault: a taker looked idle for a turn, got more, and then could not pass it on. Acting in one turn
+gains no balance, but spares a swamped node 100 ms of backlog. Recent speeds chase noise, on the VMs too. The last row was
+committed and taken back (36b55a2). Ten real nodes on a noisy day gave 1.20 to 1.50 with it in six shifts, and 3e52c8c, run alternately, 1.13 to 1.25.
+All four of those runs failed, the older build's with a p99 of 2 s against 41 and 186 ms. **None of the attempts gave a gain in balance that real nodes could show.**
+
+### Why static placement sometimes passes
+
+Ten nodes with static placement at 6.25M, and a shift every 2 s (at 8.75M the whole run was overloaded):
+
+| One-core nodes among the two hot stewards | Shifts | p99 under 2 ms | Over 30 ms |
+|---|---|---|---|
+| None | 5 | 4 | 0 |
+| One | 9 | 5 | 4 |
+| Both | 3 | 2 | 1 |
+
+So the guess is half right. Only shifts with a one-core steward overloaded, but seven of twelve such shifts passed. A hot steward is 50 to 60% busy
+here, right where latency climbs, and its core's speed at that moment seems to decide. A run of 6 s has one shift, so it passes or fails by chance.
+
 ## What is still missed
 
 **A balance of 1.15 is met only just, and not at 40 nodes.** It held in both Zen 5 runs at 80% of the passing rate and
@@ -93,20 +198,21 @@ shows 1.12 with no hot steward. The attempts, at 10 nodes on the model's shared 
 | Levelling all nodes to 1.03 (chosen) | 1.09 (1.21) | 0 |
 
 At 40 nodes the model's hottest key alone puts a floor of 1.30 under equal nodes, and real nodes sharing 32 cores gave
-1.15 to 1.33. Closing that needs a write-hot key's lookups answered by more than one node.
+1.15 to 1.33. The later attempts and the floor of the measure are [above](#balance).
 
 **1.5 times static placement's rate** was reached on the Zen 5 (7.5M against 5M) and missed on the Zen 3 (3M against
 2.5M). At 10 nodes a hot steward does only 1.3 to 1.5 times the mean's work, since most of a node's work is for its own
 callers, so no planner can gain much more. On the Zen 3 even `steady` has a p99 of 2 ms with its nodes under 40% busy.
 
 **Freezes pass 10 ms more often than once in 100:** 27 of 650 on the Zen 5, none of 257 at 3M on the Zen 3, and most of
-them near saturation. The long ones come in batches, since a turn's moves freeze together. We did not split their time
-between recalls, the log and the coordinators' disks, and tried no remedy. Smaller batches, hottest first, come next.
+them near saturation. The long ones come in batches, since a turn's moves freeze together. With the remedies [above](#freezes),
+`b2c70de` still had 251 of 722 over 10 ms in two runs at 6.25M and 7.5M, both of which failed while single cores ran slow for seconds.
+A write that is refused after a long freeze may also wait up to 15 ms to be sent again, which the freeze does not count.
 
 **Later runs** (`docs/performance.md`), with 20M keys and the cleaner at work, had no freeze over 10 ms in 575 moves at rates that
 passed. The lead over static placement was 1.75 times in one series and nothing in another, since static passed 7.5M after
-failing 6.25M. We guess that it matters whether the two hot stewards are one-core nodes. On 40 real machines the
-balance, the freezes and the share of copies all miss their aims, and the planner still churns at times (`scale.md`).
+failing 6.25M. [Above](#why-static-placement-sometimes-passes) is why. On 40 real machines the
+balance, the freezes and the share of copies all miss their aims, and even `steady` makes moves.
 
 ## What went wrong
 

@@ -1,7 +1,8 @@
 # Many machines: a network that charges by the packet
 
-[docs/scale.md](../docs/scale.md) has the machines and the figures. There were two sittings. The first had
-builds **A** (`006a663` with `9cc244f`) and **B** (`c0970be`), and the second `20d305b`. Pairs of times are
+[docs/scale.md](../docs/scale.md) has the machines and the figures. There were two sittings at full size. The first had
+builds **A** (`006a663` with `9cc244f`) and **B** (`c0970be`), and the second `20d305b`. Three later ones on smaller
+machines served [placement](placement.md#forty-unequal-machines). Pairs of times are
 p50 and p99, in ms.
 
 ## The network came first
@@ -68,7 +69,7 @@ Build A also logged 566 damaged records on one node with a long backlog of reads
 
 ## Why 25M is missed
 
-These are counters from 40 + 12. No CPU profile was taken on these machines.
+These are counters from 40 + 12. No CPU profile was taken on these machines; [one from smaller ones](#a-profile-at-saturation) follows.
 
 | Offered | MB/s out of, and into, the median server | Busiest server's tunnel, cores | Nodes' busy time: mean, most | Seconds with `Tight` space |
 |---|---|---|---|---|
@@ -93,6 +94,23 @@ Attempts at the same load for each node, 6.25M on 10 nodes, in runs of 12 to 30 
 So cleaning over full links costs the updates, and twice the links complete the load. Nodes are the next
 limit, less than a fifth above it.
 
+### A profile at saturation
+
+`perf record -e cpu-clock -F 999 -a` for 6 s, with `b2c70de` at 40 + 8 on the smaller machines. `auction` was offered 10M and
+answered 9.5M. This is a two-core node that was 64% busy, on a machine of three cores; a second such node agreed within 0.1 cores.
+
+| Who | Cores |
+|---|---|
+| The node's thread, in user space | 0.57 |
+| The node's thread, in the kernel | 0.20 |
+| The generator's thread, over half of it in the kernel | 0.45 |
+| The tunnel, and the kernel's workers | 0.62 |
+| Idle | 1.15 |
+
+Of the node's thread, the steward takes 19%, the origin 16%, reading peers' frames 8%, the pool's replies with their prefetching 8%,
+and copying and comparing memory 6%. No function has over 8%. So there is no hot spot, and carrying the packets
+(about 0.8 cores) costs more than the node's own work. Memory servers were not profiled.
+
 ### What would close the gap
 
 1. 560 MB/s out of the slowest memory server and 350 into it, or twice the servers. The latter was shown only at 10 nodes.
@@ -112,7 +130,7 @@ series, and then 22,112 in the three series on 10 nodes that followed. No genera
 - For the 10-node series we shifted each generator's events by its measured offset, scaled for steady drift
   since the machines started. An allowance of only 5 ms then found nothing in 2.3M checks.
 
-Generators do not measure each other's clocks, and the report cannot tell drift from a stale read.
+Generators did not measure their clocks then. They do now, and five later runs on 40 machines found no stale read within 3.5 ms.
 
 ## Choosing Valkey's set-up
 
@@ -136,5 +154,7 @@ generator; with three, a machine already received 59,000 a second. Four might ra
 - **Leave time before `--start-at`.** For 200M keys, `--prefault` took nearly 60 s, loading 45 s and overwriting
   70 s. Valkey needed 107 s. A Valkey series with 20M keys was lost because it was given 40 s and needed 45.
 - **Valkey must agree on its slots** before the generators start.
+- **Hosts change between sittings.** The generator's own work took 1,450 and 1,500 ns a lookup in two sittings and 2,520 in
+  the next, on the same shape of machines. Compare builds only within one, and read `generator_ns_per_lookup` first.
 - **Short runs flatter.** Build A answered 3.95M on 10 + 3 in a roomy pool, and refused updates at 2M once it had to clean.
 - **An overloaded run ended the series** with the old builds, because generators missed their next start. `20d305b` went on each time.
