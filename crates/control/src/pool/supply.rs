@@ -47,6 +47,10 @@ impl Pool {
         // And rounds that fit in a small reserve are too short to gain on the writes.
         let deep = (4 + members).max(24).min(capacity / 12).max(2);
         let working = (8 + members + capacity / 100).min(capacity / 5).max(2);
+        let reserve = deep + working;
+        // A lost server takes free space and the members' open segments at once. If that left no more
+        // than `deep`, nobody could get a segment to clean into, and puts would stop for good.
+        let deep = if map.servers.values().all(|server| server.up) { deep } else { deep / 2 };
         let emptiest = self.usable(map).map(|(id, arena, _)| (arena.holes.blocks(), id)).max();
         let surplus = emptiest.and_then(|(most, id)| {
             Some((id, (2 * most).checked_sub(free().sum::<u64>() + 1)? + 1))
@@ -55,7 +59,7 @@ impl Pool {
             free: pairs(free()).min(self.free_ids(map)),
             soon_free: pairs(soon),
             capacity,
-            reserve: deep + working,
+            reserve,
             deep,
             surplus,
         }

@@ -347,3 +347,22 @@ fn a_member_that_the_leader_has_not_heard_from_is_dealt_nothing() {
     assert_eq!(state.map.members.len(), fit.len() + 1);
     assert!(state.map.shards.iter().all(|shard| fit.contains(&shard.placement.steward)));
 }
+
+#[test]
+fn a_member_gets_a_segment_to_clean_into_when_a_lost_server_leaves_only_the_deep_reserve() {
+    let mut state = formed();
+    let member = *state.map.members.keys().next().unwrap();
+    let allocates = |state: &mut State| {
+        let ordinal = state.map.members[&member].allocations;
+        let proposal = Proposal::Allocate { ordinal, avoid: vec![None] };
+        state.apply(command(vec![Step::Proposal(member, proposal)]));
+        state.map.members[&member].allocations > ordinal
+    };
+    while allocates(&mut state) {}
+    assert_eq!(state.supply().free, state.supply().deep);
+    let (server, since) = (ServerId(1), state.pool.arenas[&ServerId(1)].since);
+    state.apply(command(vec![Step::ServerUp { server, since, up: false }]));
+    assert!(allocates(&mut state));
+    while allocates(&mut state) {}
+    assert!(state.supply().free >= 2, "some is still kept for a recovery");
+}
