@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use hotshard_format::ids::ServerId;
 use hotshard_map::{Extent, Map};
 
-use super::Pool;
+use super::{Pool, Supply};
 
 /// One copy of one segment, in the unit of an arena's credit.
 const ONE: i64 = 1 << 16;
@@ -28,16 +28,33 @@ impl Pool {
         let exact = more > 0 && supply.free < more + 2;
         let scarce = supply.surplus.is_some() && supply.free <= 2 * supply.reserve;
         let emptiest = order.iter().copied().max_by_key(|id| self.arenas[id].holes.blocks());
+        let low = self.low_mark(map, supply);
         order.sort_by_key(|id| {
             let turn = self.arenas[id].credit + self.jitter(*id);
             let needed = Some(*id) == emptiest;
-            (!(needed && exact), avoid.contains(id), !(needed && scarce), Reverse(turn))
+            let is_low = self.arenas[id].holes.blocks() < low;
+            (!(needed && exact), avoid.contains(id), !(needed && scarce), is_low, Reverse(turn))
         });
         Some(order.first_chunk()?.map(|server| {
             let arena = self.arena(server);
             arena.credit -= ONE;
             Extent { server, offset: arena.holes.take_block().expect("it has a free block") }
         }))
+    }
+
+    /// With fewer free blocks than this, a server is into its part of the reserve ahead of the others.
+    /// If one of three ran out, losing either of the other two would leave no pair for a recovery.
+    fn low_mark(&self, map: &Map, supply: Supply) -> u64 {
+        let (servers, blocks) = (self.usable(map)).fold((0, 0), |(servers, blocks), (_, it, _)| {
+            (servers + 1, blocks + it.holes.blocks())
+        });
+        (2 * supply.reserve).min(blocks * 3 / 4) / u64::max(servers, 1)
+    }
+
+    /// Whether any one server can be avoided without taking from one that is low.
+    pub fn has_choice(&self, map: &Map) -> bool {
+        let low = self.low_mark(map, self.supply(map));
+        self.usable(map).filter(|(_, arena, _)| arena.holes.blocks() >= low).count() > 2
     }
 
     /// Shares out two copies' worth of credit among the servers with a free block, and lists them.

@@ -31,10 +31,9 @@ impl State {
         if !self.formed() || !room || self.map.members[&from].allocations != ordinal {
             return;
         }
-        if self
-            .open_segments(SegmentState::Open(from), avoid.iter().map(Option::as_slice))
-            .is_some()
-        {
+        let has_choice = self.pool.has_choice(&self.map);
+        let avoid = avoid.iter().map(|server| if has_choice { server.as_slice() } else { &[] });
+        if self.open_segments(SegmentState::Open(from), avoid).is_some() {
             let member = Member { allocations: ordinal + 1, ..self.map.members[&from].clone() };
             self.change(Change::Member(from, Some(member)));
         }

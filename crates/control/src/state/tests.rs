@@ -366,3 +366,25 @@ fn a_member_gets_a_segment_to_clean_into_when_a_lost_server_leaves_only_the_deep
     while allocates(&mut state) {}
     assert!(state.supply().free >= 2, "some is still kept for a recovery");
 }
+
+#[test]
+fn the_reserve_outlasts_any_one_server_whatever_members_ask_to_avoid() {
+    let mut state = formed();
+    state.apply(command(vec![Step::ServerGone(ServerId(4))]));
+    let member = *state.map.members.keys().next().unwrap();
+    for turn in 0.. {
+        if state.supply().free <= state.supply().reserve {
+            break;
+        }
+        let ordinal = state.map.members[&member].allocations;
+        let proposal = Proposal::Allocate { ordinal, avoid: vec![Some(ServerId(1 + turn % 2))] };
+        state.apply(command(vec![Step::Proposal(member, proposal)]));
+    }
+    let reserve = state.supply().reserve;
+    for server in (1..=3).map(ServerId) {
+        let mut state = state.clone();
+        let since = state.pool.arenas[&server].since;
+        state.apply(command(vec![Step::ServerUp { server, since, up: false }]));
+        assert!(state.supply().free >= reserve * 2 / 5, "{:?} of {reserve}", state.supply());
+    }
+}
