@@ -145,7 +145,7 @@ Each was judged from its diff.
 ## The checks of 0e7efde and d411970
 
 Both repeated the check of 20d305b on the same kind of VM, with no limit, seed or timing changed. No history had a
-wrong answer or a lost key. [Promises](../docs/promises.md) has the figures of d411970.
+wrong answer or a lost key.
 
 | Check | 0e7efde | d411970 |
 |---|---|---|
@@ -197,3 +197,51 @@ Eight clients inserted 16M new keys at 400,000 a second, in pipelines of 500, wh
 Since 06b72ba tables [grew at a fixed gentle pace](table-growth.md), so a fast load filled them first, and a gentle rebuild
 could hold up an urgent one. a72aaba paces growth by the rate of inserts, and gives urgent rebuilds their own pace. The longest
 wait may still be above that of 20d305b; two runs cannot tell.
+
+## The check of a4c266a
+
+It repeated the earlier checks on 8-core EPYC VMs, with no limit, seed or timing changed, and added some for what had changed. No
+history had a wrong answer or a lost key. [Promises](../docs/promises.md) has the figures.
+
+| Check | Result |
+|---|---|
+| The 32 short scenarios once each, and 13 with nodes on one core | Passed |
+| `double-failure --runs 20 --seed 101`, `overload-and-double-failure --runs 10`, `cut-off-after-rejoin --runs 8` | Passed |
+| `overload-reads --runs 10` | Passed. The longest request took 300 to 356 ms, against 1,506 ms on d411970. |
+| Simulator seeds 0 to 99,999 | Passed |
+| Nine VMs with partitions, pauses and power loss | Passed |
+
+e62e1aa added a limit of 1 s on the longest request to `overload-reads`. It replaces the 2 s that every scenario has, and nothing
+else in the file or the runner changed, so the test is only stricter.
+
+Some times were longer than on d411970, each in one run and on other VMs: the p99 in `server-down` with a paused server was 8.9 ms
+against 4.7 ms, close to its limit of 10 ms, and the longest request in `rolling-restart` 137 ms against 37 ms. The cause was not traced.
+
+### One-off tests
+
+| Aimed at | Set-up | Result |
+|---|---|---|
+| Room for a recovery | 6 nodes, 4 servers of 256 MiB, 52,000 values of 4 KB. A server dies, and a node 0.2 to 5 s later; twice in a run. | 6 of 6 passed, with every shard serving in 0.51 to 0.59 s. One run had 4,126 `OOM`. |
+| The same in a full pool | 5 nodes, 4 servers of 192 MiB, filled until `OOM` before the same deaths | 4 of 4 passed: no lookup was late from 3 s after the node's death, and puts went on after the deletes. |
+| The same without room for two copies | 6 nodes, 3 servers of 256 MiB, 58,000 values of 4 KB | **3 of 4 failed**; see below. |
+| Slots in place of values, and recalls before a freeze | 1,500 values of 2 KB, overwritten, cleaned and moved by `rank`, amid pauses and one-way cuts of 5 to 200 ms | 3 of 3 passed, with 550 to 741 moves each. No counter shows how often a slot was sent. |
+| Large writes | Pipelines of 100 puts of 200 KB through the Redis port, while a node, a server and the leader die | 3 of 3 passed, with no `UNKNOWN`. |
+| Reading ahead | Six pipelines of `SET`, `GET` and `INCR`, of 22 to 202 MB, each sent whole before any reply was read | Every reply was right and in order. |
+| Dense load | `bench clustered --nodes 4 --node-cores 1 --memory 1GiB --keys 1M --rate 2M --kill-at 5`, three runs | No wrong answer, `UNKNOWN` or failed update. 14,000 to 18,000 auctions failed in the second after the kill, and p99 was under 2 ms again in 1.4 to 1.9 s. |
+| Dense load in a small pool | `bench auction --nodes 2 --stewards 3 --node-cores 1 --keys 1M --kill-at 4`, seven runs | No wrong answer or `UNKNOWN`. Many updates failed; see below. |
+
+**The scenario that failed** asked for a put to succeed 1 to 2 s after the pool was whole again. But that pool was full before any
+fault, at 59% live: of its 96 segments, 22 are the reserve, six stewards hold 18 open, and the live records need 57. That agrees with
+[the levels](../docs/cleaning.md#levels-of-free-space), so the scenario asked for more than is promised. It was not changed or run
+again. All eight recoveries in it found room, and no lookup was late from 3 s after the node's death.
+
+**A small pool that loses a server takes few puts.** In the seven runs:
+
+| Pool | Live share after the loss | Lookups/s | Updates that failed |
+|---|---|---|---|
+| 3 servers, sized by default | 81% | 1M | 734,000 and 806,000 of 1.44M, in 12 s |
+| 4 servers of 400 MiB | 67% | 1.5M | 708,000 to 776,000 of 2.2M in three runs of 12 s, and 2.97M of 5.4M in one of 30 s |
+| The same | 67% | 300,000 | 18,000 of 1.08M, in 30 s |
+
+The runs of 30 s were made to see whether puts had stopped for good. They had not: repair ended, and about nine rounds a second went on
+while space swung between `Tight` and `Ample`. In the faster one the leader once logged that the pool was full, which passed without a delete.
