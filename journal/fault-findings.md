@@ -210,6 +210,7 @@ history had a wrong answer or a lost key. [Promises](../docs/promises.md) has th
 | `overload-reads --runs 10` | Passed. The longest request took 300 to 356 ms, against 1,506 ms on d411970. |
 | Simulator seeds 0 to 99,999 | Passed |
 | Nine VMs with partitions, pauses and power loss | Passed |
+| `soak` | Passed, with 115 `TRYAGAIN` that were not traced. d411970 had none. |
 
 e62e1aa added a limit of 1 s on the longest request to `overload-reads`. It replaces the 2 s that every scenario has, and nothing
 else in the file or the runner changed, so the test is only stricter.
