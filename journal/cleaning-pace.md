@@ -60,3 +60,42 @@ On the 32-core machine, `ycsb-a` with 10 nodes and 5M keys passed 1M updates/s a
 Puts still stop outright at the reserve. With one node overloaded, the others finish their walks and wait
 for it. On the 32-core machine `auction` failed at 8M and 10M lookups/s in that way, in an hour in which the
 older build failed at 8M too, so the new pace has no clean figure at that size here.
+
+## Repair set the cleaner racing
+
+About 4 s after a server died, p99 went to 10 ms or more for a second. Relocations had climbed from 25,000 in a tenth of a second to 400,000, and
+space had turned `Tight`. The pace follows the fall of the headroom, and relocations are part of that fall. A round may use two thirds of the headroom
+and repair filled it with 60% of it, so the walk had to end before clients had written 7%: nine relocations for each put.
+
+Repair now brings a round to 45%, which is two for each put (9ed2d67). We did not try other shares. At 40% the part that cleans for space would,
+by arithmetic, not keep up. In turn on a Zen 3, `auction` at 2.5M with four servers, from 2.5 s after the kill:
+
+| Commit | Most relocations in a tenth of a second | Tenths, of 85, with a p99 over 2 ms |
+|---|---|---|
+| d411970 | 117,000, 134,000, 139,000 | 41, 32, 1 |
+| 975df60 | 56,000, 55,000, 55,000 | 4, 17, 1 |
+
+The price is a longer repair: 10 s for 20M keys at 7M on the Zen 5, against about 6 s, in one run each.
+
+## One steward did most of a round
+
+On `ycsb-a` we had blamed the amount of cleaning. A trace showed two stewards relocating 45,000 records in a tenth of a second while the others
+did 1,000 to 14,000 and then waited. A segment holds one steward's records, and those that it moved together die together, so the cheapest
+victims were often all one steward's.
+
+The leader now notes who reported each segment, and takes victims in turns (95e16fc). It accepts a victim that gains half of what the worst
+would otherwise have. Switched inside one cluster, at 2M for 2 s on the Zen 5:
+
+| Victims | Updates' p99, ms | Relocations for each write |
+|---|---|---|
+| The cheapest | over, 207, 51, over | 1.3 to 1.5 |
+| In turns, down to 75% of the gain | 222, 50, 10, 3.9 | 1.3 to 2.1 |
+| Down to 50% (chosen) | 46, 66, 2.9, 5.2 | 1.5 to 2.0 |
+
+Relocations rose through the series as the loaded data aged, and runs that refuse puts also clean less, so the last column does not compare the
+options. On `auction` all three had 0.6 to 0.8. In turn on the Zen 3, the updates' p99 for `ycsb-a` in ms:
+
+| Commit | 0.7M | 1M | 1.4M |
+|---|---|---|---|
+| d411970 | 161, 81, 206 | over, over, 18 | over, over, over |
+| 975df60 | 3.9, 4.1, 50 | 7.8, 3.7, 3.1 | 78, 37, over |

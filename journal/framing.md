@@ -78,3 +78,9 @@ scratch change): 5 driven nodes and 10 stewards offered 10M/s, four runs of 1 s 
 
 With 10 driven nodes at 13M/s, 256 requests and 4 frames was the worst of all (0.67 to 0.99, against 0.96 to 1.01). Two laps
 then hold more lookups than the admission window. The order never varied, and the host was busy.
+
+## Acknowledgements ride
+
+A steward has spare time, so it sent each commit's acknowledgements at once, and the origins paid to receive frames that no lookup wanted. On a
+dense node they now wait for the link's next frame, as invalidations do (19c23ee). Switched inside one cluster at 15M with ten stewards, the p50 was 0.55, 0.56,
+0.71 and 0.70 ms without, and 0.51, 0.47, 0.70 and 0.64 with. Gathering writes' verbs for 1 ms in place of 0.5 saved no frames, and was not kept.

@@ -63,3 +63,41 @@ Narrowing the lookups cost too many of them. In the run with 23,640 `UNKNOWN`, o
 the others about 50%. That suggested writes piling up on its links, and `clustered`, which has slow nodes,
 confirmed it. The last row shows that some still end as `UNKNOWN`. In the row before it the memory servers
 used 2.8 of their 3 cores, for no known reason.
+
+## One slow steward stopped all puts
+
+At twice the passing rate the store completed 158% of its lookups but only 61% of its updates. We expected the cleaner's pace
+to be at fault. A trace of every node, each tenth of a second, showed one node making 4 laps where the others made thousands. It had
+105,000 lanes ready and advanced 256 in a poll, while each poll started up to 8,192 of its own lookups. Its part of the cleaning round
+took over 2 s, so space turned `Tight` for all, and writes waited in its queue until they were `UNKNOWN`.
+
+The options were switched inside running clusters: `auction` at 17.5M on a Zen 5, 20M keys, runs of 3 s. The aim is 7.9M lookups and
+945,000 updates a second.
+
+| Option | Lookups/s, millions | Updates/s, thousands | `UNKNOWN` |
+|---|---|---|---|
+| As it was | 7.9, 11.0, 9.8, 12.4, 13.7, 10.6, 13.5 | 739, 1,047, 502, 936, 336, 1,232, 544 | Up to 165,000, in 5 of 7 |
+| A poll advances an eighth of the ready lanes | 9.4, 8.6 | 646, 1,061 | 0 |
+| A poll starts at most 512 | 13.2, 11.5, 11.7, 9.2 | 1,067, 1,054, 780, 1,403 | 2,099 in 1 of 4 |
+| At most 256 | 9.9, 10.1 | 1,631, 1,700 | 0 |
+| A quota that halves while lanes are left over, down to 256 | 7.8, 9.3, 8.9 | 1,497, 1,492, 1,584 | 0 |
+| The same, and puts get half of it (chosen, 8e5f64d) | 8.6, 11.8, 13.2, 12.2 | 1,299, 1,271, 1,599, 1,606 | 1,888 in 1 of 4 |
+
+The fixed 256 looked best, and we nearly kept it. But it stops frames from growing, so a healthy node on a slow core falls behind: at
+15M with ten stewards it completed 82 to 98%, against 100%. The quota costs nothing while the steward keeps up. Advancing more lanes
+made the slow node's laps longer still, up to 100 ms, and every auction needs that node.
+
+In turn on a Zen 3, which passes about 3M, offered 8M for 4 s:
+
+| Commit | Lookups/s, millions | Updates/s, thousands | `UNKNOWN` |
+|---|---|---|---|
+| d411970 | 7.1, 6.5, 7.7 | 206, 452, 315 | 154,801, 21,120, 59,680 |
+| 975df60 | 5.4, 6.2, 6.2 | 650, 645, 711 | 0 |
+
+## Appends that never reached the front
+
+`overload-reads` still ended writes as `UNKNOWN`, in 3 of 5 runs of d411970 and in some runs of each later build that we tried at length. Single runs had passed by luck.
+We first suspected writes that were sent with little time left, but all had been sent at once. Their steward's oldest batch was on its 30th
+attempt. It was the fault that hedged reads had had: between two answers a server seems slow, and each new attempt gave up the last one's
+place in the queue. An append now moves only from a server that has been silent for two round trips (e62e1aa). The scenario then passed 24 runs of 24,
+and its longest request fell from about 1.2 s to 0.34 s.

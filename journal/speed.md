@@ -84,3 +84,14 @@ a run passes only if no such core lasts. That is why 12.5M and 20M have both bee
 | Longer turns and whole laps for a node that is behind | No gain (`framing.md`) |
 | Prefetching in the memory server | A sixth off its own time (`memory-server.md`) |
 | Fat LTO with one code unit | The build took 3.5 minutes and not 50 s. Its speed was not measured. |
+
+## With the cleaner's work shared
+
+At 14M, half of every core is the kernel, at about 8 µs a frame, and no function of ours has over 4%. A lap then lasts its frames' cost divided by the time that
+lookups leave, so latency climbs steeply: by that arithmetic 21M needs every core at full speed.
+
+| Attempt | Outcome |
+|---|---|
+| Acknowledgements ride (`framing.md`), and victims in turns (`cleaning-pace.md`) | In turn on a Zen 3 at 7M, p50 went from 4.3, 1.9, 2.1 ms (d411970) to 2.4, 1.3, 1.6 (975df60), and p99 from 202, 34, 4.6 to 6.8, 3.7, 3.1. |
+| 11 driven nodes and 9 stewards, and 12 and 8 again | No run of 15M to 21M passed, nor did 10 and 10. The host was in a bad spell, so this decides nothing. |
+| Fewer jobs in each poll | Worse (`overload.md`) |

@@ -152,8 +152,8 @@ failed, the updates were late.
 | `ycsb-b` | **5: 0.4**, **7: 0.52**, 10: 22, 14: over | **3.5: 0.51**, **5: 0.46**, **7: 0.57**, **10: 0.68** | **5: 0.79**, **7: 1.3**, 10: 204, 14: over | **1.4: 0.44**, **2: 0.49**, **2.8: 0.84**, 4: 10 |
 | `ycsb-c` | 14: over, 20: over, 28: over, 40: over | 7: 3.5, 10: 3.5, 14: 5.2, 20: 16 | **7: 0.65**, **10: 0.78**, 14: over, 20: over | **2: 0.34**, **2.8: 0.37**, **4: 0.44**, 5.6: 2.7 |
 
-The library's `ycsb-c` ladder began too high, and was run again lower: **5: 0.31, 7: 0.34, 10: 0.38, 12: 0.48**. We did not find out why the port's `ycsb-c`
-has a p99 of 3.5 ms at rates where `ycsb-b` has 0.6.
+The library's `ycsb-c` ladder began too high, and was run again lower: **5: 0.31, 7: 0.34, 10: 0.38, 12: 0.48**. The port's 3.5 ms on `ycsb-c` did not
+come back, and looks like a neighbour on one of its cores (`operation-gaps.md`).
 
 ### Why 3x and 2x are missed
 
