@@ -95,3 +95,7 @@ lookups leave, so latency climbs steeply: by that arithmetic 21M needs every cor
 | Acknowledgements ride (`framing.md`), and victims in turns (`cleaning-pace.md`) | In turn on a Zen 3 at 7M, p50 went from 4.3, 1.9, 2.1 ms (d411970) to 2.4, 1.3, 1.6 (975df60), and p99 from 202, 34, 4.6 to 6.8, 3.7, 3.1. |
 | 11 driven nodes and 9 stewards, and 12 and 8 again | No run of 15M to 21M passed, nor did 10 and 10. The host was in a bad spell, so this decides nothing. |
 | Fewer jobs in each poll | Worse (`overload.md`) |
+| A profile-guided build, trained on a smaller `auction` | In turn on a Zen 3, the nodes' busy time for each lookup at 5M fell from 1.73, 1.55, 1.49 µs to 1.42, 1.20, 1.18. Offered 9M, they completed 6.3, 7.0, 7.8M without and 6.3, 7.8, 8.4M with. The plain build was a4c266a and always ran first. |
+
+The last is the largest gain left that we know of, and it would not reach 21M alone. No figure in the docs uses it, since the library is compiled into
+its user's program, whose build we do not control.
