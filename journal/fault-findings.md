@@ -246,3 +246,12 @@ again. All eight recoveries in it found room, and no lookup was late from 3 s af
 
 The runs of 30 s were made to see whether puts had stopped for good. They had not: repair ended, and about nine rounds a second went on
 while space swung between `Tight` and `Ample`. In the faster one the leader once logged that the pool was full, which passed without a delete.
+
+## The repeat on 975df60
+
+Another checker ran all 33 scenarios, the 13 on one core, `double-failure` 20 times and 50,000 simulator seeds on a shared 32-vCPU host. All passed, and
+none was late. Separate machines were not repeated.
+
+It also wrote a scenario that pauses each of three servers of 256 MiB for 2 s, at 43% live. Both runs **failed** on the default limit of no `OOM`. Two
+servers give 62 segments, and 41 live ones with a reserve of 17 do not fit, so that is the assumption of room for two copies. Both histories were linearizable,
+and puts went on after each pause. It was not changed or run again. The log says "until keys are deleted" there, though the server's return is enough.

@@ -28,7 +28,14 @@ and the second has the cleaner at work, with the updates' p99 in brackets.
 | 6d427be | 1.8, 3.1, 1.6 (refusals, refusals, 13) | 3.0, 6.0, 3.1 (177, 26, 163) | 5.2, 6.6, 4.0 (120, 54, 53) | |
 | 0e7efde | 2.3, **1.7**, 2.3 (2.1, 1.7, 1.7) | 3.2, 2.3, **1.7** (2.3, 2.3, 1.8) | 3.3, 8.0, 2.2 (3.0, 8.0, 2.3) | |
 
-At 4M the median p50 fell from 1.74 to 1.01 ms against `baseline`. With ten stewards at 7M, the p99 was 201, 9.1 and 2.3 on
+Later, with 10M keys in a pool that does not wrap, on another Zen 3:
+
+| Commit | 2M | 3M | 4M | 5M |
+|---|---|---|---|---|
+| `baseline` | 7.8, 2.1, **1.4** | 2.6, 2.4, **1.9** | 3.4, 4.4, 3.0 | 7.8, 19, 122 |
+| 975df60 | 3.2, **1.3, 1.3** | 5.3, **1.6, 1.5** | 7.2, **1.6, 2.0** | 3.6, 2.3, 2.6 |
+
+In the first table, at 4M the median p50 fell from 1.74 to 1.01 ms against `baseline`. With ten stewards at 7M, the p99 was 201, 9.1 and 2.3 on
 20d305b, and 11, 2.0 and 3.5 on 0e7efde, whose memory server prefetches; that machine sped up during the series. Most single
 changes were not timed in turn, so no gain is claimed for any one of those.
 
