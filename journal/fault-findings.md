@@ -255,3 +255,6 @@ none was late. Separate machines were not repeated.
 It also wrote a scenario that pauses each of three servers of 256 MiB for 2 s, at 43% live. Both runs **failed** on the default limit of no `OOM`. Two
 servers give 62 segments, and 41 live ones with a reserve of 17 do not fit, so that is the assumption of room for two copies. Both histories were linearizable,
 and puts went on after each pause. It was not changed or run again. The log says "until keys are deleted" there, though the server's return is enough.
+
+The three-server scenario that failed on a4c266a was replaced by a third checker. It kept the servers, faults, timing and limits, worked out 47,200 values
+from the levels before running anything, and also required puts before the first fault. Seeds 1 to 4 passed on 975df60, with puts back after both mendings in each.
