@@ -242,3 +242,8 @@ The model cluster settled at once, but a real one did not: the counts stopped at
 the steward gave up the draft before it had noted that the table must grow. Repair hid that bug, because
 a steward that asks for its own draft picks a larger one for a dense table. The model holds no slots, so
 the test for it runs real processes.
+
+## On a busy host
+
+On 975df60, with many cores at 60 to 75% of their speed, static placement passed 4M over two shifts and the planner failed it by one shift's p99 of 2.4 ms. At 5M both failed, the
+planner with a p99 of 2.4 ms and static placement with 110. So 1.5 times is still not shown (`docs/performance.md`).
