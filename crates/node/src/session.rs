@@ -229,7 +229,7 @@ impl Session {
     /// Whether the peer answers, but has fallen far behind in reading what it is sent.
     #[inline]
     pub fn is_swamped(&self, now: Moment) -> bool {
-        self.kept.front().is_some_and(|kept| now - kept.at > SWAMPED.0)
+        self.lag(now) > SWAMPED.0
             && now - self.last_heard < SWAMPED.0 / 2
             && self.kept.iter().map(|kept| kept.bytes.len()).sum::<usize>() > SWAMPED.1
     }

@@ -52,8 +52,8 @@ impl Pool {
     }
 
     /// Whether any one server can be avoided without taking from one that is low.
-    pub fn has_choice(&self, map: &Map) -> bool {
-        let low = self.low_mark(map, self.supply(map));
+    pub fn has_choice(&self, map: &Map, supply: Supply) -> bool {
+        let low = self.low_mark(map, supply);
         self.usable(map).filter(|(_, arena, _)| arena.holes.blocks() >= low).count() > 2
     }
 

@@ -31,7 +31,7 @@ impl State {
         if !self.formed() || !room || self.map.members[&from].allocations != ordinal {
             return;
         }
-        let has_choice = self.pool.has_choice(&self.map);
+        let has_choice = self.pool.has_choice(&self.map, supply);
         let avoid = avoid.iter().map(|server| if has_choice { server.as_slice() } else { &[] });
         if self.open_segments(SegmentState::Open(from), avoid).is_some() {
             let member = Member { allocations: ordinal + 1, ..self.map.members[&from].clone() };
