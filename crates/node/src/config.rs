@@ -20,9 +20,10 @@ pub struct Config {
 }
 
 impl Config {
-    /// What owned tables may take. The rest leaves room for values and for a table being rebuilt.
+    /// The most that owned tables may take. The rest leaves room for a table being rebuilt, and for
+    /// enough values to show the planner whether they deserve more.
     pub(crate) fn index_budget(&self) -> u64 {
-        if self.no_shards { 0 } else { self.memory_budget / 4 * 3 }
+        if self.no_shards { 0 } else { self.memory_budget / 8 * 7 }
     }
 }
 

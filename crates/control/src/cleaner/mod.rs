@@ -172,7 +172,9 @@ impl Cleaner {
         let (from, to) = (view.map.globals.space, self.space(supply, view));
         if from != to {
             if to == Space::Full {
-                warn!("the pool is full: puts are refused until keys are deleted");
+                warn!(
+                    "the pool is full: puts are refused until keys are deleted or a memory server brings room"
+                );
             }
             steps.push(Step::Space { from, to });
         }

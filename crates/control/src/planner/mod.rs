@@ -2,6 +2,7 @@
 
 mod balance;
 mod board;
+mod division;
 mod heat;
 mod moves;
 mod ownership;
@@ -20,6 +21,7 @@ use crate::clock::Awake;
 use crate::leader::{Reports, View};
 use balance::Balancer;
 use board::Board;
+use division::Divider;
 use heat::Heat;
 pub(crate) use moves::Moves;
 use ownership::Fitter;
@@ -41,6 +43,7 @@ pub(crate) struct Planner {
     pub heat: Heat,
     gauge: Gauge,
     balancer: Balancer,
+    divider: Divider,
     filler: Filler,
     fitter: Fitter,
     ranker: Ranker,
@@ -67,6 +70,7 @@ impl Planner {
             (view.map.shards.len() / 32).max(128).saturating_sub(self.outstanding.len());
         let advised = |id| self.outstanding.get(&id).map(|(advice, _)| advice.placement);
         let mut board = Board::new(view, &self.heat, reports, advised, allowance);
+        self.divider.divide(&mut board, &reports.totals);
         self.gauge.measure(&mut board, reports);
         self.plan(&mut board);
         for (id, advice) in board.advice {

@@ -186,6 +186,19 @@ fn ownership_follows_the_heat_within_the_budget() {
 }
 
 #[test]
+fn values_take_memory_from_the_index_only_while_they_answer_lookups() {
+    let mut cluster = loaded(&Shape { index_budget: 28 * TABLE, ..shape() }, 1e6);
+    for (cached, millis, owned) in
+        [(0.04, 2000, 28), (0.3, 1000, 24), (0.0, 9000, 24), (0.04, 2000, 28)]
+    {
+        cluster.world.traffic.cached = cached;
+        cluster.run(ms(millis));
+        let nodes = cluster.status().node_list;
+        assert!(nodes.iter().all(|node| node.shards_owned == owned), "{cached}: {nodes:?}");
+    }
+}
+
+#[test]
 fn a_pressed_node_keeps_its_cold_shards_when_its_hot_ones_fit_nowhere() {
     let mut cluster = loaded(&Shape { index_budget: 1024 / 10 / 2 * TABLE, ..shape() }, 5e6);
     cluster.heat_fifth(0);

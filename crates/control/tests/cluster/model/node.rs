@@ -176,6 +176,9 @@ impl Node {
         let silent_servers = silent.map(|(id, _)| *id).collect();
         self.drift = world.traffic.hosts.drift(self.drift, &mut world.random);
         let report = world.traffic.report(id, &self.map, self.slowness_now(), &mut world.random);
+        let lookups: u64 = report.shards.iter().map(|load| u64::from(load.lookups)).sum();
+        self.steward.counters.lookups_owner += lookups;
+        self.steward.counters.cache_hits += (lookups as f64 * world.traffic.cached) as u64;
         let (silent_peers, counters) = (self.silent_peers.clone(), self.steward.counters);
         Report { silent_servers, silent_peers, counters, ..report }
     }

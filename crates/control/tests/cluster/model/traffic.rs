@@ -79,6 +79,8 @@ pub struct Traffic {
     pub noise: f64,
     pub hosts: Hosts,
     pub hot_set: HotSet,
+    /// The share of lookups that stewards answer from their caches.
+    pub cached: f64,
 }
 
 impl Traffic {
@@ -90,6 +92,7 @@ impl Traffic {
             noise: 0.05,
             hosts: Hosts::default(),
             hot_set: HotSet::STORM,
+            cached: 0.0,
         }
     }
 
