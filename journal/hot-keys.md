@@ -47,6 +47,23 @@ The sketch is a table of 32,768 two-byte cells, and the copies sit in sets of fo
 a striped map). We did not measure either against `heavykeeper` or `quick_cache`. The sketch needs a yes or no for each request and no ranking, and the
 copies must check a lease under the same lock that an invalidation takes.
 
+## What a shift costs
+
+Two of twelve shifts had raised the p99 by more than 1.25 times. To see whether the shift was the cause, we shifted every 2 s and lined the tenths of a second up by their distance from
+the shift. The options were switched inside one cluster (95dcf04 with a scratch change, not committed): `auction` at 4.5M on 10 + 3, 5M keys, a busy host, and the median of 12 shifts each.
+
+| Option | p99 of the first tenth of a second, over the rest's | The second tenth's | Hot features from copies in the first | Invalidations an update |
+|---|---|---|---|---|
+| Hot at the third sighting, and copied from the second lookup after that (kept) | 1.28 | 0.95 | 75% | 0.04 to 0.05 |
+| Hot at the second sighting | 0.97 | 1.05 | 77% | 0.07 to 0.08 |
+| Copied from the first lookup | 1.05 | 1.00 | 78% | 0.05 |
+| Both | 1.31 | 1.01 | 78% | 0.11 to 0.12 |
+
+A shift is over in a tenth of a second, which is a twentieth of the 2 s that are judged. Noticing sooner adds only three points of copies, since each of the ten nodes must still
+fetch each key once, and it doubles the invalidations. The first column does not even order the options, so it is mostly noise. Nothing was changed.
+
+What would lower the ratio is a host with steady cores: `steady` has no hot set, and its ratio strays as far (`docs/performance.md`).
+
 ## What went wrong
 
 Invalidations first waited 1 ms for a frame to ride on, and so did confirmations. On an idle cluster no frame

@@ -214,6 +214,20 @@ passed. The lead over static placement was 1.75 times in one series and nothing 
 failing 6.25M. [Above](#why-static-placement-sometimes-passes) is why. On 40 real machines the
 balance, the freezes and the share of copies all miss their aims, and even `steady` makes moves.
 
+## Dividing memory
+
+On `tight-memory`, owned shards took only 66 to 70% of the lookups, against the model's 81%. The planner was choosing well. But a node kept a fixed quarter of its memory from the index,
+so only 190 shards fitted, and 205 are hot. The values for which it kept that quarter answered under 4% of the lookups.
+
+| The index's share | Shards owned | Lookups on them |
+|---|---|---|
+| Three quarters (up to 95dcf04) | 190 | 70% before a shift, 66% after |
+| Seven eighths always | Not run alone. On a node this small it leaves less than the copies' empty table takes, so `auction` would have no copies. | |
+| Seven eighths, or three quarters while values answer a tenth of the lookups (chosen) | 220 | 72% before, 74% after |
+| The same, on `auction` with as little memory | 190 | 33%, and copies answer 60% of the hot features |
+
+The signal is hits and not bytes, because lukewarm keys fill any cache. It is the whole cluster's, since a node's copies come from every other node's cache.
+
 ## What went wrong
 
 - **A rise in everyone's load looked like an imbalance.** The newest reports were compared with a

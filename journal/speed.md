@@ -104,5 +104,18 @@ lookups leave, so latency climbs steeply: by that arithmetic 21M needs every cor
 | Fewer jobs in each poll | Worse (`overload.md`) |
 | A profile-guided build, trained on a smaller `auction` | In turn on a Zen 3, the nodes' busy time for each lookup at 5M fell from 1.73, 1.55, 1.49 µs to 1.42, 1.20, 1.18. Offered 9M, they completed 6.3, 7.0, 7.8M without and 6.3, 7.8, 8.4M with. The plain build was a4c266a and always ran first. |
 
-The last is the largest gain left that we know of, and it would not reach 21M alone. No figure in the docs uses it, since the library is compiled into
-its user's program, whose build we do not control.
+The last became the release build (`guided-build.md`).
+
+## A smaller window for a node that is behind: worse
+
+With a backlog a lookup costs about a third more busy time, and we guessed that 8,192 lookups in flight had outgrown the core's cache. The window was switched inside
+one cluster (15b8396 with a scratch change), offered 17M with ten stewards, four runs of 2 s each in turn.
+
+| Window | Million lookups/s completed |
+|---|---|
+| 8,192 (kept) | 16.6, 9.0, 13.7, 15.5 |
+| 4,096 | 7.7, 9.1, 9.6, 13.2 |
+| 2,048 | 7.3, 6.1, 8.7, 8.9 |
+| 1,024 | 6.1, 7.4, 8.5, 7.7 |
+
+The guess was wrong, or the cache matters less than the laps: a node that is behind has long turns, so a lookup takes over 2 ms and a small window leaves it waiting.
