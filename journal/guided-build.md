@@ -24,6 +24,16 @@ So both builds ran at the same time, each on 16 of the 32 cores, and changed hal
 
 The guided build won three rounds of four in each row. The last row matters for fairness: Valkey is not in the training, and its generator is no slower.
 
+In turn on a steadier 32-core machine, 95dcf04 plain against 15b8396 guided, `auction` with 10 + 10 nodes and 4M keys:
+
+| | Plain | Guided |
+|---|---|---|
+| Busy ns a lookup at 5M | 1,988, 1,662, 1,604 | 1,388, 1,474, 1,373 |
+| p50 and p99 there | 2.2, 251; 1.46, 6.9; 1.41, 3.0 | 1.31, 3.0; 1.37, 3.7; 1.15, 2.4 |
+| Million lookups/s completed of 11M | 7.2, 6.6, 6.8 | 7.0, 6.9, 7.2 |
+
+So it saves a sixth below saturation, and next to nothing with a backlog, where the profile is mostly first touches of cold memory.
+
 | Also tried | Outcome |
 |---|---|
 | Guided, with fat LTO and one code unit | A median of 1,250 ns against 1,254 in six rounds at 3M, and 11 minutes to build in place of 3. Not kept. |
