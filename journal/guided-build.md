@@ -24,7 +24,7 @@ So both builds ran at the same time, each on 16 of the 32 cores, and changed hal
 
 The guided build won three rounds of four in each row. The last row matters for fairness: Valkey is not in the training, and its generator is no slower.
 
-In turn on a steadier 32-core machine, 95dcf04 plain against 15b8396 guided, `auction` with 10 + 10 nodes and 4M keys:
+In turn on a steadier 32-core machine, 95dcf04 plain against f067bfe guided, `auction` with 10 + 10 nodes and 4M keys:
 
 | | Plain | Guided |
 |---|---|---|
@@ -46,6 +46,6 @@ a cluster on the build machine. The library is compiled into its user's program,
 
 ## What went wrong
 
-- **The first guided build was a quarter slower than the plain one.** The benchmark kills its processes, so only the driver wrote its counts, and the
-  whole node was compiled as cold code. Nothing warned of it; `llvm-profdata show --topn` did. Counts now go straight into mapped files.
+- **The first profile had no counts for the node.** The benchmark kills its processes, so only the driver wrote its own. Nothing warned of it, but
+  `llvm-profdata show --topn` listed no function of the node. Counts now go straight into mapped files.
 - **Mapped files were then refused as truncated,** because they have no room for value profiles. Those are switched off.

@@ -109,7 +109,7 @@ The last became the release build (`guided-build.md`).
 ## A smaller window for a node that is behind: worse
 
 With a backlog a lookup costs about a third more busy time, and we guessed that 8,192 lookups in flight had outgrown the core's cache. The window was switched inside
-one cluster (15b8396 with a scratch change), offered 17M with ten stewards, four runs of 2 s each in turn.
+one cluster (f067bfe with a scratch change), offered 17M with ten stewards, four runs of 2 s each in turn.
 
 | Window | Million lookups/s completed |
 |---|---|
