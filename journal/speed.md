@@ -119,3 +119,7 @@ one cluster (f067bfe with a scratch change), offered 17M with ten stewards, four
 | 1,024 | 6.1, 7.4, 8.5, 7.7 |
 
 The guess was wrong, or the cache matters less than the laps: a node that is behind has long turns, so a lookup takes over 2 ms and a small window leaves it waiting.
+
+Nodes with threads of their own told the same. Offered 8M while a cache miss cost 500 ns on the host, they completed 3.3 to 3.9M with the window at 8,192, 2.4 to 2.9M at 2,048, and 2.5 to 3.6M
+at 1,024 and 512. A backlog then doubled the busy time for a lookup, from 1.4 to 2.9 µs, and the profile was first touches of the batch's own keys and buffer. So the cost is in how long a batch
+has queued, and not in how many run. A shorter queue, or value buffers that the node lends when a batch starts, would remove it. Neither was built.
