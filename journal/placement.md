@@ -260,4 +260,5 @@ the test for it runs real processes.
 ## On a busy host
 
 On 975df60, with many cores at 60 to 75% of their speed, static placement passed 4M over two shifts and the planner failed it by one shift's p99 of 2.4 ms. At 5M both failed, the
-planner with a p99 of 2.4 ms and static placement with 110. So 1.5 times is still not shown (`docs/performance.md`).
+planner with a p99 of 2.4 ms and static placement with 110. So 1.5 times was not shown (`speed.md`). On f067bfe, on a worse host, the planner passed 1.56M and
+static placement failed 1M, but the planner failed 1.25M too, so that is one lucky run.

@@ -123,3 +123,37 @@ The guess was wrong, or the cache matters less than the laps: a node that is beh
 Nodes with threads of their own told the same. Offered 8M while a cache miss cost 500 ns on the host, they completed 3.3 to 3.9M with the window at 8,192, 2.4 to 2.9M at 2,048, and 2.5 to 3.6M
 at 1,024 and 512. A backlog then doubled the busy time for a lookup, from 1.4 to 2.9 µs, and the profile was first touches of the batch's own keys and buffer. So the cost is in how long a batch
 has queued, and not in how many run. A shorter queue, or value buffers that the node lends when a batch starts, would remove it. Neither was built.
+
+## 975df60 on a busy host
+
+Commit 975df60 was measured while the host ran many cores at 60 to 75% of their speed. Run in turn with it then, at 6.25M with 8M keys, d411970 had a p50 of
+0.80, 7.4 and 0.76 and 975df60 of 0.74, 0.78 and 0.58. So the lower rates here are the host's. `valkey.md` has bidders of two nodes.
+
+| Workload | Passes | Fails, with the p99 and the worst shift's |
+|---|---|---|
+| `auction`, 40 s | 6.25M | 7.5M (13, 5.2), 8.75M |
+| `steady`, 6 s | | 5M (2.7, 2.7), 6.25M, 7.5M |
+| `storm`, 6 s | | 5M (2.8, 1.4), 6.25M, 7.5M |
+| `clustered`, 24 s | | 4M (1.6, 2.4), 5M (2.4, 45), 6.25M |
+| The same, static placement | 3M, 4M | 5M (110, 23) |
+| `hot-counter` | 500,000 | 1M (2.6, 2.6) |
+| `tight-memory` | 3.1M. Owned shards take 69% of the lookups 0.9 s after the shift, and no more. | |
+| `heavy-shards`, with the planner and without | | 4.06M (257, 54) and (69, 2.6) |
+| `auction` during the load of 4M keys | | 5M (1.8, 2.1) |
+
+| `clustered` | 4M | 5M |
+|---|---|---|
+| Busiest node over the mean, 500 ms after each shift | 1.23, 1.27 | 1.38, 1.23 |
+| The same with static placement | 1.43, 1.30 | 1.32, 1.54 |
+| Moves that froze a shard for over 10 ms | 0 of 122 | 65 of 185 |
+
+## f067bfe on an overloaded host
+
+`docs/performance.md` has the figures. To be sure that the host was to blame, 95dcf04 ran at the same time on other cores, four rounds with 4 nodes each. Offered 2.4M, it
+completed 1.35 to 1.52M and f067bfe 1.36 to 1.53M. A chain of dependent loads over 1 GiB took 250 ns a load when the host was half quiet, and 350 to 530 ns for most of that hour.
+
+The host was quiet for one minute. A guided build of 95dcf04 with the index's larger share then passed 9M, 11M and 13M, the highest tried, with a p99 of 0.69, 0.65 and 0.77 ms (two nodes, 10M keys, 4 s each).
+Valkey was not run in that minute.
+
+Thrown away as saying nothing but that the host was overloaded: three sets of `mechanisms` at 6.25M and 3.75M, two of `rates`, one of `scale`, and `forty` at 2M on 24 cores. All
+failed above 0.625M, most by completing too little. None had a wrong answer.

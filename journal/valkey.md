@@ -178,3 +178,17 @@ What would close the gap:
 
 For `ycsb-a` we gave the stewards more of the memory (050c1f8), which took the owned shards from 43% to 78%, and tried five
 memory servers. It still fails from 2M on updates: at 5.3 verbs for each pair of requests, cleaning falls behind.
+
+## 975df60 on a busy host
+
+Commit 975df60 was measured while the host ran most cores at 60 to 75% of their speed, and a fault test used eight other cores. Each figure is one run.
+
+| Side | `auction`: highest pass | Lowest failure, with its p99 and the worst shift's | `ycsb-a`: highest pass |
+|---|---|---|---|
+| Library | 10M, with a p99 of 1.49 | 12.5M: over 1,700 | None of 1M to 3M; updates' p99 63 at 1M |
+| Redis port | None of 7M to 11.5M | 7M: 1.12 and 8.4 | None of 1M to 3M; p99 2.04 at 1M |
+| Valkey | None of 4M to 8M | 4M: 0.92 and 3.3. At 5M it had 1.46 and 2.2. | 1.5M |
+| Valkey on 3 cores | None of 1.3M to 1.9M | 1.3M: 1,270 and 954 | 0.5M |
+
+Valkey missed 5M narrowly, so these show no larger lead than the quiet runs. Timed in turn with d411970, 975df60 has the lower latency on
+[`auction`](speed.md#with-the-cleaners-work-shared) and on [`ycsb-a`](cleaning-pace.md#one-steward-did-most-of-a-round).
