@@ -172,6 +172,9 @@ pub struct Shape {
     /// Cores for each node's process
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=64))]
     pub node_cores: u32,
+    /// Let this many nodes share those cores, to fit a large cluster on one machine evenly
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
+    pub nodes_sharing: u32,
     /// Generator processes for --via redis or valkey [default: as many as --nodes]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     pub generators: Option<u32>,

@@ -24,6 +24,11 @@ pub fn node_cores(shape: &Shape, dataset: &Dataset) -> Vec<u32> {
     (0..shape.nodes + shape.stewards).map(cores).collect()
 }
 
+/// The cores of each group of nodes that share them.
+pub fn group_cores(shape: &Shape, dataset: &Dataset) -> Vec<u32> {
+    node_cores(shape, dataset).into_iter().step_by(shape.nodes_sharing as usize).collect()
+}
+
 /// The budget of each node that takes requests, and of each that only stewards.
 pub fn node_memory(args: &Bench, dataset: &Dataset) -> [u64; 2] {
     let Shape { nodes, stewards, .. } = args.shape;
@@ -68,9 +73,10 @@ pub fn spec(
         Role::Coordinator,
         ["--policy", &shape.policy, "--nodes", &stewards.to_string()],
     );
-    for (node, count) in node_cores(shape, dataset).into_iter().enumerate() {
+    let groups: Vec<_> = group_cores(shape, dataset).into_iter().map(|n| cores.take(n)).collect();
+    for node in 0..spec.nodes {
         let (setup, only_stewards) = (spec.setup(Role::Node, node), node >= shape.nodes as usize);
-        setup.cpus = cores.take(count);
+        setup.cpus.clone_from(&groups[node / shape.nodes_sharing as usize]);
         if only_stewards {
             setup.flags.extend(["--memory".to_owned(), steward_memory.to_string()]);
         } else if worker.is_some() {
@@ -123,6 +129,7 @@ pub fn describe(spec: &Spec, args: &Bench, dataset: &Dataset, conditions: &mut C
         ("nodes", json!(nodes)),
         ("stewards", json!(stewards)),
         ("node_cores", json!(node_cores(&args.shape, dataset))),
+        ("nodes_sharing", json!(args.shape.nodes_sharing)),
         ("node_memory", json!(spec.node_memory)),
         ("node_memory_share_of_data", json!(node_share)),
         ("memory_servers", json!(servers)),

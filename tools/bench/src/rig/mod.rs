@@ -244,7 +244,7 @@ impl Servers {
 
 fn cores_wanted(args: &Bench, dataset: &Dataset) -> u32 {
     let shape = &args.shape;
-    let cluster = shape.memory_servers + hotshard::node_cores(shape, dataset).iter().sum::<u32>();
+    let cluster = shape.memory_servers + hotshard::group_cores(shape, dataset).iter().sum::<u32>();
     match (args.access.via, args.access.is_given()) {
         (Via::Library, false) => cluster,
         (Via::Library, true) => dataset.generators * shape.node_cores,
