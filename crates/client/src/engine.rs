@@ -1,10 +1,10 @@
 //! Drives the node's state machine on real sockets and clocks.
 
+use std::io;
 use std::net::TcpListener;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, mem};
 
 use hotshard_format::time::Moment;
 use hotshard_link::{Poller, Ready, Secret, Spin, clock};
@@ -25,8 +25,8 @@ pub(crate) struct Engine {
     poller: Poller,
     events: Vec<Ready>,
     spin: Spin,
-    /// How long the next step may wait for an event.
-    sleep_until: Moment,
+    /// The last step found nothing to do.
+    idle: bool,
     /// When the last step ended. Until the next, a caller that drives has the core.
     stepped: Moment,
     /// When the node wants to be polled again.
@@ -60,7 +60,7 @@ impl Engine {
             poller,
             events: Vec::new(),
             spin: Spin::default(),
-            sleep_until: Moment(0),
+            idle: false,
             stepped: Moment(clock::boot_nanos()),
             node_due: Moment(0),
             next_status: Moment(0),
@@ -85,8 +85,10 @@ impl Engine {
     }
 
     fn try_step(&mut self, until: Moment) -> io::Result<bool> {
-        let away = Moment(clock::boot_nanos()) - self.stepped;
-        self.poller.wait(mem::take(&mut self.sleep_until).min(until).0, &mut self.events)?;
+        let entered = Moment(clock::boot_nanos());
+        let sleeps = self.idle && entered < until && !self.spin.again() && self.shared.doze();
+        let until = if sleeps { until.min(self.wake()) } else { Moment(0) };
+        self.poller.wait(until.0, &mut self.events)?;
         let orders = self.shared.take(&mut self.outputs.jobs.arrived);
         if orders.stop {
             return Ok(false);
@@ -99,19 +101,27 @@ impl Engine {
         }
         let start = Moment(clock::boot_nanos());
         let input = !self.events.is_empty() || !self.outputs.jobs.arrived.is_empty();
-        let due = self.node_due.min(self.outputs.links.due());
-        if input || orders.leave || start >= due {
+        self.idle = !input && !orders.leave && start < self.due();
+        if !self.idle {
             let end = self.turn(start);
-            self.node.add_busy(away);
+            self.node.add_busy(entered - self.stepped);
             if input {
                 self.spin.worked(end.0);
             }
-        } else if start < until && !self.spin.again() && self.shared.doze() {
-            self.sleep_until = if self.status_is_stale { due.min(self.next_status) } else { due };
         }
         self.publish_status(start);
         self.stepped = Moment(clock::boot_nanos());
         Ok(true)
+    }
+
+    /// When a turn is due even without input.
+    fn due(&self) -> Moment {
+        self.node_due.min(self.outputs.links.due())
+    }
+
+    /// When a sleep must end.
+    fn wake(&self) -> Moment {
+        if self.status_is_stale { self.due().min(self.next_status) } else { self.due() }
     }
 
     /// Gives the node all its input and then takes all its output, so that whatever is bound for

@@ -221,3 +221,18 @@ fn a_driving_caller_does_the_nodes_work_and_its_own_thread_takes_over_afterwards
     pipeline.flush();
     assert_ne!(woken_on.recv_timeout(LONG).unwrap(), thread::current().id());
 }
+
+#[test]
+fn a_loop_that_drives_both_to_flush_and_to_sleep_does_sleep() {
+    let (store, _coordinator) = lonely();
+    let mut pipeline = store.pipeline(|| {});
+    pipeline.submit(0, lookups(1), Duration::from_millis(500));
+    let (mut results, mut rounds) = (Vec::new(), 0);
+    while results.is_empty() {
+        pipeline.drive(Duration::ZERO);
+        pipeline.drain(&mut results);
+        pipeline.drive(Duration::from_millis(100));
+        rounds += 1;
+    }
+    assert!(rounds < 5000, "{rounds} rounds for one result");
+}
