@@ -22,6 +22,7 @@ mod pace;
 mod peers;
 mod pool;
 mod recovery;
+mod rides;
 mod session;
 mod slab_map;
 mod steward;

@@ -14,13 +14,10 @@ use hotshard_wire::frame;
 use zerocopy::IntoBytes;
 
 use crate::dial::Dial;
+use crate::rides::Rides;
 
 /// The longest that a dead sharer can delay a write.
 pub const PAIR_LEASE: Duration = Duration::from_millis(100);
-/// How long something that a write waits for may wait for a frame to ride on.
-const RIDE: Duration = Duration::from_micros(1000);
-/// After a wait in vain, nothing waits for a ride for this long.
-const NO_RIDES: Duration = Duration::from_millis(200);
 /// How long an ordinary confirmation may wait for a frame to ride on.
 const CONFIRM: Duration = Duration::from_millis(20);
 /// A frame is ended once it is this long.
@@ -72,8 +69,7 @@ pub struct Session {
     /// The next frame serves copies.
     pub for_copies: bool,
     urgent: bool,
-    riding: bool,
-    no_rides_until: Moment,
+    rides: Rides,
     /// The peer's newest request for a pair lease that is not met yet.
     lease_asked: Moment,
     /// The end, on our clock, of the pair lease that we gave.
@@ -126,12 +122,8 @@ impl Session {
     }
 
     /// When a note that a write waits for must leave: on a busy link it waits for a frame to ride on.
-    /// A link can look busy while its only caller waits for that very write, so after one wait in
-    /// vain no note waits for a while.
     pub fn ride(&mut self, now: Moment) -> Moment {
-        let is_busy = now - self.last_sent < RIDE && now >= self.no_rides_until;
-        self.riding |= is_busy;
-        if is_busy { now + RIDE } else { now }
+        self.rides.due(now, self.last_sent)
     }
 
     /// Makes the next frame leave by `due`, and asks for a prompt one back.
@@ -183,9 +175,7 @@ impl Session {
             frame::end(&mut bytes, 0);
             send(&bytes);
         }
-        if std::mem::take(&mut self.riding) && !self.has_traffic {
-            self.no_rides_until = terms.now + NO_RIDES;
-        }
+        self.rides.sent(terms.now, self.has_traffic);
         self.carried = self.kept.len();
         (self.due, self.last_sent) = (Moment::NEVER, terms.now);
         (self.has_traffic, self.for_copies) = (false, false);
