@@ -48,6 +48,9 @@ sessions and the barrier, and each would have needed a rule for the other thread
   which is what a shared hyperthread does, and on at most 2 of 23. The same binary passed 8M with a p99 of
   0.89 ms, and 45 minutes later completed only 93% of 8M. Since every generator is offered the same rate, the
   slowest core decides a run. One driven node that falls behind spoils the p99 and leaves the p50 alone.
+- **A driven node never slept.** Two of them on one core had a p50 of 3.8 ms at almost no load, against 0.24 ms on a core each, and the profile was all clock reads and empty polls. The engine decided to sleep at the
+  end of one step and slept in the next. But the manual's loop calls `drive` twice a round, first with no wait, and that call used the decision up. With a core to itself this only wasted the core, so no figure had shown
+  it. The engine now decides at the start of the step that sleeps. On 40 nodes, two to a core, the p50 at 250,000 lookups/s went from 4.2 to 1.1 ms.
 - **A backlog makes a node slower.** Jobs that have waited are no longer in the processor's cache, and the heap
   grows at 440 µs of page faults for each MB. One overloaded run spent 22% of its time clearing pages. A short
   deadline bounds the queue, and the benchmark's default of 1.8 s does not.

@@ -64,11 +64,39 @@ fetch each key once, and it doubles the invalidations. The first column does not
 
 On a busy host the ratio strays both ways, from 0.68 to 1.33 in five shifts (`docs/performance.md`). What would bring it under 1.25 each time is a host with steady cores.
 
+## Coherence frames on quiet links
+
+Forty nodes on one machine sent 3.7 to 7 frames only for coherence for each 100 updates, where the aim is 1. Invalidations were no more frequent than on 40 machines, so the
+difference was in how many found a frame to ride on. At 2M lookups/s a link carries a frame every 1.5 ms or so. A note waited only on a link that had sent within 1 ms, waited 1 ms, and after one wait in vain did not
+wait for 200 ms. So chance alone kept most links from waiting at all.
+
+The options were switched inside one cluster (a scratch change, not committed): `auction` at 2M on 40 nodes, two to a core, 4M keys, three runs of 2 s each in turn.
+
+| Wait | On a link that sent within | Gives up after | Coherence frames for 100 updates |
+|---|---|---|---|
+| 1 ms (before) | 1 ms | One wait in vain | 2.5, 2.7, 3.2 |
+| 2 ms | 2 ms | One | 1.8, 1.8, 1.6 |
+| 4 ms | 4 ms | One | 0.2, 0.3, 0.3 |
+| 1 ms | 8 ms | Three in a row | 1.1, 0.9, 0.8 |
+| 2 ms (chosen, 5717e1c) | 8 ms | Three in a row | 0.3, 0.3, 0.3 |
+| 4 ms | 8 ms | Three in a row | 0, 0, 0 |
+
+A write may wait twice, so 4 ms would take 8 of its 10. Spacing the laps instead (`--gather-us`), at 1M with all 40 sharing 32 cores, gave 3.9 with none, 2.2 at 1 ms, 1.6 at 2 ms and 0.55 at 4 ms,
+in one run each, but that delays lookups too.
+
+The price is paid by writes at light load. With 10 driven nodes and 10 stewards, in the same way:
+
+| Lookups/s | Coherence frames for 100 updates: before, chosen | Auctions' p99, ms | Updates' p99 | Updates' p99.9 |
+|---|---|---|---|---|
+| 625,000 | 6.9 to 8.7, 0.1 | 0.67 to 0.74, 0.64 to 0.70 | 1.6, 2.2 | 2.0 to 2.1, 2.9 |
+| 100,000 | 5 to 13, 2.5 to 6.2 | 0.52 to 0.63, 0.54 to 0.62 | 0.44 to 0.50, 0.57 to 2.2 | 1.9 to 2.1, 4.3 to 4.4 |
+
+A nearly idle cluster still misses the aim, since it has no frames to ride on. It also has the CPU to spare.
+
 ## What went wrong
 
 Invalidations first waited 1 ms for a frame to ride on, and so did confirmations. On an idle cluster no frame
-came, and a put of a copied key took 2.3 ms instead of 0.2. They now wait only on a link that sent within the last
-millisecond.
+came, and a put of a copied key took 2.3 ms instead of 0.2. They now wait only on a link that sent lately.
 
 Just after a shift, every node's first lookup of each hot key reaches its owner. The planner took that for load,
 and moved shards that were about to go quiet. A lookup that is granted a copy no longer counts.

@@ -124,6 +124,20 @@ Nodes with threads of their own told the same. Offered 8M while a cache miss cos
 at 1,024 and 512. A backlog then doubled the busy time for a lookup, from 1.4 to 2.9 µs, and the profile was first touches of the batch's own keys and buffer. So the cost is in how long a batch
 has queued, and not in how many run. A shorter queue, or value buffers that the node lends when a batch starts, would remove it. Neither was built.
 
+Two kinds of prefetching were tried for it later, switched inside one cluster (scratch changes, not committed): ten driven nodes and ten stewards offered 16M on an overloaded host, five runs of 2 s each in turn.
+
+| Prefetch | Million lookups/s completed |
+|---|---|
+| As it is (kept) | 11.5, 10.3, 11.5, 10.3, 11.0 |
+| Also the keys of the next job in the queue | 11.4, 9.4, 10.2, 10.3, 9.9 |
+| A value's place just before it is copied, and not a round trip before | 10.6, 10.0, 11.7, 9.9, 10.0 |
+| Both | 10.3, 11.0, 11.1, 10.2, 10.8 |
+
+Offered 9M, the third had seemed to fall behind less often. The hottest instruction of a driven node with a backlog had only 1.7% of its time, so there is no one miss left to hide.
+
+We also looked for waste in TCP. Only 11% of the segments carried no data, so acknowledgements are not worth pursuing. And 11 + 9 and 12 + 8 were tried once more beside 10 + 10, with the cleaner at work
+(8M keys, 3 s, one run each): at 6M the p99 was 15, 16 and 2.6 ms.
+
 ## 975df60 on a busy host
 
 Commit 975df60 was measured while the host ran many cores at 60 to 75% of their speed. Run in turn with it then, at 6.25M with 8M keys, d411970 had a p50 of
