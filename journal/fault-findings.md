@@ -258,3 +258,21 @@ and puts went on after each pause. It was not changed or run again. The log says
 
 The three-server scenario that failed on a4c266a was replaced by a third checker. It kept the servers, faults, timing and limits, worked out 47,200 values
 from the levels before running anything, and also required puts before the first fault. Seeds 1 to 4 passed on 975df60, with puts back after both mendings in each.
+
+## The check of 5717e1c
+
+All 34 scenarios, the 13 on one core, `double-failure` 20 times and 50,000 simulator seeds passed at the first try, and none was late. Separate machines were not repeated.
+`chaos` had 1 `UNKNOWN`, 57 on one core, and `overload-and-losses` 982. On f067bfe each had none. These scenarios allow it, and the writes were not traced.
+
+The commit changed when a driven node sleeps, and how long notes wait for a ride. The scenarios never sleep in `drive` and are light, so
+`bench WORKLOAD --nodes 4 --node-cores 1 --memory 1GiB --keys 1M --rate 2M --duration 12 --kill-at 5` ran too, on 16 cores. No run had a wrong answer or an `UNKNOWN`.
+
+| Workload | Commit | p99 before the kill | Under 10 ms again | Failed auctions | Failed updates |
+|---|---|---|---|---|---|
+| `storm` | 5717e1c | | After 1.3 s | 14,261 | 0 |
+| `clustered` | 5717e1c | Mostly 1 to 6 ms | Not in 7 s | 21,845 | 0 |
+| `clustered`, two more runs | 5717e1c | 1.6 to 2.7 s | Not in 7 s | 22,983 and 142,576 | 20,943 and 309,224 |
+| `clustered`, in turn with those | f067bfe | Up to 1.6 and 1.8 s | Not in 7 s | 21,184 and 62,895 | 21,928 and 101,886 |
+
+On a4c266a and other VMs, `clustered` had recovered in 1.4 to 1.9 s. The last four runs were meant to show whether the commit was to blame. Both commits were
+overloaded before the kill, so they do not settle it, though 5717e1c was further behind in both pairs.
