@@ -81,7 +81,7 @@ The options were switched inside one cluster (a scratch change, not committed): 
 | 2 ms (chosen, 5717e1c) | 8 ms | Three in a row | 0.3, 0.3, 0.3 |
 | 4 ms | 8 ms | Three in a row | 0, 0, 0 |
 
-A write may wait twice, so 4 ms would take 8 of its 10. Spacing the laps instead (`--gather-us`), at 1M with all 40 sharing 32 cores, gave 3.9 with none, 2.2 at 1 ms, 1.6 at 2 ms and 0.55 at 4 ms,
+A write may wait three times, so 4 ms could take more than its 10. Spacing the laps instead (`--gather-us`), at 1M with all 40 sharing 32 cores, gave 3.9 with none, 2.2 at 1 ms, 1.6 at 2 ms and 0.55 at 4 ms,
 in one run each, but that delays lookups too.
 
 The price is paid by writes at light load. With 10 driven nodes and 10 stewards, in the same way:

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
-/// The longest wait. A write may have two, for an invalidation and for its confirmation.
+/// The longest wait. A write may have three: its invalidations, their confirmations and its reply.
 const WAIT: Duration = Duration::from_millis(2);
 /// A link that sent this recently is likely to send again within the wait.
 const LATELY: Duration = Duration::from_millis(8);
