@@ -276,3 +276,6 @@ The commit changed when a driven node sleeps, and how long notes wait for a ride
 
 On a4c266a and other VMs, `clustered` had recovered in 1.4 to 1.9 s. The last four runs were meant to show whether the commit was to blame. Both commits were
 overloaded before the kill, so they do not settle it, though 5717e1c was further behind in both pairs.
+
+The files' times later showed the cause: a benchmark of 24 cores had been running on the same cores. Alone, in turn, 5717e1c was back under 10 ms after 2.1 and 1.0 s, and f067bfe after 1.0 and 2.3 s. No update failed.
+That benchmark's `ycsb-b` runs of the library and the port were spoiled too, and were made again.

@@ -62,7 +62,7 @@ the shift. The options were switched inside one cluster (95dcf04 with a scratch 
 A shift is over in a tenth of a second, which is a twentieth of the 2 s that are judged. Noticing sooner adds only three points of copies, since each of the ten nodes must still
 fetch each key once, and it doubles the invalidations. The first column does not even order the options, so it is mostly noise. Nothing was changed.
 
-On a busy host the ratio strays both ways, from 0.68 to 1.33 in five shifts (`docs/performance.md`). What would bring it under 1.25 each time is a host with steady cores.
+On a busy host the ratio strays both ways, from 0.68 to 1.33 in five shifts (`speed.md`). What would bring it under 1.25 each time is a host with steady cores.
 
 ## Coherence frames on quiet links
 

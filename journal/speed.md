@@ -163,7 +163,48 @@ Commit 975df60 was measured while the host ran many cores at 60 to 75% of their 
 
 ## f067bfe on an overloaded host
 
-`docs/performance.md` has the figures. To be sure that the host was to blame, 95dcf04 ran at the same time on other cores, four rounds with 4 nodes each. Offered 2.4M, it
+Most groups ran with `PERCENT=25` or `45`, and some beside a fault test on eight other cores.
+
+| Workload | Passes | Fails, with the p99 |
+|---|---|---|
+| `auction`, 40 s, two nodes, while the host was half quiet | | 15M to 25M, completing 14.0M to 16.7M |
+| The same, later | | 4.5M (126) to 10.1M, completing at most 6.5M |
+| The same, one node | | 2.8M (2,007), 3.9M (9.3), 5.1M (2,007) |
+| `auction`, 6 s | | 1.56M (40), 1.9M (2.3), 2.2M (67), 2.5M (158) |
+| `steady`, 6 s, with no moves | | 1.56M (4.2) to 2.5M |
+| `storm`, 6 s | | 1.56M (21), 1.9M (6.0) to 2.5M |
+| `clustered`, 24 s | 1.56M | 1.25M (1.4, but 4.8 after a shift), 1.9M (14) |
+| The same, static placement | | 1M (12), 1.25M (42), 1.56M (177) |
+| `hot-counter`, with exact totals | 500,000 | 1M (2.2) |
+| `tight-memory` | 3.1M | 3.1M in another run (13) |
+| `heavy-shards`, with the planner, which moved nothing | | 1.9M (5.5), 3.1M (58), 4.06M |
+| The same, static placement | | 1.9M (2.2), 3.1M (582), 4.06M |
+| `auction` during the load of 4M keys | | 1.75M (32) |
+| `auction`, 2M keys, 4 s | | 1.56M (3.1), 2M (16), 2.5M (75) |
+| The same, 20M keys | 1.56M, 2.5M | 2M (2.4) |
+
+| What | Measured | Aim |
+|---|---|---|
+| `auction`: p99 after a shift over p99 before it, five shifts | 0.68, 0.94, 1.18, 1.26, 1.33 | 1.25 |
+| Hot features answered by copies 200 to 300 ms after them. Lower rates take longer. | 81 to 90% | 90% |
+| `clustered`: busiest node over the mean, 500 ms after six shifts | 1.12 to 1.30. With `static`, 1.25 to 1.99. | 1.15 |
+| Its moves that froze a shard for over 10 ms | 0 of 337 | 1% |
+| `tight-memory`: lookups on owned shards, 1.2 s after a shift | 73% and 74% | 70% |
+| p50 at 0.625M | 0.50 ms with one node, 0.58 with two | 0.3 |
+| A node and a server killed at 1.75M | p99 under 10 ms after 2.8 s, and mostly 2 to 3 ms during repair, as before the kill | 2 s, 2 ms |
+| 4.4M offered, three runs | 3.4M to 3.7M completed; 1,082, 1,848 and 0 writes ended `UNKNOWN` | |
+| The busiest process of an idle `hotshard up` | 2.1% of a core | 5% |
+| Reading a local copy of 375 B | 131 ns | 200 |
+| 128 nodes at 25,000/s | Every lookup answered | |
+
+| 40 nodes sharing 32 cores, 8M keys, 1M/s | Coherence frames for 100 updates | Invalidations an update | Busiest over mean after a shift | Moves |
+|---|---|---|---|---|
+| `auction` | 3.7 | 0.12 | 1.33 | 40 |
+| `storm` | 0.1 | 0.008 | 1.50 | 45 |
+| `clustered` | 0.2 | 0.008 | 1.77 | 56 |
+| `steady` | 0 | 0 | | 80 |
+
+To be sure that the host was to blame, 95dcf04 ran at the same time on other cores, four rounds with 4 nodes each. Offered 2.4M, it
 completed 1.35 to 1.52M and f067bfe 1.36 to 1.53M. A chain of dependent loads over 1 GiB took 250 ns a load when the host was half quiet, and 350 to 530 ns for most of that hour.
 
 The host was quiet for one minute. A guided build of 95dcf04 with the index's larger share then passed 9M, 11M and 13M, the highest tried, with a p99 of 0.69, 0.65 and 0.77 ms (two nodes, 10M keys, 4 s each).
@@ -171,3 +212,28 @@ Valkey was not run in that minute.
 
 Thrown away as saying nothing but that the host was overloaded: three sets of `mechanisms` at 6.25M and 3.75M, two of `rates`, one of `scale`, and `forty` at 2M on 24 cores. All
 failed above 0.625M, most by completing too little. None had a wrong answer.
+
+## 5717e1c beside older commits
+
+The host was overloaded again. `auction` on 10 + 3 with 5M keys and a pool that does not wrap, three runs of 3 s in turn, in the order of the rows. p99 in ms; bold passed.
+
+| Commit | 2M | 4M |
+|---|---|---|
+| `baseline`, plain | 8.9, 11, 11 | 127, 104, 21 |
+| d411970, plain | **1.6, 1.2, 1.0** | **1.6**, 1.9, **1.3** |
+| f067bfe, guided | **1.1, 1.3, 0.5** | **1.7, 1.4, 0.8** |
+| 5717e1c, guided | **1.8, 1.6, 1.7** | 2.4, 2.5, 44 |
+
+That looked like a loss against f067bfe, so we went on.
+
+| Comparison at 4M, unless said | f067bfe, or the old way | 5717e1c, or the new way |
+|---|---|---|
+| The other order | **1.5, 1.4, 1.5**, 2.4 | 2.1, 110, **2.0**, 9.9 |
+| The same at 2M | **1.5, 1.4, 1.8, 1.2** | **1.1, 1.2, 1.3, 1.2** |
+| Nine more runs of 2 s each | 5 passed | 5 passed |
+| Both at once on half the cores each, 6 nodes at 2M, six rounds: median p50 | 0.42 | 0.44 |
+| Only the rides, switched inside one cluster | 1.7, 2.8, 3.1, 2.3, 2.3 | 2.0, 2.0, 3.4, 1.9, 1.8, 2,007 |
+| Only the engine's sleep, plain builds | 81, 4.7, 5.5, 26 | 25, 9.1, 2.9, 4.0 |
+
+In all, f067bfe passed 4M in 11 runs of 16 and 5717e1c in 6. Neither change shows a cost by itself, and 4M is just where this host passes or fails by chance. But a small loss is not ruled out, and
+the two guided builds also had different training runs. A quiet host would settle it.

@@ -192,3 +192,23 @@ Commit 975df60 was measured while the host ran most cores at 60 to 75% of their 
 
 Valkey missed 5M narrowly, so these show no larger lead than the quiet runs. Timed in turn with d411970, 975df60 has the lower latency on
 [`auction`](speed.md#with-the-cleaners-work-shared) and on [`ycsb-a`](cleaning-pace.md#one-steward-did-most-of-a-round).
+
+## f067bfe on an overloaded host
+
+| Side, `auction` for 40 s | Lowest rate tried, with its p99 | Most completed |
+|---|---|---|
+| Library | 4.5M: 126 | 6.5M |
+| Redis port | 2.7M: 1.3, a pass. 3.6M failed on a shift, with 2.6. | 6.3M, the highest tried |
+| Valkey | 1.35M: 4.1 | 3.4M, of 3.6M, the highest tried |
+
+Shorter runs followed, each side straight after the other: 5M keys, `--ageing 0`, one run of 2 s at each rate. They are too short and too small for a headline, and the steps between
+rates are up to a half. A cell has the highest pass, and in brackets the next rate.
+
+| Workload | Library | Valkey, same cores | Ratio |
+|---|---|---|---|
+| `auction` | 6M (8M) | 2M (3M, with a p99 of 2.5); on 3 cores 0.7M (1M) | 3.0; 8.6 |
+| `storm` | 3M (4.5M) | 3M (4M) | 1.0 |
+| `steady` | 4.5M (6M), after failing 3M | 3M (4M) | 1.5 |
+| `ycsb-a` | 1M (1.5M) | 1M (1.5M) | 1.0 |
+| `ycsb-b` | 4.5M (6M) | 3M (4.5M) | 1.5 |
+| `ycsb-c` | 4.5M (6M) | 4.5M (6M) | 1.0 |
