@@ -237,3 +237,16 @@ That looked like a loss against f067bfe, so we went on.
 
 In all, f067bfe passed 4M in 11 runs of 16 and 5717e1c in 6. Neither change shows a cost by itself, and 4M is just where this host passes or fails by chance. But a small loss is not ruled out, and
 the two guided builds also had different training runs. A quiet host would settle it.
+
+### A bulk load on that host
+
+`auction` failed during the load of 4M keys, with a p99 of 3.0 ms at 2.1M and 8.8 at 1.5M, and in both it fell to 1 ms when the load ended. At these rates the load's 200,000 puts a second
+about double the writes. Three remedies were tried at 2M, one run of 25 s each.
+
+| Remedy | p99 | Worst shift's | Median tenth of a second: before, during and after the load |
+|---|---|---|---|
+| Two nodes for each bidder | 1.79 | 2.8 | 1.1, 1.4, 1.0 |
+| The loader kept to spare cores | 2.08 | 2.1 | 1.1, 1.6, 1.6 |
+| A load of 1M keys at 50,000 a second | 2.22 | 2.8 | 1.2, 1.5, 2.1 |
+
+None passed. The load adds up to half a millisecond, and this host leaves less than that under the limit. On the quiet host d411970 passed at 7M.
