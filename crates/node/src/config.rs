@@ -34,7 +34,8 @@ pub struct Tuning {
     pub no_copies: bool,
     /// Send each invalidation in a frame of its own.
     pub unbatched_invalidations: bool,
-    /// The pace at which tables are loaded and written, in place of the default.
+    /// The pace at which tables are loaded and written, in place of the default. The cleaner goes
+    /// faster when it must.
     pub bulk_bytes_per_second: Option<u64>,
     /// The least time between two sends on a link, up to [`Self::MOST_GATHER`]. It lowers latency
     /// on a network that carries few packets a second.

@@ -13,7 +13,7 @@ use hotshard_map::{Proposal, SegmentState, Survey};
 use rustc_hash::FxHashSet;
 
 use super::damage::Damage;
-use super::effort::Effort;
+use super::effort::{Effort, Pages};
 use super::held::Held;
 use super::segments::is_whole;
 use super::walk::{Next, Walk, has_come};
@@ -127,7 +127,8 @@ impl Steward {
             return Some(());
         };
         let mut walk = held.cleaning.walk;
-        match walk.next(ctx, held, Waiter::Cleaner) {
+        let next = walk.next(ctx, held, Waiter::Cleaner);
+        match next {
             Next::Page(page) => cleaner.visit(ctx, held, page),
             Next::Fetching(page) => {
                 cleaner.fetches += 1;
@@ -143,7 +144,7 @@ impl Steward {
             }
         }
         held.cleaning.walk = walk;
-        cleaner.effort.page();
+        cleaner.effort.page(ctx, matches!(next, Next::Fetching(_)));
         Some(())
     }
 
@@ -166,7 +167,7 @@ impl Steward {
         let cleaner = &mut self.cleaner;
         let repeat = cleaner.repeat.due(ctx.now, REPEAT);
         let spared = cleaner.forget_spared(ctx);
-        let (mut left, mut under_way) = (0, 0);
+        let (mut left, mut under_way) = (Pages::default(), 0);
         let in_tables = self.log.in_tables();
         cleaner.queue.clear();
         cleaner.unfinished = false;
@@ -177,7 +178,9 @@ impl Steward {
             under_way += u64::from(held.tidying);
             if held.cleaning.stage == Stage::Unwalked {
                 let unasked = held.cleaning.walk.pages_left(held);
-                left += u64::from(unasked);
+                let away = unasked.min(held.index.absent_pages());
+                left.here += u64::from(unasked - away);
+                left.away += u64::from(away);
                 if unasked > 0 {
                     cleaner.queue.push(held.id);
                 } else if held.cleaning.awaited.is_empty()

@@ -8,10 +8,12 @@ use std::time::Duration;
 use hotshard_format::time::Moment;
 use hotshard_map::{Pacer, Space};
 
+use super::index::PAGE_BYTES;
+use super::load::bulk_rate;
 use crate::context::Context;
 use crate::pace::Pace;
 
-/// The gentle pace: 20,000 pages, 50,000 tiny records or 32 MiB a second.
+/// The gentle pace: 20,000 pages in memory, 50,000 tiny records or 32 MiB a second.
 const PAGE: u64 = 50_000;
 const RECORD: u64 = 20_000;
 const BYTE: u64 = 30;
@@ -28,6 +30,21 @@ const LONGEST_LAP: Duration = Duration::from_millis(100);
 /// A node that is otherwise idle waits this long, so that its frames are worth sending.
 const GATHER: Duration = Duration::from_micros(500);
 
+/// Pages of the index that are in memory, and that must be fetched.
+#[derive(Clone, Copy, Default)]
+pub struct Pages {
+    pub here: u64,
+    pub away: u64,
+}
+
+impl Pages {
+    /// A walk that fetches pages is a load of the table, so its gentle pace is that of loads.
+    fn work(self, ctx: &Context) -> u64 {
+        let fetch = PAGE_BYTES * 1_000_000_000 / bulk_rate(ctx).max(1);
+        self.here * PAGE + self.away * fetch.max(PAGE)
+    }
+}
+
 #[derive(Default)]
 pub struct Effort {
     pacer: Pacer,
@@ -40,8 +57,9 @@ pub struct Effort {
     speed: u64,
     /// What is left of the window.
     room: u64,
-    /// In this round: the pages, the records, and the work that the records were.
+    /// In this round: the pages, the work that they were, and the same for the records.
     pages: u64,
+    walking: u64,
     records: u64,
     moving: u64,
     /// The work that all its records will be, by the last survey.
@@ -68,17 +86,17 @@ impl Effort {
     /// Begins a round that is expected to move this many records and bytes here.
     pub fn begin(&mut self, (records, bytes): (u64, u64), repairs: bool) {
         (self.expected, self.repairs) = (records * RECORD + bytes * BYTE, repairs);
-        (self.pages, self.records, self.moving) = (0, 0, 0);
+        (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
     }
 
     /// Sets the speed, from the pages that are left to walk and the relocations under way.
     ///
     /// Moved records lie in the order of the walk, so a victim's records are often in a few shards,
     /// and the pages so far say little about the rest. They are the guide only if the survey was low.
-    pub fn review(&mut self, ctx: &Context, pages_left: u64, under_way: u64) {
-        let by_pages = self.moving / self.pages.max(1) * pages_left;
-        let left = pages_left * PAGE + self.expected.checked_sub(self.moving).unwrap_or(by_pages);
-        let all = (left + self.pages * PAGE + self.moving).max(1) as f64;
+    pub fn review(&mut self, ctx: &Context, pages: Pages, under_way: u64) {
+        let by_pages = self.moving / self.pages.max(1) * (pages.here + pages.away);
+        let left = pages.work(ctx) + self.expected.checked_sub(self.moving).unwrap_or(by_pages);
+        let all = (left + self.walking + self.moving).max(1) as f64;
         let needed = self.pacer.speed(left as f64 / all) * all / 1e9;
         let least = match ctx.map.globals.space {
             Space::Ample if self.repairs => REPAIRING,
@@ -102,9 +120,10 @@ impl Effort {
         self.room > 0
     }
 
-    pub fn page(&mut self) {
-        self.pages += 1;
-        self.pace.spend(self.since, PAGE, self.speed);
+    pub fn page(&mut self, ctx: &Context, fetched: bool) {
+        let work = Pages { here: u64::from(!fetched), away: u64::from(fetched) }.work(ctx);
+        (self.pages, self.walking) = (self.pages + 1, self.walking + work);
+        self.pace.spend(self.since, work, self.speed);
     }
 
     pub fn record(&mut self, bytes: u32) {
@@ -112,5 +131,38 @@ impl Effort {
         (self.records, self.moving) = (self.records + 1, self.moving + work);
         self.room = self.room.saturating_sub(work);
         self.pace.spend(self.since, work, self.speed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, Tuning};
+
+    /// How many bytes of index a round with ample free space walks in its first second.
+    fn walked(bulk_bytes_per_second: Option<u64>, fetched: bool) -> u64 {
+        let mut ctx = Context::new(Config {
+            address: String::new(),
+            coordinators: Vec::new(),
+            memory_budget: 0,
+            no_shards: false,
+            tuning: Tuning { bulk_bytes_per_second, ..Tuning::default() },
+        });
+        let mut effort = Effort::default();
+        effort.follow(&ctx, 1);
+        effort.review(&ctx, Pages { here: 50_000, away: 50_000 }, 0);
+        ctx.now = Moment(0) + Duration::from_secs(1);
+        while effort.is_due(&mut ctx) {
+            effort.page(&ctx, fetched);
+        }
+        effort.pages * PAGE_BYTES
+    }
+
+    #[test]
+    fn a_gentle_walk_fetches_no_faster_than_tables_are_loaded() {
+        assert_eq!(walked(Some(25_000_000), true) / 1_000_000, 25);
+        assert_eq!(walked(None, true) >> 20, 200);
+        assert_eq!(walked(Some(25_000_000), false), walked(None, false));
+        assert_eq!(walked(Some(u64::MAX), true), walked(None, false));
     }
 }

@@ -120,6 +120,10 @@ impl Index {
         self.pages.len() as u32
     }
 
+    pub fn absent_pages(&self) -> u32 {
+        (self.buckets - self.paged).div_ceil(PAGE_BUCKETS)
+    }
+
     pub fn bytes(&self) -> u64 {
         (u64::from(self.paged) + self.loose.len() as u64) * BUCKET_BYTES
     }
