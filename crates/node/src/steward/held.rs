@@ -193,8 +193,8 @@ impl Shards {
         self.ids.push(id);
     }
 
-    pub fn remove(&mut self, id: ShardId) {
-        self.by_id[id.index()] = None;
+    pub fn remove(&mut self, id: ShardId) -> Option<Box<Held>> {
         self.ids.retain(|held| *held != id);
+        self.by_id[id.index()].take()
     }
 }

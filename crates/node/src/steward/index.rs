@@ -95,9 +95,11 @@ struct Resident<T> {
     needed: BatchNumber,
 }
 
+type Page = Resident<Box<[Bucket]>>;
+
 pub struct Index {
     buckets: u32,
-    pages: Vec<Option<Resident<Box<[Bucket]>>>>,
+    pages: Vec<Option<Page>>,
     /// Single buckets whose pages are not here.
     loose: FxHashMap<u32, Resident<Box<Bucket>>>,
     /// The number of buckets in `pages`, and of the keys in them.
@@ -295,6 +297,29 @@ impl Index {
     }
 }
 
+/// The pages of indexes that are no longer used. Freeing a large one at once would hold up requests
+/// for milliseconds.
+#[derive(Default)]
+pub struct Retired(Vec<Vec<Option<Page>>>);
+
+impl Retired {
+    /// This is 4 MiB, and takes tens of microseconds.
+    const AT_ONCE: usize = 256;
+
+    pub fn add(&mut self, index: Index) {
+        self.0.push(index.pages);
+    }
+
+    /// Frees a few pages, and says whether any are left.
+    pub fn free_some(&mut self) -> bool {
+        let mut allowance = Self::AT_ONCE;
+        while let Some(whole) = self.0.pop_if(|pages| pages.len() <= allowance) {
+            allowance -= whole.len();
+        }
+        self.0.last_mut().map(|pages| pages.truncate(pages.len() - allowance)).is_some()
+    }
+}
+
 /// The page that a position is in.
 pub fn page_of(position: u32) -> u32 {
     position / SLOTS / PAGE_BUCKETS
@@ -307,6 +332,16 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn retired_indexes_go_a_few_pages_at_a_time() {
+        let mut retired = Retired::default();
+        for pages in [600, 1, 100, 200] {
+            retired.add(Index::new(pages * PAGE_BUCKETS));
+        }
+        let left = [(); 4].map(|()| (retired.free_some(), retired.0.iter().map(Vec::len).sum()));
+        assert_eq!(left, [(true, 645), (true, 389), (true, 133), (false, 0)]);
+    }
 
     proptest! {
         /// Inserts and deletes, with buckets and pages fetched and dropped, against a plain map.

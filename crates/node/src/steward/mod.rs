@@ -43,6 +43,7 @@ use self::catch_up::CatchUp;
 use self::clean::Cleaner;
 use self::growth::Growth;
 use self::held::{STRIDE, Shards};
+use self::index::Retired;
 use self::lane::Lanes;
 use self::line::Line;
 use self::log::Log;
@@ -137,6 +138,7 @@ pub struct Steward {
     growth: Growth,
     loading: Vec<ShardId>,
     loads: u32,
+    retired: Retired,
     /// For loads and urgent rebuilds, and for the other rebuilds, which must not hold those up.
     bulk: Pace,
     gentle: Pace,
@@ -267,7 +269,8 @@ impl Steward {
         if self.evict.due(ctx.now, EVICT) {
             self.evict(ctx);
         }
-        if !(self.hidden.is_empty() && self.lanes.stalled.is_empty() && self.reshaping.is_empty()) {
+        let waits = !(self.hidden.is_empty() && self.lanes.stalled.is_empty());
+        if self.retired.free_some() || waits || !self.reshaping.is_empty() {
             ctx.wake_at(ctx.now + RECHECK);
         }
     }

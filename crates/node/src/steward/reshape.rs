@@ -119,12 +119,15 @@ impl Steward {
                 let image =
                     held.rebuild.take().and_then(|rebuild| rebuild.into_image(row.tables.born));
                 if held.born != row.tables.born {
-                    held.index = image.unwrap_or_else(|| Index::new(row.tables.buckets));
+                    let index = image.unwrap_or_else(|| Index::new(row.tables.buckets));
+                    self.retired.add(std::mem::replace(&mut held.index, index));
                     (held.born, held.load_cursor) = (row.tables.born, 0);
                     (held.crowded, held.full) = (false, false);
                 }
             } else {
-                self.shards.remove(id);
+                if let Some(held) = self.shards.remove(id) {
+                    self.retired.add(held.index);
+                }
                 self.lanes.forget(id);
                 if let Some(heir) =
                     ctx.peers.named(row.placement.steward).filter(|_| direct_successor)
