@@ -83,6 +83,7 @@ impl Access {
             advertise: None,
             secret_file: self.secret_file.clone(),
             memory_budget: self.node_memory(dataset, 1.0 / f64::from(dataset.generators)),
+            most_prefaulted: sizes::most_prefaulted(dataset),
             no_shards: false,
             no_copies: self.no_copies,
             unbatched_invalidations: self.unbatched_invalidations,

@@ -45,6 +45,12 @@ pub fn node_memory(dataset: &Dataset, share: f64) -> u64 {
     ((all_node_memory(dataset) * share) as u64).max(LEAST_NODE_MEMORY)
 }
 
+/// How much of its budget a generator's node is likely to use: room for twice its share of the index,
+/// or half a GiB. All of one machine's nodes touch theirs together.
+pub fn most_prefaulted(dataset: &Dataset) -> u64 {
+    (index_bytes(dataset) / u64::from(dataset.generators)).saturating_mul(2).max(512 << 20)
+}
+
 fn all_node_memory(dataset: &Dataset) -> f64 {
     match dataset.workload.cluster.index_share {
         Some(share) => share * index_bytes(dataset) as f64,

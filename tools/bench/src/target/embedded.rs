@@ -11,9 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::Target;
 
-/// A larger budget is rarely used up, and all of one machine's nodes touch theirs together.
-const MOST_PREFAULTED: u64 = 512 << 20;
-
 /// How to join the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeSetup {
@@ -22,6 +19,8 @@ pub struct NodeSetup {
     pub advertise: Option<String>,
     pub secret_file: Option<PathBuf>,
     pub memory_budget: u64,
+    /// The most of that budget to touch before joining.
+    pub most_prefaulted: u64,
     pub no_shards: bool,
     pub no_copies: bool,
     pub unbatched_invalidations: bool,
@@ -46,7 +45,7 @@ impl NodeSetup {
             bulk_bytes_per_second: self.bulk_bytes_per_second,
             gather: self.gather,
         };
-        hotshard_link::prefault_heap(self.memory_budget.min(MOST_PREFAULTED));
+        hotshard_link::prefault_heap(self.memory_budget.min(self.most_prefaulted));
         let store = Store::join(config)?;
         ensure!(
             store.wait_ready(patience),
