@@ -38,8 +38,6 @@ const LIFETIME_SECONDS: f64 = 5.0;
 /// The CPU time of a move: a fixed part, and the reading of the table.
 const MOVE_SECONDS: f64 = 200e-6;
 const CPU_BYTES_PER_SECOND: f64 = 500e6;
-/// How fast a table is loaded in the background. Until it is, the move has gained nothing.
-const LOAD_BYTES_PER_SECOND: f64 = 50e6;
 
 #[derive(Debug, Default)]
 pub(super) struct Balancer {
@@ -65,11 +63,11 @@ fn chance(node: &Node) -> f64 {
     DEVIATIONS * node.pressure.slope * (node.variance / TURN.as_secs_f64()).sqrt()
 }
 
-/// Whether taking `relief` of a CPU off the more pressed of two nodes is worth moving a shard.
+/// Whether taking `relief` of a CPU off the more pressed of two nodes is worth moving a shard. The
+/// relief comes at once, however long the table takes to load.
 fn pays(piece: &Piece, relief: f64) -> bool {
     let bytes = if piece.owned { piece.bytes as f64 } else { 0.0 };
-    relief * (LIFETIME_SECONDS - bytes / LOAD_BYTES_PER_SECOND).max(0.0)
-        > MOVE_SECONDS + bytes / CPU_BYTES_PER_SECOND
+    relief * LIFETIME_SECONDS > MOVE_SECONDS + bytes / CPU_BYTES_PER_SECOND
 }
 
 impl Balancer {

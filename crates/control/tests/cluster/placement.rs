@@ -154,10 +154,14 @@ fn a_slight_excess_on_nodes_with_time_to_spare_moves_nothing() {
 }
 
 #[test]
-fn tables_that_take_longer_to_load_than_heat_lasts_stay_put() {
-    let heavy = Shape { shards: 40, buckets: 300 << 12, segments_per_server: 3000, ..shape() };
-    let mut cluster = loaded(&heavy, 5e6);
-    assert_eq!(cluster.spell(&[0, 1]).moves, 0);
+fn a_large_table_moves_only_if_that_relieves_more_than_its_loading_takes() {
+    let [large, huge] = [300, 1500].map(|mebibytes| {
+        let (buckets, segments_per_server) = (mebibytes << 12, u64::from(mebibytes) * 10);
+        loaded(&Shape { shards: 40, buckets, segments_per_server, ..shape() }, 5e6).spell(&[0, 1])
+    });
+    assert!((1..=6).contains(&large.moves), "{large:?}");
+    assert!(large.imbalance[1] < 0.85 * large.imbalance[0], "{large:?}");
+    assert_eq!(huge.moves, 0);
 }
 
 #[test]
