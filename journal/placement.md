@@ -263,14 +263,4 @@ On 975df60, with many cores at 60 to 75% of their speed, static placement passed
 planner with a p99 of 2.4 ms and static placement with 110. So 1.5 times was not shown (`speed.md`). On f067bfe, on a worse host, the planner passed 1.56M and
 static placement failed 1M, but the planner failed 1.25M too, so that is one lucky run.
 
-## `heavy-shards` on an overloaded host
-
-On 5717e1c static placement passed 1.5M and the planner only 1.1M, though the planner moved nothing. Six more clusters ran in the order planner, static, static, planner, planner, static, with 6 s at each rate.
-The first was stopped after 100 s with no result. The worst shift's p99 in ms; bold passed.
-
-| Policy | 1.125M | 1.5M |
-|---|---|---|
-| Planner, with no moves | **1.8**, 2.2 | **1.5**, 2.9 |
-| Static | **0.6, 1.1, 1.9** | **1.1**, 2.4, **1.2** |
-
-Both passed 1.5M, but static placement did so more often. With no moves the placements are alike, so we suspect the host. That was not shown, and no remedy was tried.
+[Heavy shards](heavy-shards.md) has the tables of 300 MB.
