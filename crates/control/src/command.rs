@@ -1,5 +1,7 @@
 //! The entries of the replicated log.
 
+use std::ops::Range;
+
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_map::{Applicant, Proposal, Settings, Space};
 use serde::{Deserialize, Serialize};
@@ -92,5 +94,10 @@ pub(crate) enum Step {
         shard: ShardId,
         epoch: Epoch,
         homes: [ServerId; 2],
+    },
+    /// Keeps a range of a server for tables, in place of any other. An empty one keeps none.
+    SetSite {
+        server: ServerId,
+        range: Range<u64>,
     },
 }

@@ -2,6 +2,7 @@
 //! Repair is the cleaning of segments that are short of a copy.
 
 mod marks;
+mod sites;
 mod survey;
 mod victims;
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_format::time::REQUEST_LIMIT;
-use hotshard_map::{Counters, Map, Space, Survey};
+use hotshard_map::{Counters, Proposal, Space, Survey};
 use tracing::warn;
 
 use crate::clock::Awake;
@@ -19,6 +20,7 @@ use crate::leader::{ServerWatch, View};
 use crate::pool::{Supply, usable};
 use crate::state::{Homes, Kind, Round, State, Tally};
 use marks::{Demand, Marks};
+use sites::Clearer;
 use survey::Findings;
 use victims::{Candidate, Selection, candidates};
 
@@ -73,6 +75,7 @@ struct Plan {
 #[derive(Debug)]
 pub(crate) struct Cleaner {
     demand: Demand,
+    clearer: Clearer,
     /// The newest round's findings. Some may arrive after it has ended.
     gathering: Option<Findings>,
     findings: Option<(Awake, Findings)>,
@@ -92,6 +95,7 @@ impl Cleaner {
     pub fn new(view: View) -> Self {
         Self {
             demand: Demand::new(view),
+            clearer: Clearer::default(),
             gathering: None,
             findings: None,
             running: None,
@@ -121,9 +125,15 @@ impl Cleaner {
         }
     }
 
-    pub fn spared(&mut self, round: MapVersion, id: SegmentId, map: &Map) {
-        let row = map.segment(id).filter(|_| map.globals.round == Some(round));
-        self.damaged.extend(row.map(|row| (id, row.born)));
+    /// Notes damaged segments, and tables that need room.
+    pub fn proposed(&mut self, proposal: &Proposal, view: View) {
+        match *proposal {
+            Proposal::Spare { round, segment } if view.map.globals.round == Some(round) => {
+                self.damaged.extend(view.map.segment(segment).map(|row| (segment, row.born)));
+            }
+            Proposal::Draft { shard, buckets, .. } => self.clearer.asked(shard, buckets, view),
+            _ => {}
+        }
     }
 
     pub fn damaged_segments(&self) -> u64 {
@@ -157,6 +167,8 @@ impl Cleaner {
         self.demand.sample(view, totals);
         self.damaged.retain(|id, born| view.map.segment(*id).is_some_and(|row| row.born == *born));
         let supply = view.state.supply();
+        let spare = supply.capacity.saturating_sub(supply.reserve + self.needed(view) as u64);
+        steps.extend(self.clearer.decide(view, supply, spare, &self.damaged));
         if let Some((round, name)) = view.state.round.as_ref().zip(view.map.globals.round) {
             steps.extend(self.supervise(round, name, supply, view, totals));
         } else {
@@ -182,12 +194,8 @@ impl Cleaner {
 
     fn space(&mut self, supply: Supply, view: View) -> Space {
         // Puts must not take the space that the round in progress still needs.
-        let owed = view.state.round.as_ref().map_or(0, |round| {
-            let segments = round.live_bytes / u64::from(view.map.settings.segment_bytes);
-            segments * round.pending.len() as u64 / view.map.shards.len() as u64
-        });
         let roomy = supply.free > supply.reserve
-            && supply.soon_free > (supply.reserve + supply.deep) / 2 + owed;
+            && supply.soon_free > (supply.reserve + supply.deep) / 2 + owed(view);
         if roomy && !self.repair_needs_the_rest(supply, view) {
             (self.shortage, self.hopeless) = (None, false);
             return Space::Ample;
@@ -201,19 +209,23 @@ impl Cleaner {
         if self.hopeless && supply.capacity > 0 { Space::Full } else { Space::Tight }
     }
 
-    /// Whether the free space only looks free, because the missing second copies will take it all.
-    fn repair_needs_the_rest(&self, supply: Supply, view: View) -> bool {
+    /// The segments that the live data needs.
+    fn needed(&self, view: View) -> f64 {
         // Until the next survey, whatever has been written since the last one counts as live.
         let (surveyed, opened) =
             self.findings.as_ref().map_or((0, 0), |(_, found)| (found.live_bytes, found.opened));
         let segments = view.state.census.count(|kind, _| kind == Kind::Segment);
         let since = view.state.tally.segments_opened - opened;
         let surveyed = surveyed as f64 / f64::from(view.map.settings.segment_bytes);
-        let needed = (surveyed / DENSE + since as f64).min(segments as f64);
+        (surveyed / DENSE + since as f64).min(segments as f64)
+    }
+
+    /// Whether the free space only looks free, because the missing second copies will take it all.
+    fn repair_needs_the_rest(&self, supply: Supply, view: View) -> bool {
         let repairable = |kind, homes: Homes| {
             kind == Kind::Segment && homes.short(view.map) && homes.readable(view.map)
         };
-        needed >= supply.capacity.saturating_sub(supply.reserve) as f64
+        self.needed(view) >= supply.capacity.saturating_sub(supply.reserve) as f64
             && view.map.servers.values().all(usable)
             && view.state.census.count(repairable) > 0
     }
@@ -261,8 +273,9 @@ impl Cleaner {
     ) -> Option<Step> {
         let mut marks = Marks::new(supply, &self.demand);
         let overdue = |homes| needs_repair(homes, view, servers);
-        let repair =
-            view.state.census.count(|kind, homes| kind == Kind::Segment && overdue(homes)) > 0;
+        let repair = self.clearer.waits
+            || view.state.census.count(|kind, homes| kind == Kind::Segment && overdue(homes)) > 0;
+        marks.low += self.clearer.needs as f64;
 
         let able = supply.capacity > 0 && !view.map.members.is_empty();
         if !able || !(repair || marks.free < marks.low) || !self.due(view, totals, repair) {
@@ -286,7 +299,8 @@ impl Cleaner {
         if informed && selection.gain < 1.0 && view.map.servers.values().all(usable) {
             marks.floor = supply.deep as f64 + 2.0;
         }
-        selection.pick_for_repair(all.iter().filter(|each| overdue(each.homes)), marks);
+        selection
+            .pick_for_repair(all.iter().filter(|each| each.in_site || overdue(each.homes)), marks);
         let (fruitless, gain) = (informed && selection.is_empty(), selection.gain);
         let Tally { segments_sealed: sealed, rounds_finished: finished, .. } = view.state.tally;
         self.planned = Plan { at: view.awake, totals: *totals, sealed, finished, fruitless, gain };
@@ -334,6 +348,14 @@ impl Cleaner {
             self.hopeless = free + gain < supply.reserve as f64 + 1.0;
         }
     }
+}
+
+/// The segments that the round in progress has yet to fill.
+fn owed(view: View) -> u64 {
+    view.state.round.as_ref().map_or(0, |round| {
+        let segments = round.live_bytes / u64::from(view.map.settings.segment_bytes);
+        segments * round.pending.len() as u64 / view.map.shards.len() as u64
+    })
 }
 
 /// Whether a segment is short of a copy that is not about to come back.

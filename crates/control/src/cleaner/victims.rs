@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
-use hotshard_map::SegmentState;
+use hotshard_map::{Extent, SegmentState};
 
 use super::marks::Marks;
 use super::survey::Findings;
@@ -26,10 +26,12 @@ pub(super) struct Candidate {
     pub id: SegmentId,
     born: MapVersion,
     pub homes: Homes,
+    /// A copy is in the way of a table.
+    pub in_site: bool,
     /// At most this much is live.
     live: f64,
-    /// What its extents add to the supply. That is one, unless it is short of a copy or the servers
-    /// are unevenly full.
+    /// What its extents add to the supply. That is one, unless it is short of a copy or in a site, or
+    /// the servers are unevenly full.
     frees: f64,
     mover: Option<Incarnation>,
 }
@@ -64,6 +66,10 @@ pub(super) fn candidates(
         Some(idle) => f64::from(u8::from(id != idle)),
         None => 0.5,
     };
+    let in_site = |copy: &Extent| {
+        let block = copy.offset..copy.offset + u64::from(map.settings.segment_bytes);
+        !state.pool.arenas[&copy.server].site.overlap(&block).is_empty()
+    };
     let sealed = map.all_segments().filter(|(_, row)| row.state == SegmentState::Sealed);
     let mut all: Vec<Candidate> = sealed
         .filter_map(|(id, row)| {
@@ -71,11 +77,13 @@ pub(super) fn candidates(
             let live = findings.and_then(|findings| findings.live(id, state));
             let live =
                 live.map_or(1.0, |bytes| f64::from(bytes) / f64::from(map.settings.segment_bytes));
-            let frees = homes.servers().map(worth).sum();
+            let frees =
+                row.copies.iter().filter(|it| !in_site(it)).map(|it| worth(it.server)).sum();
             (live == 0.0 || homes.readable(map)).then_some(Candidate {
                 id,
                 born: row.born,
                 homes,
+                in_site: row.copies.iter().any(in_site),
                 live,
                 frees,
                 mover: findings.and_then(|findings| findings.mover(id)),
@@ -181,6 +189,7 @@ mod tests {
             id: SegmentId(id),
             born: MapVersion(1),
             homes: Homes::of(&[]),
+            in_site: false,
             live,
             frees: 1.0,
             mover: Some(Incarnation(steward)),

@@ -94,9 +94,7 @@ impl Leader {
             }
             ToCoordinator::Propose(from, proposals) if state.may_propose(from) => {
                 for each in proposals {
-                    if let Proposal::Spare { round, segment } = each {
-                        self.cleaner.spared(round, segment, view.map);
-                    }
+                    self.cleaner.proposed(&each, view);
                     if is_routine(&each, view.map) {
                         self.batcher.push_routine(Step::Proposal(from, each));
                     } else {

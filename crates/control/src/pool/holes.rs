@@ -5,6 +5,7 @@
 //! and the longest free run stays between the two.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use hotshard_wire::region::FIRST_EXTENT;
 use serde::{Deserialize, Serialize};
@@ -58,7 +59,28 @@ impl Holes {
         Some(start)
     }
 
+    /// The free runs in a range, cut off at its ends.
+    pub fn within(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let holes = self.holes.range(..range.end).rev();
+        let runs = holes.map(move |(&start, &end)| start.max(range.start)..end.min(range.end));
+        runs.take_while(|run| !run.is_empty())
+    }
+
+    /// Takes all that is free in a range.
+    pub fn split_off(&mut self, range: Range<u64>) -> Self {
+        let mut taken = Self { block: self.block, ..Self::default() };
+        for run in self.within(range).collect::<Vec<Range<u64>>>() {
+            let (&start, _) = self.holes.range(..run.end).next_back().expect("the run is free");
+            self.carve(start, run.start, run.end - run.start);
+            taken.insert(run.start, run.end);
+        }
+        taken
+    }
+
     pub fn give_back(&mut self, offset: u64, bytes: u64) {
+        if bytes == 0 {
+            return;
+        }
         let (mut start, mut end) = (offset, offset + bytes);
         if let Some((&before, &until)) = self.holes.range(..end).next_back() {
             assert!(until <= start, "an extent is freed twice");

@@ -2,6 +2,7 @@
 
 mod holes;
 mod pairs;
+mod site;
 mod supply;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,6 +14,7 @@ use hotshard_map::{Extent, Map, Server};
 use serde::{Deserialize, Serialize};
 
 use holes::Holes;
+use site::Site;
 pub(crate) use supply::Supply;
 
 /// Whether a server gets new extents, and its copies count.
@@ -30,7 +32,9 @@ pub(crate) enum Content {
 /// The books of one server.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Arena {
+    /// The free bytes outside the site.
     holes: Holes,
+    pub site: Site,
     /// The version in which the server last went up or down.
     pub since: MapVersion,
     /// Version, offset and length of the extents that a verb may still reach, oldest first.
@@ -43,7 +47,7 @@ pub(crate) struct Arena {
 
 impl Arena {
     pub fn free_bytes(&self) -> u64 {
-        self.holes.bytes() + self.retired_bytes
+        self.holes.bytes() + self.site.holes.bytes() + self.retired_bytes
     }
 
     pub fn has_retired(&self) -> bool {
@@ -109,7 +113,7 @@ impl Pool {
                 server.up && arena.since <= settled && server.swept >= map.globals.last_eviction;
             let safe = |at| (quiet && at <= settled) || !upheld(Rule::ReuseAfterSweep);
             while let Some((_, offset, bytes)) = arena.retired.pop_front_if(|row| safe(row.0)) {
-                arena.holes.give_back(offset, bytes);
+                arena.give_back(offset..offset + bytes);
                 arena.retired_bytes -= bytes;
             }
         }

@@ -79,29 +79,46 @@ impl Pool {
         open.into_iter().map(|(id, ..)| id).collect()
     }
 
-    /// Takes the two servers that have the least of their region in tables.
-    pub fn take_tables(&mut self, map: &Map, bytes: u64) -> Option<[Extent; 2]> {
-        self.draws += 1;
+    /// The usable servers, those with the least of their region in tables first.
+    pub fn by_table_share(&self, map: &Map) -> Vec<ServerId> {
         let mut order: Vec<(u128, i64, ServerId)> = self
             .usable(map)
-            .filter(|(id, ..)| self.has_room(*id, bytes))
             .map(|(id, arena, size)| {
                 ((u128::from(arena.table_bytes) << 64) / u128::from(size), self.jitter(id), id)
             })
             .collect();
         order.sort_unstable();
-        Some(order.first_chunk()?.map(|(_, _, server)| self.take_table(server, bytes)))
+        order.into_iter().map(|(.., server)| server).collect()
+    }
+
+    /// Takes the first two of those that have room, but sites before any other.
+    pub fn take_tables(&mut self, map: &Map, bytes: u64) -> Option<[Extent; 2]> {
+        self.draws += 1;
+        let mut order = self.by_table_share(map);
+        order.retain(|id| self.has_room(*id, bytes));
+        order.sort_by_key(|id| !self.site_has_room(*id, bytes));
+        Some(order.first_chunk()?.map(|server| self.take_table(server, bytes)))
     }
 
     /// Whether a server has one free run that holds a table.
     pub fn has_room(&self, server: ServerId, bytes: u64) -> bool {
-        self.arenas[&server].holes.find(bytes).is_some()
+        self.site_has_room(server, bytes) || self.arenas[&server].holes.find(bytes).is_some()
+    }
+
+    fn site_has_room(&self, server: ServerId, bytes: u64) -> bool {
+        self.arenas[&server].site.holes.find(bytes).is_some()
+    }
+
+    /// Whether both copies of a table would go to sites, and so take nothing from the supply.
+    pub fn sites_have_room(&self, map: &Map, bytes: u64) -> bool {
+        self.usable(map).filter(|(id, ..)| self.site_has_room(*id, bytes)).count() >= 2
     }
 
     pub fn take_table(&mut self, server: ServerId, bytes: u64) -> Extent {
         let arena = self.arena(server);
         arena.table_bytes += bytes;
-        Extent { server, offset: arena.holes.take(bytes).expect("the table fits") }
+        let offset = arena.site.holes.take(bytes).or_else(|| arena.holes.take(bytes));
+        Extent { server, offset: offset.expect("the table fits") }
     }
 
     /// Less than one turn's worth of scatter. Without it the same servers would always pair up, and

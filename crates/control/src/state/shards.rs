@@ -15,9 +15,11 @@ pub(crate) fn poolable(tables: &Tables, map: &Map) -> bool {
 impl State {
     pub(super) fn draft(&mut self, from: Incarnation, id: ShardId, epoch: Epoch, buckets: u32) {
         let Some(row) = self.stewarded(from, id, epoch) else { return };
-        let supply = self.supply();
-        let blocks = u64::from(buckets) * BUCKET_BYTES / u64::from(self.map.settings.segment_bytes);
-        if row.draft.is_some() || buckets == 0 || supply.free < blocks + supply.deep / 2 {
+        let (supply, bytes) = (self.supply(), u64::from(buckets) * BUCKET_BYTES);
+        let blocks = bytes / u64::from(self.map.settings.segment_bytes);
+        let room =
+            supply.free >= blocks + supply.deep / 2 || self.pool.sites_have_room(&self.map, bytes);
+        if row.draft.is_some() || buckets == 0 || !room {
             return;
         }
         if let Some(draft) = self.new_tables(buckets) {

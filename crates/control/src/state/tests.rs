@@ -95,6 +95,10 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
             let (epoch, server, left) = (row.epoch, stale.copy.server, stale.left);
             Step::Proposal(row.placement.steward, Proposal::CaughtUp { shard, epoch, server, left })
         }
+        28 if c >= 48 => {
+            let start = REGION * b as u64 / 64;
+            Step::SetSite { server: server?, range: start..start + (c as u64 - 48) * REGION / 40 }
+        }
         28 if c < 32 => {
             let (shard, homes) = (ShardId(b as u32 % SHARDS), [server?, server?.next()]);
             Step::MoveTables { shard, epoch: map.shards[shard.index()].epoch, homes }

@@ -158,3 +158,56 @@ fn a_shortage_that_outlasts_a_put_is_a_problem() {
     (cluster.world.servers[0].answers, cluster.world.servers[1].answers) = (true, true);
     cluster.within(ms(5000), |c| c.status().healthy);
 }
+
+/// Tables of 75 segments, in a pool that is half live and whose free blocks cleaning has scattered.
+fn churned_around_large_tables(seed: u64) -> Cluster {
+    let (shards, buckets) = (8, 300 << 12);
+    let shape = Shape { servers: 5, segments_per_server: 640, shards, buckets, seed, ..tiny() };
+    let mut cluster = filled(&shape, 15);
+    cluster.world.records.put_rate = 400.0;
+    cluster.run(ms(120_000));
+    assert!(cluster.status().segments_cleaned > 1000);
+    cluster
+}
+
+#[test]
+fn large_tables_get_their_second_copies_back_while_puts_go_on() {
+    for seed in 1..=6 {
+        let mut cluster = churned_around_large_tables(seed);
+        cluster.world.servers[0].incarnation += 100;
+        cluster.run(ms(1000));
+        cluster.within(ms(20_000), |c| c.status().healthy);
+        cluster.world.records.assert_none_freed(cluster.map());
+        assert_eq!(cluster.world.records.refused, 0);
+    }
+}
+
+/// The log that the stale tables keep may leave no gap for new ones, and fill the pool.
+#[test]
+fn large_tables_are_repaired_once_a_server_that_was_long_away_restarts() {
+    for seed in [2, 140] {
+        let mut cluster = churned_around_large_tables(seed);
+        cluster.world.servers[0].answers = false;
+        cluster.run(ms(40_000));
+        cluster.world.servers[0].incarnation += 100;
+        cluster.world.servers[0].answers = true;
+        cluster.within(ms(20_000), |c| c.status().healthy);
+        cluster.world.records.assert_none_freed(cluster.map());
+    }
+}
+
+#[test]
+fn large_tables_are_repaired_in_an_idle_pool_under_a_new_leader() {
+    let mut cluster = churned_around_large_tables(5);
+    cluster.world.records.put_rate = 0.0;
+    cluster.world.servers[0].incarnation += 100;
+    for leader in [1, 2] {
+        cluster.run(ms(1500));
+        cluster.elect(leader);
+    }
+    cluster.within(ms(30_000), |c| c.status().healthy);
+    cluster.run(ms(10_000));
+    let rounds = cluster.status().rounds;
+    cluster.run(ms(10_000));
+    assert_eq!(cluster.status().rounds, rounds);
+}

@@ -1,0 +1,163 @@
+//! Makes room for tables that are larger than a segment.
+//!
+//! A pool that is being cleaned has its free blocks scattered, however little of it is live. So while
+//! such a table waits, a *site* is set aside on two servers or more, and the segments in it are cleaned.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use hotshard_format::BUCKET_BYTES;
+use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_map::{SegmentState, Space};
+use hotshard_wire::region::FIRST_EXTENT;
+
+use super::owed;
+use crate::clock::Awake;
+use crate::command::Step;
+use crate::leader::View;
+use crate::pool::{Arena, Supply, usable};
+use crate::state::{Homes, Kind};
+
+const TURN: Duration = Duration::from_millis(50);
+/// A table waits once its draft has been refused for this long, and until its steward has not asked
+/// for this long.
+const REFUSED: Duration = Duration::from_millis(90);
+const SILENT: Duration = Duration::from_secs(1);
+
+/// A steward's repeated request for a draft.
+#[derive(Debug)]
+struct Wish {
+    bytes: u64,
+    first: Awake,
+    last: Awake,
+}
+
+impl Wish {
+    fn waits(&self) -> bool {
+        self.last - self.first >= REFUSED
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Clearer {
+    wishes: BTreeMap<ShardId, Wish>,
+    next_turn: Awake,
+    /// Whether any table waits.
+    pub waits: bool,
+    /// The free segments that the next site needs, above the reserve.
+    pub needs: u64,
+}
+
+impl Clearer {
+    pub fn asked(&mut self, shard: ShardId, buckets: u32, view: View) {
+        let (bytes, now) = (u64::from(buckets) * BUCKET_BYTES, view.awake);
+        if bytes > view.map.settings.segment_bytes.into() {
+            let first = self.wishes.get(&shard).map_or(now, |wish| wish.first);
+            self.wishes.insert(shard, Wish { bytes, first, last: now });
+        }
+    }
+
+    /// Sets aside or gives up one site. `spare` is the segments that live data leaves to tables.
+    pub fn decide(
+        &mut self,
+        view: View,
+        supply: Supply,
+        spare: u64,
+        damaged: &BTreeMap<SegmentId, MapVersion>,
+    ) -> Option<Step> {
+        (view.awake >= self.next_turn).then_some(())?;
+        self.next_turn = view.awake + TURN;
+        self.wishes.retain(|id, wish| {
+            view.map.shards.get(id.index()).is_some_and(|row| row.draft.is_none())
+                && view.awake - wish.last < SILENT
+        });
+        let waiting = self.wishes.values().filter(|wish| wish.waits());
+        let sizes = || waiting.clone().map(|wish| wish.bytes);
+        let block = u64::from(view.map.settings.segment_bytes);
+        (self.waits, self.needs) = (sizes().count() > 0, 0);
+
+        let arenas = &view.state.pool.arenas;
+        let mut sites = arenas.iter().filter(|(_, arena)| !arena.site.range.is_empty());
+        let give_up = |server: &ServerId| Step::SetSite { server: *server, range: 0..0 };
+        // Sites must not hold the last free blocks: cleaning needs some in order to free any.
+        let lacks = supply.free <= supply.deep || view.map.globals.space == Space::Full;
+        let fits = |bytes: &u64| bytes / block < spare && !lacks;
+        let Some(least) = sizes().min().filter(fits) else {
+            return sites.next().map(|(server, _)| give_up(server));
+        };
+        let gaps = gaps(view, damaged);
+        let spoilt = sites.clone().find(|(server, arena)| {
+            let mut parts = gaps[server].iter().map(|gap| arena.site.overlap(gap));
+            !usable(&view.map.servers[server]) || parts.all(|part| part.end - part.start < least)
+        });
+        if let Some((server, _)) = spoilt {
+            return Some(give_up(server));
+        }
+
+        // Each server takes its share of both copies.
+        let all = 2 * sizes().chain(self.unasked(view)).sum::<u64>().min(spare * block);
+        let set_aside: u64 = sites.map(|(_, it)| it.site.range.end - it.site.range.start).sum();
+        let left = all.checked_sub(set_aside).filter(|left| *left >= least)?;
+        let servers = view.state.pool.by_table_share(view.map);
+        let share = (all / servers.len().max(2) as u64).next_multiple_of(least).min(left);
+        let (server, range) = servers.into_iter().find_map(|server| {
+            let arena = Some(&arenas[&server]).filter(|arena| arena.site.range.is_empty())?;
+            Some((server, best_site(arena, &gaps[&server], least, share)?))
+        })?;
+        // Puts would wait if the site took their headroom, so the cleaner first frees more.
+        self.needs = arenas[&server].free_within(range.clone()).div_ceil(block);
+        // But the log that a stale table keeps is closing the gaps, so then a short wait is the lesser harm.
+        let hurried = view.state.census.count(|kind, _| kind == Kind::Stale) > 0;
+        let room = supply.free > supply.reserve + self.needs + if hurried { 0 } else { owed(view) };
+        room.then_some(Step::SetSite { server, range })
+    }
+
+    /// The sizes of the tables that are short of a copy, and that stewards have not come to yet. Their
+    /// room is set aside early, since segments that a stale table keeps would soon leave no gap.
+    fn unasked(&self, view: View) -> impl Iterator<Item = u64> {
+        let short = view.map.all_shards().filter(move |(id, row)| {
+            let unasked = !self.wishes.get(id).is_some_and(Wish::waits) && row.draft.is_none();
+            unasked && !row.tables.are_lost() && Homes::of(&row.tables.copies).short(view.map)
+        });
+        short.map(|(_, row)| row.tables.bytes())
+    }
+}
+
+/// For each server, the ranges with nothing in them that cleaning cannot remove.
+fn gaps(
+    view: View,
+    damaged: &BTreeMap<SegmentId, MapVersion>,
+) -> BTreeMap<ServerId, Vec<Range<u64>>> {
+    let map = view.map;
+    let tables = map.shards.iter().flat_map(|row| row.draft.iter().chain([&row.tables]));
+    let tables = tables.flat_map(|each| each.all_copies().map(|copy| (copy, each.bytes())));
+    let segments = map.all_segments().filter(|(id, row)| {
+        !matches!(row.state, SegmentState::Sealed | SegmentState::Victim)
+            || damaged.contains_key(id)
+    });
+    let segments = segments.flat_map(|(_, row)| &row.copies);
+    let mut fixed: BTreeMap<ServerId, BTreeMap<u64, u64>> =
+        map.servers.iter().map(|(id, row)| (*id, [(row.region_bytes, 0)].into())).collect();
+    for (copy, bytes) in tables.chain(segments.map(|it| (*it, map.settings.segment_bytes.into()))) {
+        fixed.entry(copy.server).or_default().insert(copy.offset, bytes);
+    }
+    let between = |extents: BTreeMap<u64, u64>| {
+        let mut from = FIRST_EXTENT;
+        extents
+            .into_iter()
+            .map(|(at, bytes)| std::mem::replace(&mut from, at + bytes)..at)
+            .collect()
+    };
+    fixed.into_iter().map(|(server, extents)| (server, between(extents))).collect()
+}
+
+/// The range that holds the most tables of `least` bytes, up to `most` in all, and has the most free.
+fn best_site(arena: &Arena, gaps: &[Range<u64>], least: u64, most: u64) -> Option<Range<u64>> {
+    let free = arena.free_run(least).map(|start| start..start + least);
+    let ranges = gaps.iter().rev().cloned().chain(free).filter_map(|gap| {
+        let bytes = (gap.end - gap.start).min(most) / least * least;
+        (bytes > 0).then_some(gap.start..gap.start + bytes)
+    });
+    ranges.max_by_key(|range| (range.end - range.start, arena.free_within(range.clone())))
+}
