@@ -1,0 +1,44 @@
+# Room for a table in a pool that is being cleaned
+
+**The problem.** The fault check of 5d39bfe killed a memory server under 8 tables of 299 MB, in a pool that was 48% live. Segments were repaired in
+6 s. The server's four tables were still on one copy after 60 s, and nothing was going to change that. No answer was wrong, but the next loss would have taken data.
+
+A table needs one free run on each of two servers. The cleaner frees only what writes are about to need, so any pool that has wrapped is over 90% allocated,
+and its free blocks lie wherever victims were. The restarted server had room, but was only one, and soon filled with segments. The docs named this as a limit of
+"a nearly full pool", which was wrong: it holds for every pool that has been in use. Every earlier test had tables about the size of a segment or smaller, or a pool that had not wrapped.
+With the default 1,024 shards, a table outgrows a segment at about 200M keys. Growth had the same fault as repair.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the surviving copy, and write only one new table | Not built. It changes the one reshape operation, and a server that stays dead leaves no free run at all. |
+| Tables in pieces of a segment's size | Not built. It ends the problem, but a map row grows with its table, and every direct read and write-back changes. |
+| Clean the lowest segments, and trust the allocator, which works from the top | Not built. A server gets segments in proportion to its free space, so it would fill the run again. |
+| **Set a range aside, and clean it** | Chosen. It touches only the allocator and the choice of victims, and does nothing until a large table is refused. |
+
+## Attempts
+
+The model cluster had 5 servers of 640 segments and 8 tables of 75, 15% of live records, and puts that filled 19 segments a second. One server then restarted empty, or stayed down.
+Each cell counts the seeds in which everything had two copies within 40 s. Only the last row was committed (0dba64d).
+
+| Design | Restarted | Stays down |
+|---|---|---|
+| No sites | 0 of 40 | 0 of 40 |
+| Two sites at a time, of one table each | The one seed tried | Failed the one seed tried |
+| One such site on each server | The one seed tried | Failed the one seed tried |
+| Each server takes its share of all short tables at once | 39 of 40 | 38 of 40 |
+| And sites are given up when cleaning starves | 200 of 200, but 12,882 puts had to wait | 184 of 200 |
+| And a site leaves what the running round still needs | 200 of 200, and 114 waited | 161 of 200 |
+| That, looking five times as often | 200 of 200 | 176 of 200 |
+| Looking twice as often, and not sparing the round while a table is stale | 200 of 200, in a median of 11 s and at most 14; 114 waited | 189 of 200, in a median of 9 s |
+
+The one failure in 40 restarts was a deadlock of our own making. Sites took the free blocks that the running round needed, and only a round could have filled the sites.
+
+A server that stays down is the harder case. Its tables are stale, so every new segment is kept, and those land in all the gaps within a second or two. Room that is not set
+aside by then cannot be had. That is why later tables get their sites before their stewards ask, and why a site may then make puts wait.
+
+## What is left
+
+In 11 seeds of 200, a server that stayed down left some table without room. In those that we looked at, the kept log then filled the pool and puts got `OOM`. Nothing is lost, since a stale table and that
+log are a second copy, and restarting the server ended it in the seed that a test keeps. Each table there is an eighth of a region. Tables in pieces would be the cure.
