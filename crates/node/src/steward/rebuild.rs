@@ -10,7 +10,7 @@ use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{MapVersion, ShardId};
 use hotshard_format::peer::Cursor;
 use hotshard_format::slot::{BUCKET_SLOTS, Slot};
-use hotshard_map::{Proposal, Tables};
+use hotshard_map::{MemberState, Proposal, Tables};
 use hotshard_wire::verb::Verb;
 
 use super::Steward;
@@ -172,9 +172,12 @@ fn lacks_a_copy(ctx: &Context, held: &Held) -> bool {
     ctx.shard(held.id).tables.copies.iter().filter(|copy| is_usable(ctx, copy.server)).count() < 2
 }
 
-/// The pace of the shard's rebuild, unless it is urgent and gets the full one.
+/// The pace of the shard's rebuild, unless it is urgent and gets the full one. A shard cannot
+/// move while it is rebuilt, so on a node that is leaving, all are urgent.
 pub fn gentle_rate(ctx: &Context, held: &Held, growth: &Growth) -> Option<u64> {
-    growth.gentle_rate(bulk_rate(ctx), ctx.now).filter(|_| !held.full && !lacks_a_copy(ctx, held))
+    let stays = ctx.map.members.get(&ctx.me).is_some_and(|me| me.state == MemberState::Active);
+    let can_wait = stays && !held.full && !lacks_a_copy(ctx, held);
+    growth.gentle_rate(bulk_rate(ctx), ctx.now).filter(|_| can_wait)
 }
 
 /// Whether the shard's tables are too small or short of a copy, and new ones can be had.
