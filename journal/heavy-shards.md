@@ -68,6 +68,9 @@ Last, that rule against static placement, in turn, four times round these rates.
 
 Both pass the same rate. At 1.2M the planner may be a tenth slower, and above that it prevents the collapses. No auction failed in its 16 runs, and 4 of its 28 freezes were over 10 ms.
 
+The fault check of these changes found that such tables [could not be repaired](room-for-tables.md) in a pool that had been cleaned. It also saw a drain wait 19.5 s,
+probably for a gentle rebuild, since a shard cannot move during one. A leaving node now rebuilds at the full pace (04c57ed).
+
 ## What is left
 
 - A taker that has not touched its memory beforehand still stalls on such a VM, once for every 2 MB that it loads.

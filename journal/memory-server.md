@@ -51,6 +51,16 @@ Pre-faulting 8 GiB took about 16 s when the VM had never touched that memory, an
 had. The first figure is 4 ms for each huge page. Without `--prefault`, the one thread takes that
 stall in the middle of serving, each time an append enters a new page.
 
+With tables of 300 MB, the first writes touch hundreds of pages at once, and a fault test had servers marked down and puts end as `UNKNOWN` with no fault.
+We tried small pages for servers without `--prefault`, in four clusters at once (not committed).
+
+| The VM's memory | Huge pages: times that a server was marked down, `UNKNOWN`, longest request | Small pages |
+|---|---|---|
+| Not touched lately | 16, 64, 1.83 s; 16, 33, 1.84 s | 17, 0, 1.65 s; 16, 0, 1.57 s |
+| Just used | 0, 0, 0.23 s; 0, 0, 0.24 s | 0, 0, 0.25 s; 0, 0, 0.29 s |
+
+So the stall belongs to the VM's first touch, whatever the size of a page. Small pages only just kept requests under their limit, and give up the 14%. Huge pages stayed.
+
 ## Injected delay
 
 A sleep cannot time 10 µs. Replies wait in a queue while the loop serves others, and it polls for
