@@ -279,3 +279,43 @@ overloaded before the kill, so they do not settle it, though 5717e1c was further
 
 The files' times later showed the cause: a benchmark of 24 cores had been running on the same cores. Alone, in turn, 5717e1c was back under 10 ms after 2.1 and 1.0 s, and f067bfe after 1.0 and 2.3 s. No update failed.
 That benchmark's `ycsb-b` runs of the library and the port were spoiled too, and were made again.
+
+## The checks of 5d39bfe, 0dba64d and 04c57ed
+
+The set is 75 runs: the 33 short scenarios, the 13 on one core, repeats that include `double-failure` 20 times, and a soak of 8 minutes. 50,000 simulator seeds go with it.
+Three one-off scenarios added [large tables](../docs/promises.md#large-tables) in a pool that is being cleaned. They drain and kill nodes, and kill servers and the leader. Two use a
+patched runner to pick a node that is loading a table. No history had a wrong answer or a lost key. Separate machines were not repeated.
+
+| Commit | Check | Result |
+|---|---|---|
+| 5d39bfe | The set and the seeds | Passed. `double-failure`: median 539 ms, worst 704. The long soak was cut short. |
+| 5d39bfe | Tables of 64 MB, under `rank` and pooled | Passed |
+| 5d39bfe | Tables of 299 MB | **Failed**: tables [never got their second copy back](room-for-tables.md). Also 34 puts of the first load ended `UNKNOWN`, with no fault. |
+| A draft of 0dba64d | The same | **Failed**, from a bug in the patched runner's choice of a node when none is loading. A second checker confirmed that, and that the corrected runner is as strict. |
+| 0dba64d | The same | Correct, with repairs of 13 to 20 s, but **late**: 31 `UNKNOWN` in the first load. One drain took 19.5 s. |
+| 04c57ed | The set and the seeds | Passed at the first try. `double-failure`: median 536 ms, worst 712. |
+| 04c57ed | Tables of 64 MB, both; tables of 299 MB with `--prefault` | Passed. The longest of 18 drains took 1.4 s, but we do not know that any met a gentle rebuild. |
+| 04c57ed | A small scenario with tables of 100 MB | **Failed in 2 runs of 11**, on `OOM`; see below. |
+
+The p99 of `server-down` with a paused server was 1.9, 3.4 and 9.2 ms on 5717e1c, 5d39bfe and 04c57ed, in one run each, against a limit of 10 ms. It was not traced.
+
+**The replacement with `--prefault`.** The scenario of 299 MB demanded no `UNKNOWN` of servers that [stall on their first touch of memory](memory-server.md). Writes may end that way when
+servers stall, so it asked for more than is promised, though no page had said that the default can do this. The replacement has the same steps, load, seed and limits, and
+`--prefault` on servers and nodes. None of its servers was down before the first fault, while the two clusters beside it, without the flag, were down to one and two servers of five.
+It is weaker in two ways: it does not cover the default, and a node's resident size no longer shows a small leak. The original was not run on 04c57ed, and nothing there would make it pass.
+
+**The small scenario** was meant for CI: 3 nodes, 4 servers of 576 MiB with `--prefault`, 4 tables of 100 MB, and 12,000 values of 20 KB. After 15 s of overwrites a server is killed, and
+restarted 1.5 s later. On 5d39bfe all 5 runs, on 1 to 5 cores, still had two tables on one copy after 60 s. On 04c57ed all 11 runs, on 1 to 8 cores, were whole again 3 to 14 s after the restart.
+But two had 555 and 32,108 `OOM`, against the default limit of none. In both the pool turned `Full` while the server was still down, 1.6 and 2.7 s after the kill. That fits
+[the log that a stale table keeps](../docs/stale-tables.md#limits), with each table a sixth of a region. 5d39bfe had no `OOM` in its five runs, so the sites may have a part in it. The scenario was not changed, and not added.
+
+Six earlier drafts, with tables of 34 and 50 MB, did not show the bug on 5d39bfe. They ran on 2 cores beside a build, without `--prefault`, and one was late on each commit: a recovery of 2.4 s
+with 59 `UNKNOWN` on 04c57ed, and a request of 2.6 s on 5d39bfe. A seventh, with two tables of 100 MB, failed on 5d39bfe and passed on 04c57ed in one run each.
+
+**The `UNKNOWN`s on 5717e1c.** The histories were not kept, so the causes are inferred.
+
+| Scenario | 5717e1c | Likely cause | 5d39bfe | 04c57ed |
+|---|---|---|---|---|
+| `overload-and-losses` | 982 | Writes timed out with one server paused and another dead. | 0 | 0 |
+| `chaos` | 1 | A stall of 1.9 s | 0 | 5, in a run with a stall of 2.1 s |
+| `chaos` on one core | 57 | Not timeouts, as the longest request took 1,581 ms. Probably an unharmed node was evicted: `Origin::evicted` ends every write already sent to a steward as `UNKNOWN`. | 0 | 0 |
