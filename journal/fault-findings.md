@@ -294,6 +294,7 @@ patched runner to pick a node that is loading a table. No history had a wrong an
 | A draft of 0dba64d | The same | **Failed**, from a bug in the patched runner's choice of a node when none is loading. A second checker confirmed that, and that the corrected runner is as strict. |
 | 0dba64d | The same | Correct, with repairs of 13 to 20 s, but **late**: 31 `UNKNOWN` in the first load. One drain took 19.5 s. |
 | 04c57ed | The set and the seeds | Passed at the first try. `double-failure`: median 536 ms, worst 712. |
+| 04c57ed | `soak` | Passed, with 45,067 `TRYAGAIN` that were not traced. It had none on 5717e1c, nor did the soak of 8 minutes on this commit. Builds and other clusters shared the VM. |
 | 04c57ed | Tables of 64 MB, both; tables of 299 MB with `--prefault` | Passed. The longest of 18 drains took 1.4 s, but we do not know that any met a gentle rebuild. |
 | 04c57ed | A small scenario with tables of 100 MB | **Failed in 2 runs of 11**, on `OOM`; see below. |
 
