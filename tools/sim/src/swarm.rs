@@ -113,7 +113,7 @@ impl Plan {
 }
 
 fn setup(theme: Theme, dice: &mut Dice) -> Setup {
-    // A full pool keeps no run of several free segments, so it cannot repair a table that needs one.
+    // A full pool has no room to clear a run of several segments for a table that needs one.
     let sizes = &[1, 1, 1, 2, 2, 4, 70, 200][..if theme == Theme::Full { 6 } else { 8 }];
     let (shards, first_buckets) = (dice.spread(1, 8) as u32, dice.pick(sizes));
     let policies = [

@@ -80,6 +80,9 @@ impl Clearer {
         let arenas = &view.state.pool.arenas;
         let mut sites = arenas.iter().filter(|(_, arena)| !arena.site.range.is_empty());
         let give_up = |server: &ServerId| Step::SetSite { server: *server, range: 0..0 };
+        // The log that a stale table keeps needs room too, and its server may be back in a moment.
+        let is_keeping = view.state.census.count(|kind, _| kind == Kind::Stale) > 0;
+        let spare = if is_keeping { spare / 2 } else { spare };
         // Sites must not hold the last free blocks: cleaning needs some in order to free any.
         let lacks = supply.free <= supply.deep || view.map.globals.space == Space::Full;
         let fits = |bytes: &u64| bytes / block < spare && !lacks;
@@ -108,8 +111,8 @@ impl Clearer {
         // Puts would wait if the site took their headroom, so the cleaner first frees more.
         self.needs = arenas[&server].free_within(range.clone()).div_ceil(block);
         // But the log that a stale table keeps is closing the gaps, so then a short wait is the lesser harm.
-        let hurried = view.state.census.count(|kind, _| kind == Kind::Stale) > 0;
-        let room = supply.free > supply.reserve + self.needs + if hurried { 0 } else { owed(view) };
+        let room =
+            supply.free > supply.reserve + self.needs + if is_keeping { 0 } else { owed(view) };
         room.then_some(Step::SetSite { server, range })
     }
 
