@@ -38,6 +38,19 @@ The one failure in 40 restarts was a deadlock of our own making. Sites took the 
 A server that stays down is the harder case. Its tables are stale, so every new segment is kept, and those land in all the gaps within a second or two. Room that is not set
 aside by then cannot be had. That is why later tables get their sites before their stewards ask, and why a site may then make puts wait.
 
+## Sites that filled a small pool
+
+The check of 04c57ed wrote a scenario with tables of a sixth of a region, whose server is away for 1.5 s. It failed 2 runs of 11 on `OOM`, which the code without sites never gave.
+
+| Design | Runs with `OOM`, on 4 cores |
+|---|---|
+| 04c57ed | 2 of 12 |
+| The pool is not called full until the sites are given back (not committed) | 1 of 12 |
+| While a table is stale, sites take at most half of the spare room (75a44db) | 0 of 24 |
+
+So the first guess, that idle sites held the room, was not the whole cause. We think that the new tables themselves took the room that the kept log needed. The model's counts are the same with the last
+design. The scenario is `large-tables`, unchanged.
+
 ## What is left
 
 In 11 seeds of 200, a server that stayed down left some table without room. In those that we looked at, the kept log then filled the pool and puts got `OOM`. Nothing is lost, since a stale table and that

@@ -250,3 +250,9 @@ about double the writes. Three remedies were tried at 2M, one run of 25 s each.
 | A load of 1M keys at 50,000 a second | 2.22 | 2.8 | 1.2, 1.5, 2.1 |
 
 None passed. The load adds up to half a millisecond, and this host leaves less than that under the limit. On the quiet host d411970 passed at 7M.
+
+## The shifting workloads on 5717e1c
+
+The docs now give these for 04c57ed, on a host that was worse still. On 5717e1c `auction` passed 2.2M, `steady` 2.6M, `storm` 3.1M, `clustered` 1.75M and static placement 2.2M, in runs of 6 or 24 s.
+Shifts cost 0.75 to 1.23 times the p99 on `auction` and 1.04 to 1.37 on `storm`. `clustered`'s balance was 1.16 to 1.29, and its long freezes 0 of 92 at the passing rate and 108 of 303 above it.
+Forty nodes had 0.29 coherence frames for 100 updates, and a balance of 1.48 on `clustered` and 2.06 on `auction`.
