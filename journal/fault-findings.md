@@ -320,3 +320,12 @@ with 59 `UNKNOWN` on 04c57ed, and a request of 2.6 s on 5d39bfe. A seventh, with
 | `overload-and-losses` | 982 | Writes timed out with one server paused and another dead. | 0 | 0 |
 | `chaos` | 1 | A stall of 1.9 s | 0 | 5, in a run with a stall of 2.1 s |
 | `chaos` on one core | 57 | Not timeouts, as the longest request took 1,581 ms. Probably an unharmed node was evicted: `Origin::evicted` ends every write already sent to a steward as `UNKNOWN`. | 0 | 0 |
+
+## The check of 75a44db
+
+75a44db [leaves room to the kept log](room-for-tables.md#sites-that-filled-a-small-pool) and adds the small scenario as `large-tables`. The set ran again, but not the 30-minute soak.
+
+- Of 75 runs none gave a wrong answer, and one was **late**: `node-down` had a reply p99 of 10.76 ms against 10. It was not run again, and the cause was not traced.
+- `double-failure` had a median of 526 ms and a worst of 749. A dead sharer cost 97 to 101 ms. `server-down` had 4.3 ms with a paused server. The soak of 8 minutes had no `TRYAGAIN`.
+- All 50,000 seeds passed. The seeds listed above for 04c57ed had in fact run on a simulator that was built just before 0dba64d was committed, and so lacked 04c57ed's change to rebuilds.
+- `large-tables` did not start, because the runner had not been rebuilt. Its 24 passes were run by the author of the fix.
