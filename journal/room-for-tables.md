@@ -51,6 +51,8 @@ The check of 04c57ed wrote a scenario with tables of a sixth of a region, whose 
 So the first guess, that idle sites held the room, was not the whole cause. We think that the new tables themselves took the room that the kept log needed. The model's counts are the same with the last
 design. The scenario is `large-tables`, unchanged.
 
+Sites changed the coordinators' stored state, so its format is now 2. Format 1 was never released, and such a folder is refused by name.
+
 ## What is left
 
 In 11 seeds of 200, a server that stayed down left some table without room. In those that we looked at, the kept log then filled the pool and puts got `OOM`. Nothing is lost, since a stale table and that

@@ -25,4 +25,4 @@ pub use state::State;
 pub use status::{HotKeyStatus, HotShard, NodeStatus, ServerStatus, Status};
 
 /// The version of the encodings of [`State`] and [`Command`], which coordinators store.
-pub const STATE_FORMAT: u16 = 1;
+pub const STATE_FORMAT: u16 = 2;
