@@ -16,7 +16,7 @@ use super::owed;
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::leader::View;
-use crate::pool::{Arena, Supply, usable};
+use crate::pool::{Arena, Pool, Supply, usable};
 use crate::state::{Homes, Kind};
 
 const TURN: Duration = Duration::from_millis(50);
@@ -72,48 +72,63 @@ impl Clearer {
             view.map.shards.get(id.index()).is_some_and(|row| row.draft.is_none())
                 && view.awake - wish.last < SILENT
         });
-        let waiting = self.wishes.values().filter(|wish| wish.waits());
-        let sizes = || waiting.clone().map(|wish| wish.bytes);
-        let block = u64::from(view.map.settings.segment_bytes);
-        (self.waits, self.needs) = (sizes().count() > 0, 0);
+        let least = self.waiting().min();
+        (self.waits, self.needs) = (least.is_some(), 0);
 
-        let arenas = &view.state.pool.arenas;
-        let mut sites = arenas.iter().filter(|(_, arena)| !arena.site.range.is_empty());
-        let give_up = |server: &ServerId| Step::SetSite { server: *server, range: 0..0 };
+        let block = u64::from(view.map.settings.segment_bytes);
+        let give_up = |(server, _): (&ServerId, _)| Step::SetSite { server: *server, range: 0..0 };
         // The log that a stale table keeps needs room too, and its server may be back in a moment.
         let is_keeping = view.state.census.count(|kind, _| kind == Kind::Stale) > 0;
         let spare = if is_keeping { spare / 2 } else { spare };
         // Sites must not hold the last free blocks: cleaning needs some in order to free any.
         let lacks = supply.free <= supply.deep || view.map.globals.space == Space::Full;
         let fits = |bytes: &u64| bytes / block < spare && !lacks;
-        let Some(least) = sizes().min().filter(fits) else {
-            return sites.next().map(|(server, _)| give_up(server));
+        let Some(least) = least.filter(fits) else {
+            return sites(&view.state.pool).next().map(give_up);
         };
         let gaps = gaps(view, damaged);
-        let spoilt = sites.clone().find(|(server, arena)| {
+        let spoilt = sites(&view.state.pool).find(|(server, arena)| {
             let mut parts = gaps[server].iter().map(|gap| arena.site.overlap(gap));
             !usable(&view.map.servers[server]) || parts.all(|part| part.end - part.start < least)
         });
-        if let Some((server, _)) = spoilt {
-            return Some(give_up(server));
+        if spoilt.is_some() {
+            return spoilt.map(give_up);
         }
 
-        // Each server takes its share of both copies.
-        let all = 2 * sizes().chain(self.unasked(view)).sum::<u64>().min(spare * block);
-        let set_aside: u64 = sites.map(|(_, it)| it.site.range.end - it.site.range.start).sum();
-        let left = all.checked_sub(set_aside).filter(|left| *left >= least)?;
-        let servers = view.state.pool.by_table_share(view.map);
-        let share = (all / servers.len().max(2) as u64).next_multiple_of(least).min(left);
-        let (server, range) = servers.into_iter().find_map(|server| {
-            let arena = Some(&arenas[&server]).filter(|arena| arena.site.range.is_empty())?;
-            Some((server, best_site(arena, &gaps[&server], least, share)?))
-        })?;
+        let (server, range) = self.next_site(view, &gaps, least, spare * block)?;
         // Puts would wait if the site took their headroom, so the cleaner first frees more.
-        self.needs = arenas[&server].free_within(range.clone()).div_ceil(block);
+        self.needs = view.state.pool.arenas[&server].free_within(range.clone()).div_ceil(block);
         // But the log that a stale table keeps is closing the gaps, so then a short wait is the lesser harm.
         let room =
             supply.free > supply.reserve + self.needs + if is_keeping { 0 } else { owed(view) };
         room.then_some(Step::SetSite { server, range })
+    }
+
+    /// One more site, unless those set aside hold all tables that need one, or two copies of `most`
+    /// bytes. Each server takes its share of both copies.
+    fn next_site(
+        &self,
+        view: View,
+        gaps: &Gaps,
+        least: u64,
+        most: u64,
+    ) -> Option<(ServerId, Range<u64>)> {
+        let all = 2 * self.waiting().chain(self.unasked(view)).sum::<u64>().min(most);
+        let set_aside =
+            sites(&view.state.pool).map(|(_, it)| it.site.range.end - it.site.range.start).sum();
+        let left = all.checked_sub(set_aside).filter(|left| *left >= least)?;
+        let servers = view.state.pool.by_table_share(view.map);
+        let share = (all / servers.len().max(2) as u64).next_multiple_of(least).min(left);
+        servers.into_iter().find_map(|server| {
+            let arena = &view.state.pool.arenas[&server];
+            arena.site.range.is_empty().then_some(())?;
+            Some((server, best_site(arena, &gaps[&server], least, share)?))
+        })
+    }
+
+    /// The sizes of the tables that wait.
+    fn waiting(&self) -> impl Iterator<Item = u64> {
+        self.wishes.values().filter(|wish| wish.waits()).map(|wish| wish.bytes)
     }
 
     /// The sizes of the tables that are short of a copy, and that stewards have not come to yet. Their
@@ -127,11 +142,15 @@ impl Clearer {
     }
 }
 
+/// The servers that have a site.
+fn sites(pool: &Pool) -> impl Iterator<Item = (&ServerId, &Arena)> {
+    pool.arenas.iter().filter(|(_, arena)| !arena.site.range.is_empty())
+}
+
 /// For each server, the ranges with nothing in them that cleaning cannot remove.
-fn gaps(
-    view: View,
-    damaged: &BTreeMap<SegmentId, MapVersion>,
-) -> BTreeMap<ServerId, Vec<Range<u64>>> {
+type Gaps = BTreeMap<ServerId, Vec<Range<u64>>>;
+
+fn gaps(view: View, damaged: &BTreeMap<SegmentId, MapVersion>) -> Gaps {
     let map = view.map;
     let tables = map.shards.iter().flat_map(|row| row.draft.iter().chain([&row.tables]));
     let tables = tables.flat_map(|each| each.all_copies().map(|copy| (copy, each.bytes())));

@@ -102,7 +102,7 @@ impl Pool {
 
     /// Whether a server has one free run that holds a table.
     pub fn has_room(&self, server: ServerId, bytes: u64) -> bool {
-        self.site_has_room(server, bytes) || self.arenas[&server].holes.find(bytes).is_some()
+        self.site_has_room(server, bytes) || self.arenas[&server].free_run(bytes).is_some()
     }
 
     fn site_has_room(&self, server: ServerId, bytes: u64) -> bool {
