@@ -77,4 +77,4 @@ probably for a gentle rebuild, since a shard cannot move during one. A leaving n
   The host was at its worst, and `hot-counter` had just collapsed too, but we did not trace it.
 - A taker that has not touched its memory beforehand still stalls on such a VM, once for every 2 MB that it loads.
 - The loader and the cleaner each have the bulk rate, and on one shard they often fetch the same pages.
-- A shard that turns from owned to pooled, or whose rebuild is given up, still frees its pages at once.
+- A rebuild that is given up still frees its pages at once.

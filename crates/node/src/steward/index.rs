@@ -15,6 +15,8 @@ use wide::i32x4;
 /// The number of buckets that are loaded, walked and written together.
 pub const PAGE_BUCKETS: u32 = 64;
 pub const PAGE_BYTES: u64 = PAGE_BUCKETS as u64 * BUCKET_BYTES;
+/// In pages. This is 4 MiB, and takes tens of microseconds.
+const FREED_AT_ONCE: usize = 256;
 const SLOTS: u32 = BUCKET_SLOTS as u32;
 
 /// The slots that have one tag, each with its position in the table.
@@ -268,16 +270,16 @@ impl Index {
         self.pages[page as usize] = Some(Resident { buckets, needed });
     }
 
-    /// Drops all that the primary table has too, given that the log has finished the batches
-    /// before `finished`.
+    /// Drops what the primary table has too, given that the log has finished the batches before
+    /// `finished`. Of many pages it drops only a part, so as not to hold up requests.
     pub fn shed(&mut self, finished: BatchNumber) {
         self.loose.retain(|_, loose| loose.needed > finished);
         if self.paged == 0 {
             return;
         }
-        for page in
-            self.pages.iter_mut().filter_map(|page| page.take_if(|page| page.needed <= finished))
-        {
+        let most = FREED_AT_ONCE.max((self.paged / PAGE_BUCKETS / 32) as usize);
+        let unneeded = |page: &mut Option<Page>| page.take_if(|page| page.needed <= finished);
+        for page in self.pages.iter_mut().filter_map(unneeded).take(most) {
             self.paged -= page.buckets.len() as u32;
             self.keys -= page.buckets.iter().map(Bucket::keys).sum::<u32>();
         }
@@ -303,16 +305,13 @@ impl Index {
 pub struct Retired(Vec<Vec<Option<Page>>>);
 
 impl Retired {
-    /// This is 4 MiB, and takes tens of microseconds.
-    const AT_ONCE: usize = 256;
-
     pub fn add(&mut self, index: Index) {
         self.0.push(index.pages);
     }
 
     /// Frees a few pages, and says whether any are left.
     pub fn free_some(&mut self) -> bool {
-        let mut allowance = Self::AT_ONCE;
+        let mut allowance = FREED_AT_ONCE;
         while let Some(whole) = self.0.pop_if(|pages| pages.len() <= allowance) {
             allowance -= whole.len();
         }
@@ -341,6 +340,17 @@ mod tests {
         }
         let left = [(); 4].map(|()| (retired.free_some(), retired.0.iter().map(Vec::len).sum()));
         assert_eq!(left, [(true, 645), (true, 389), (true, 133), (false, 0)]);
+    }
+
+    #[test]
+    fn a_large_index_is_shed_in_parts() {
+        let mut index = Index::new(600 * PAGE_BUCKETS);
+        (0..600).for_each(|page| index.install_page(page, &[]));
+        let absent = [(); 3].map(|()| {
+            index.shed(BatchNumber(0));
+            index.absent_pages()
+        });
+        assert_eq!(absent, [256, 512, 600]);
     }
 
     proptest! {
