@@ -11,7 +11,7 @@ use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
 
 use crate::dial::Links;
-use crate::session::{PAIR_LEASE, Peer, Session, Terms};
+use crate::session::{CONFIRM, PAIR_LEASE, Peer, Session, Terms};
 use crate::{Io, LinkId};
 
 /// A peer that is silent for this long is reported, and gets no more requests.
@@ -36,6 +36,8 @@ pub struct Peers {
     seats: FxHashMap<Incarnation, Seat>,
     /// The end of the last pair lease that was given to a peer since evicted.
     departed_lease: Moment,
+    /// Of any member, when `watch` last looked.
+    longest_silence: Duration,
 }
 
 impl Peers {
@@ -72,6 +74,32 @@ impl Peers {
         let own = incarnation == self.me.incarnation;
         let session = self.session(self.named(incarnation)?)?;
         (own || session.dial.open().is_some() && session.silence(now) < SILENT).then_some(session)
+    }
+
+    pub fn watch(&mut self, now: Moment) {
+        let silences = self.all().map(|session| self.silence(session, now));
+        self.longest_silence = silences.max().unwrap_or_default();
+    }
+
+    /// The silence after which a lookup with this much time should not wait for a member, if any is
+    /// that silent. Such a stall will probably outlast it, and its caller has other answers to use.
+    #[inline]
+    pub fn outworn_patience(&self, within: Duration) -> Option<Duration> {
+        Some(CONFIRM + 2 * within).filter(|&span| span <= self.longest_silence.min(SILENT))
+    }
+
+    /// Whether a member has not been heard for this long, though it should have been.
+    pub fn is_silent(&self, incarnation: Incarnation, now: Moment, span: Duration) -> bool {
+        let session = self.named(incarnation).and_then(|peer| self.get(peer));
+        session.is_some_and(|session| self.silence(session, now) >= span)
+    }
+
+    fn silence(&self, session: &Session, now: Moment) -> Duration {
+        match session.dial.open() {
+            Some(_) => session.silence(now),
+            None if session.peer == self.me => Duration::ZERO,
+            None => now - session.last_heard,
+        }
     }
 
     pub fn find(&self, link: LinkId) -> Option<Peer> {
@@ -132,10 +160,7 @@ impl Peers {
     }
 
     pub fn silent(&self, now: Moment) -> Vec<Incarnation> {
-        let silent = |session: &&Session| match session.dial.open() {
-            Some(_) => session.silence(now) >= SILENT,
-            None => session.peer != self.me && now - session.last_heard >= SILENT,
-        };
+        let silent = |session: &&Session| self.silence(session, now) >= SILENT;
         self.all().filter(silent).map(|session| session.peer.incarnation).collect()
     }
 

@@ -19,7 +19,7 @@ use crate::rides::Rides;
 /// The longest that a dead sharer can delay a write.
 pub const PAIR_LEASE: Duration = Duration::from_millis(100);
 /// How long an ordinary confirmation may wait for a frame to ride on.
-const CONFIRM: Duration = Duration::from_millis(20);
+pub const CONFIRM: Duration = Duration::from_millis(20);
 /// A frame is ended once it is this long.
 const FRAME_BYTES: usize = 256 << 10;
 /// The age and the size of the unconfirmed frames at which a peer is swamped.

@@ -119,6 +119,9 @@ impl World {
                 self.record(&open, &key, action, reply);
             }
             (Done::Lookups(lookups), None) => {
+                let is_refused = |answer| answer == Answer::Unavailable(Error::TryAgain);
+                let early = self.now() + MILLI < open.deadline && lookups.answers().any(is_refused);
+                self.tally.add("lookups refused early", early.into());
                 for (index, answer) in lookups.answers().enumerate() {
                     match answer {
                         Answer::Value { value, .. } => {

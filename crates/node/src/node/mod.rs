@@ -258,6 +258,7 @@ impl Node {
         if ctx.now - self.copies_used < KEEP_COPIES_LEASED && self.departure.takes_jobs() {
             ctx.peers.renew(ctx.now, |seat| self.sharer.holds_copies_of(seat));
         }
+        ctx.peers.watch(ctx.now);
         ctx.density.sample(ctx.now, &ctx.counters);
         self.sharer.age(ctx.now, steward.copy_budget);
         self.life.sweeper.poll(ctx);

@@ -1,6 +1,7 @@
 //! A lookup that no copy answered: get the slot from the owner or the pool, then read the record.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, RequestId, ServerId, ShardId};
@@ -67,6 +68,23 @@ pub fn ask(
     true
 }
 
+/// Answers `TryAgain` for the keys whose owners have been silent for `patience`.
+pub fn refuse_stalled(ctx: &mut Context, lookups: &mut Lookups, patience: Duration) {
+    if ctx.map.shards.is_empty() {
+        return;
+    }
+    for part in 0..lookups.len() {
+        let placement = ctx.shard(lookups.fingerprint(part, &ctx.map.settings).shard()).placement;
+        if lookups.is_open(part)
+            && placement.owned
+            && ctx.peers.is_silent(placement.steward, ctx.now, patience)
+        {
+            lookups.set(part, Answer::Unavailable(Error::TryAgain));
+            ctx.counters.lookups_unavailable += 1;
+        }
+    }
+}
+
 /// Asks about a key that seems to have expired, since only the steward's clock can end its life.
 /// Returns the steward, unless it is out of reach.
 pub fn inspect(
@@ -112,7 +130,7 @@ impl Origin {
         }
     }
 
-    fn all_answered(&mut self, last: RequestId) {
+    pub(super) fn all_answered(&mut self, last: RequestId) {
         self.finish(split(last).0, |work| match work {
             Work::Lookups(lookups) => Done::Lookups(lookups),
             _ => unreachable!("the job was a batch of lookups a moment ago"),

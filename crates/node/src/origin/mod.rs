@@ -186,11 +186,19 @@ impl Origin {
         let weight = self.admissions[running.work.class()].start(&mut running.pass);
         match &mut running.work {
             Work::Lookups(lookups) => {
+                if let Some(patience) =
+                    ctx.peers.outworn_patience(running.deadline - running.arrived)
+                {
+                    lookup::refuse_stalled(ctx, lookups, patience);
+                }
                 for part in 0..lookups.len() {
                     let request = request_of(id, part);
                     if !lookup::ask(ctx, &mut self.shared, &mut self.direct, lookups, request) {
                         self.parked.push(request);
                     }
+                }
+                if lookups.unanswered() == 0 {
+                    self.all_answered(request_of(id, 0));
                 }
             }
             Work::Write(_) | Work::Scan(_) => self.send(ctx, request_of(id, 0)),

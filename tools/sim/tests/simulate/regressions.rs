@@ -44,6 +44,21 @@ fn a_node_can_leave_with_a_lost_shard_that_nobody_has_the_memory_to_own() {
     });
 }
 
+#[test]
+fn a_hurried_lookup_does_not_wait_for_an_owner_that_has_long_been_silent() {
+    let refused_early = |pause_millis: u64| {
+        let tally = assert_passes(10, |seed| {
+            let mut plan = plan(seed);
+            (plan.setup.no_copies, plan.load.rate, plan.load.span) = (true, 2000, SECOND);
+            let pause = [(0, Who::Subject, Fault::Pause(pause_millis * MILLI))];
+            plan.scenes = vec![at(300, Who::Owner, &pause)];
+            plan
+        });
+        tally.counts.contains_key("lookups refused early")
+    };
+    assert!(refused_early(150) && !refused_early(15));
+}
+
 /// Keys expire and are renewed all the time, and scans never stop.
 fn scan_expiring_keys(seed: u64, acts: &[(Nanos, Who, Fault)]) -> Plan {
     let mut plan = plan(seed);
