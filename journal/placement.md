@@ -228,6 +228,18 @@ so only 190 shards fitted, and 205 are hot. The values for which it kept that qu
 
 The signal is hits and not bytes, because lukewarm keys fill any cache. It is the whole cluster's, since a node's copies come from every other node's cache.
 
+That still left `tight-memory` at the edge: a run of 6f25d7f had 68% after its shift. There was room for all 205 hot shards, but each node chose only among its own, so one with 30 hot shards
+pooled eight while its neighbour owned cold ones. The model had hidden this, because its hot fifth was a range of ids and so fell evenly. With a shuffled fifth it gave 75 to 79%.
+
+Such a shard now moves, still pooled, to a node where it would displace a cold one. That needs no protocol for exchanging two shards, since the taker's usual rule does the rest.
+
+| 2 s after each of three shifts, at 2M, run in turn | Lookups on owned shards | Time to reach 70% | Moves a shift | p99 |
+|---|---|---|---|---|
+| Each node chooses among its own (6f25d7f) | 73, 72, 74%; 72, 71, 71% | 0.9 to 1.2 s | 0 | 0.95, 0.78 |
+| With trades (chosen) | 80% in all six, which is the most that fits | 1.0 to 1.5 s | 17 to 38 | 0.83, 0.95 |
+
+Trades reach 70% a little later and do not lower the p99 at this rate. We kept them because a quarter to a third fewer lookups then read a table in the pool.
+
 ## What went wrong
 
 - **A rise in everyone's load looked like an imbalance.** The newest reports were compared with a

@@ -58,6 +58,11 @@ fn margin(gauge: &Gauge) -> f64 {
     LEAST_MARGIN.max(LEAST_CPU / gauge.busy).max(WANDERS * gauge.wander)
 }
 
+/// A pressure that is well short of starting any balancing.
+pub(super) fn tolerated(gauge: &Gauge) -> f64 {
+    par(gauge) + margin(gauge) / 2.0
+}
+
 /// The pressure that chance alone could add to a node in one turn's reports.
 fn chance(node: &Node) -> f64 {
     DEVIATIONS * node.pressure.slope * (node.variance / TURN.as_secs_f64()).sqrt()

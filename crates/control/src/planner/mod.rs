@@ -9,6 +9,7 @@ mod ownership;
 mod pressure;
 mod rank;
 mod spread;
+mod trade;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +29,7 @@ use ownership::Fitter;
 use pressure::Gauge;
 use rank::Ranker;
 use spread::Filler;
+use trade::Trader;
 
 /// How often the planner runs.
 const TURN: Duration = Duration::from_millis(100);
@@ -47,6 +49,7 @@ pub(crate) struct Planner {
     filler: Filler,
     fitter: Fitter,
     ranker: Ranker,
+    trader: Trader,
     outstanding: BTreeMap<ShardId, (Advice, Awake)>,
     next_turn: Awake,
     turns: u64,
@@ -107,6 +110,9 @@ impl Planner {
             Policy::Planner => {
                 self.fitter.plan(board, true);
                 ownership::rehome(board, by_pressure);
+                if calm && self.gauge.loaded {
+                    self.trader.plan(board, &self.fitter, balance::tolerated(&self.gauge));
+                }
             }
         }
     }

@@ -15,14 +15,14 @@ const WINDOW: Duration = Duration::from_millis(700);
 const DEVIATIONS: f32 = 4.0;
 /// For how many turns that must hold. Every node reports on a pooled shard but only one on an owned
 /// shard, so when load rises, or a new leader starts to listen, pooled shards seem hotter at first.
-const BEATEN_TURNS: u32 = 3;
+pub(super) const BEATEN_TURNS: u32 = 3;
 
-fn density(piece: &Piece) -> f32 {
+pub(super) fn density(piece: &Piece) -> f32 {
     piece.heat / piece.bytes as f32
 }
 
 /// A node's shards of one mode, the most requests for each byte first.
-fn ranked(board: &Board, at: usize, owned: bool) -> Vec<Piece> {
+pub(super) fn ranked(board: &Board, at: usize, owned: bool) -> Vec<Piece> {
     let all = board.nodes[at].shards.iter().copied();
     let mut pieces: Vec<Piece> = all.filter(|p| p.owned == owned && board.free(p)).collect();
     pieces.sort_by(|a, b| density(b).total_cmp(&density(a)));
@@ -48,6 +48,11 @@ impl Fitter {
     /// Whether ownership is just now following a shift, so that the nodes' loads are about to change.
     pub fn catching_up(&self) -> bool {
         self.0.values().any(|turns| (1..4 * BEATEN_TURNS).contains(turns))
+    }
+
+    /// Whether one of the node's pooled shards beats one that it owns.
+    pub fn is_swapping(&self, node: Incarnation) -> bool {
+        self.0.get(&node).is_some_and(|turns| *turns > 0)
     }
 
     /// Keeps each node within its budget and fills what is left of it. With `by_heat`, also pools
@@ -103,7 +108,7 @@ fn promote(board: &mut Board, at: usize, pooled: &[Piece], mut owned: Vec<Piece>
 }
 
 /// How many of the coldest `owned` shards make `bytes` of room, if `hot` clearly beats them.
-fn displaced(hot: &Piece, owned: &[Piece], bytes: u64) -> Option<usize> {
+pub(super) fn displaced(hot: &Piece, owned: &[Piece], bytes: u64) -> Option<usize> {
     let (mut freed, mut heat) = (0, 0.0);
     for (count, cold) in (1..).zip(owned.iter().rev()) {
         (freed, heat) = (freed + cold.bytes, heat + cold.heat);

@@ -1,6 +1,9 @@
 //! The planner, under modelled traffic.
 
 use hotshard_control::Policy;
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
 
 use crate::model::traffic::{Hosts, HotSet};
 use crate::model::{Cluster, Node, Shape, ms};
@@ -186,6 +189,22 @@ fn ownership_follows_the_heat_within_the_budget() {
                 .all(|n| u64::from(n.shards_owned) * TABLE <= index_budget)
         );
         cluster.run(ms(8000));
+    }
+}
+
+#[test]
+fn hot_shards_that_crowd_some_nodes_are_owned_by_others() {
+    let mut cluster = loaded(&Shape { index_budget: 22 * TABLE, ..shape() }, 1e6);
+    let mut places: Vec<usize> = (0..1024).collect();
+    places.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(1));
+    for nth in 0..5 {
+        let before = cluster.status().moves;
+        cluster.heat_fifth_by(nth, |shard| places[shard]);
+        cluster.run(ms(2000));
+        let (share, moves) = (cluster.owned_share(), cluster.status().moves);
+        assert!(share >= 0.8 && moves - before < 25, "{share} after {} moves", moves - before);
+        cluster.run(ms(8200));
+        assert_eq!(cluster.status().moves, moves, "nothing moves once the hot shards are owned");
     }
 }
 

@@ -182,10 +182,15 @@ impl Cluster {
 
     /// Puts 80% of the traffic on the `nth` fifth of the shards.
     pub fn heat_fifth(&mut self, nth: usize) {
+        self.heat_fifth_by(nth, |shard| shard);
+    }
+
+    /// The same, with the shards in the order that `place` gives.
+    pub fn heat_fifth_by(&mut self, nth: usize, place: impl Fn(usize) -> usize) {
         let rates = &mut self.world.traffic.rates;
         let (mean, count) = (rates.iter().sum::<f64>() / rates.len() as f64, rates.len());
         for (shard, rate) in rates.iter_mut().enumerate() {
-            *rate = mean * if shard * 5 / count == nth % 5 { 4.0 } else { 0.25 };
+            *rate = mean * if place(shard) * 5 / count == nth % 5 { 4.0 } else { 0.25 };
         }
     }
 
