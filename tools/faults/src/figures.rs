@@ -34,6 +34,20 @@ impl Timeline {
     fn survived(&self, node: usize, call: u64, end: u64) -> bool {
         self.impaired(node, call, end).next().is_none()
     }
+
+    /// Adds an event for each second and kind of client that counts towards `try_again`.
+    pub fn note_refusals(&mut self, log: &Log) {
+        const SECOND: u64 = 1_000_000_000;
+        let mut counts: BTreeMap<(u64, Kind), u32> = BTreeMap::new();
+        for batch in log.batches.iter().filter(|it| it.refused > 0 && it.kind.is_patient()) {
+            if self.survived(batch.node, batch.call, batch.end) {
+                *counts.entry((batch.end / SECOND, batch.kind)).or_default() += batch.refused;
+            }
+        }
+        self.events.extend(counts.into_iter().map(|((second, kind), count)| {
+            (second * SECOND, format!("{kind:?} got {count} TRYAGAIN in this second"))
+        }));
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -92,7 +106,7 @@ impl Figures {
         let mut raise = |name: &str, value| self.raise(&format!("{prefix}{name}"), value);
         raise("unknown", sum(all(), |batch| batch.unknown));
         raise("overwritten", sum(of(Kind::Overwrites), |batch| batch.served));
-        let patient = all().filter(|batch| !matches!(batch.kind, Kind::Auctions | Kind::HotReads));
+        let patient = all().filter(|batch| batch.kind.is_patient());
         raise("try_again", sum(patient, |batch| batch.refused));
         if let Some(longest) = of(Kind::HotWrites).map(duration).reduce(f64::max) {
             raise("longest_hot_write_ms", longest);
@@ -157,5 +171,30 @@ mod tests {
         let mut figures = Figures::default();
         figures.measure(&log, &timeline);
         assert_eq!(figures.get("recovery_ms"), Some(600.0));
+    }
+
+    #[test]
+    fn refusals_are_listed_by_second_unless_the_client_was_in_a_hurry() {
+        let batch = |kind, millis: u64, refused| Batch {
+            node: 0,
+            kind,
+            call: 0,
+            end: millis * 1_000_000,
+            served: 0,
+            refused,
+            unknown: 0,
+            out_of_memory: 0,
+            data_loss: 0,
+            unanswered: 0,
+        };
+        let batches = vec![
+            batch(Kind::Cold, 500, 0),
+            batch(Kind::Cold, 1100, 2),
+            batch(Kind::Auctions, 1200, 7),
+            batch(Kind::Cold, 1900, 3),
+        ];
+        let mut timeline = Timeline::default();
+        timeline.note_refusals(&Log { batches, ..Log::default() });
+        assert_eq!(timeline.events, [(1_000_000_000, "Cold got 5 TRYAGAIN in this second".into())]);
     }
 }

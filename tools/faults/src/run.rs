@@ -141,6 +141,7 @@ impl Run {
                 .events
                 .push((sweep.call, format!("node-{node} took {ms} ms to reach every shard")));
         }
+        timeline.note_refusals(log);
         timeline.events.sort();
         let in_seconds = |(at, what): (u64, _)| ((at / 1_000_000) as f64 / 1e3, what);
         self.events = timeline.events.into_iter().map(in_seconds).collect();

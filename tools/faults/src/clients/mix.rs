@@ -61,6 +61,11 @@ impl Kind {
         (Self::Overwrites, Group { count: 1, depth: 8, pause_ms: 5 }),
         (Self::Sweeps, Group { count: 1, depth: 128, pause_ms: 50 }),
     ];
+
+    /// Whether its requests have the longest deadline.
+    pub fn is_patient(self) -> bool {
+        !matches!(self, Self::Auctions | Self::HotReads)
+    }
 }
 
 /// One client's source of requests.
