@@ -329,3 +329,24 @@ with 59 `UNKNOWN` on 04c57ed, and a request of 2.6 s on 5d39bfe. A seventh, with
 - `double-failure` had a median of 526 ms and a worst of 749. A dead sharer cost 97 to 101 ms. `server-down` had 4.3 ms with a paused server. The soak of 8 minutes had no `TRYAGAIN`.
 - All 50,000 seeds passed. The seeds listed above for 04c57ed had in fact run on a simulator that was built just before 0dba64d was committed, and so lacked 04c57ed's change to rebuilds.
 - `large-tables` did not start, because the runner had not been rebuilt. Its 24 passes were run by the author of the fix.
+
+## The check of 003d8d4
+
+84 runs: the 34 short scenarios, the 13 on one core, repeats, and the 30-minute soak. None gave a wrong answer or lost a key, and none was run again. All 50,000 seeds passed.
+The host was busy, and left each core about 60% of its speed.
+
+| Run | Result | Cause |
+|---|---|---|
+| `large-tables` | **Failed**: 57,415 `OOM` in 0.8 s | The restarted server took 1.2 s to touch its memory, so it was away for 2.7 s. The pool turned `Full` 2.0 s after the kill, and took puts again as soon as the server was back. That fits [the log that a stale table keeps](../docs/stale-tables.md#limits): 75a44db [did not end this](room-for-tables.md#sites-that-filled-a-small-pool). |
+| `brief-pauses` | **Late**: 17 `UNKNOWN` | A node woke from a pause of 464 ms within about 1 ms of the leader's decision to evict it. The runner saw a healthy status 18 ms later, and counted the node as a survivor from then on. It learnt of its eviction after another 0.5 s, and all 17 were its own clients' writes at that moment. That is allowed of an evicted node; the fault is in the runner's `settle`. |
+| `soak` | Passed, with 67,712 `TRYAGAIN` | All came in one second, which began 1 s after one of the 13 cuts of a node. They are 529 tries of three sweeps of 128 keys, which retry every 5 ms. No other client was refused, and the longest hot write took 1.3 s. So puts probably queued for over 250 ms while space was `Tight`; a run that passes keeps no logs to confirm it. The 45,067 on 04c57ed may have been the same. |
+
+Seven one-off scenarios tried the three newest changes. Their limits were fixed beforehand, and all 13 runs passed.
+
+| Change | Faults | Seen |
+|---|---|---|
+| [No wait for a silent owner](stalled-owners.md) | Pauses of 15 to 800 ms, cuts in one direction or both, and kills | From 60 ms into a pause, batches had a p99 under 1 ms. From 20 ms after it, no key was late. Keys were served again within about 0.6 s of the end of a cut. |
+| Trades of pooled shards | Pauses and kills, with 3 of a node's 8 shards owned | At least 22 to 28 trades in each of three runs, judged from `status`. A run with 64 shards made one move that may have been a trade. No shard moved twice within 10 s, and the longest recovery took 0.58 s. |
+| Shedding an index in parts | The same, with tables of 21 and 43 MB | Shards turned pooled at least 230 times in each of three runs, with 15 to 20 trades. The longest recovery took 0.54 s. |
+
+No fault was aimed at a trade or a shedding, so we do not know that one met either.
