@@ -51,9 +51,20 @@ The check of 04c57ed wrote a scenario with tables of a sixth of a region, whose 
 So the first guess, that idle sites held the room, was not the whole cause. We think that the new tables themselves took the room that the kept log needed. The model's counts are the same with the last
 design. The scenario is `large-tables`, unchanged.
 
+**That was not the cure.** The check of 003d8d4 failed the scenario again, when the server took 2.7 s to come back. The clients write about 150 MB/s, so any such pool fills in two seconds, whatever
+sites leave. The fault was in calling it *full*: the cleaner counted kept segments as beyond help, though they are mostly garbage and will be cleaned as soon as the table is replaced. `OOM` told clients to
+delete keys, and denied puts the wait that would have served them. Now the pool is only `Tight` while any table is stale, and only a round that begins afterwards can find it full.
+
+| The server away for 3.5 s and its restart, on 4 cores; both ran at once | Runs with `OOM` | `TRYAGAIN` in a run |
+|---|---|---|
+| 003d8d4 | 12 of 12, with 42,000 to 147,000 each | 0 |
+| Never full while a table is stale | 0 of 12 | 0 to 4,275 |
+
+Puts still stop until the server is back. Only cleaning kept segments would end that, and a stale table needs them.
+
 Sites changed the coordinators' stored state, so its format is now 2. Format 1 was never released, and such a folder is refused by name.
 
 ## What is left
 
-In 11 seeds of 200, a server that stayed down left some table without room. In those that we looked at, the kept log then filled the pool and puts got `OOM`. Nothing is lost, since a stale table and that
+In 11 seeds of 200, a server that stayed down left some table without room. In those that we looked at, the kept log then filled the pool and puts stopped. Nothing is lost, since a stale table and that
 log are a second copy, and restarting the server ended it in the seed that a test keeps. Each table there is an eighth of a region. Tables in pieces would be the cure.

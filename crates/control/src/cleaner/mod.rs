@@ -52,6 +52,7 @@ struct Running {
 /// A spell in which puts are stopped, so that the free space shows what cleaning really gains.
 #[derive(Debug)]
 struct Shortage {
+    /// Only later rounds count.
     began: MapVersion,
     since: Awake,
     best_free: f64,
@@ -201,9 +202,13 @@ impl Cleaner {
             return Space::Ample;
         }
         let (began, best_free) = (view.map.version, supply.soon_free as f64);
-        if self.shortage.is_none() {
-            self.shortage = Some(Shortage { began, since: view.awake, best_free, promised: 0.0 });
+        let shortage = self.shortage.get_or_insert_with(|| {
             self.planned.fruitless = false;
+            Shortage { began, since: view.awake, best_free, promised: 0.0 }
+        });
+        // The log that a stale table keeps may be all garbage, so only a later round can tell.
+        if is_keeping(view) {
+            (shortage.began, self.hopeless) = (began, false);
         }
         // With fewer than two servers the pool is not full but broken, and a put may be retried.
         if self.hopeless && supply.capacity > 0 { Space::Full } else { Space::Tight }
@@ -348,6 +353,11 @@ impl Cleaner {
             self.hopeless = free + gain < supply.reserve as f64 + 1.0;
         }
     }
+}
+
+/// Whether a stale table keeps new segments from being cleaned.
+fn is_keeping(view: View) -> bool {
+    view.state.census.count(|kind, _| kind == Kind::Stale) > 0
 }
 
 /// The segments that the round in progress has yet to fill.

@@ -12,12 +12,12 @@ use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_map::{SegmentState, Space};
 use hotshard_wire::region::FIRST_EXTENT;
 
-use super::owed;
+use super::{is_keeping, owed};
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::leader::View;
 use crate::pool::{Arena, Pool, Supply, usable};
-use crate::state::{Homes, Kind};
+use crate::state::Homes;
 
 const TURN: Duration = Duration::from_millis(50);
 /// A table waits once its draft has been refused for this long, and until its steward has not asked
@@ -78,7 +78,7 @@ impl Clearer {
         let block = u64::from(view.map.settings.segment_bytes);
         let give_up = |(server, _): (&ServerId, _)| Step::SetSite { server: *server, range: 0..0 };
         // The log that a stale table keeps needs room too, and its server may be back in a moment.
-        let is_keeping = view.state.census.count(|kind, _| kind == Kind::Stale) > 0;
+        let is_keeping = is_keeping(view);
         let spare = if is_keeping { spare / 2 } else { spare };
         // Sites must not hold the last free blocks: cleaning needs some in order to free any.
         let lacks = supply.free <= supply.deep || view.map.globals.space == Space::Full;

@@ -182,7 +182,8 @@ fn large_tables_get_their_second_copies_back_while_puts_go_on() {
     }
 }
 
-/// The log that the stale tables keep may leave no gap for new ones, and fill the pool.
+/// The log that the stale tables keep may leave no gap for new ones, and use up the pool. But it is
+/// mostly garbage, so puts only wait.
 #[test]
 fn large_tables_are_repaired_once_a_server_that_was_long_away_restarts() {
     for seed in [2, 140] {
@@ -193,6 +194,7 @@ fn large_tables_are_repaired_once_a_server_that_was_long_away_restarts() {
         cluster.world.servers[0].answers = true;
         cluster.within(ms(20_000), |c| c.status().healthy);
         cluster.world.records.assert_none_freed(cluster.map());
+        assert_eq!(cluster.world.records.refused, 0);
     }
 }
 
