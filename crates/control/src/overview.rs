@@ -70,6 +70,7 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
     let list = view.map.members.iter().map(|(&id, member)| {
         let report = leader.and_then(|leader| leader.reports.last(id)).unwrap_or(&nothing);
         let alive = member.state != MemberState::Evicting
+            && !leader.is_some_and(|leader| leader.members.is_doomed(id))
             && view.leases.renewed_within(id, LEASE, view.awake);
         let recent = if alive { report } else { &nothing };
         let own = || {

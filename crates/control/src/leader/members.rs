@@ -23,6 +23,8 @@ const BETWEEN_EVICTIONS: Duration = Duration::from_millis(700);
 const RECOVERER_PATIENCE: Duration = Duration::from_secs(2);
 /// Longer than any request to the evicted node can wait, on any clock.
 const KEEP_RECOVERY: Duration = Duration::from_secs(5);
+/// An eviction that is not in the map by then is taken to be lost.
+const COMMITTED_WITHIN: Duration = Duration::from_secs(2);
 
 /// When a recovery last advanced.
 #[derive(Debug, Default)]
@@ -34,11 +36,13 @@ struct Stage {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct MemberWatch {
+pub(crate) struct MemberWatch {
     /// Unsettled versions that something waits for, with when the wait began.
     awaited: VecDeque<(MapVersion, Awake)>,
     stages: BTreeMap<Incarnation, Stage>,
     next_eviction: Awake,
+    /// When each recent eviction was decided.
+    decided: BTreeMap<Incarnation, Awake>,
 }
 
 /// Raises the barrier as far as the members allow, if anything waits for it.
@@ -60,7 +64,7 @@ pub(super) fn finish_evictions(view: View) -> impl Iterator<Item = Step> {
 }
 
 impl MemberWatch {
-    pub fn decide(&mut self, view: View, reports: &Reports, steps: &mut Vec<Step>) {
+    pub(super) fn decide(&mut self, view: View, reports: &Reports, steps: &mut Vec<Step>) {
         let lapsed =
             view.leases.lapsed(view.awake).into_iter().map(|id| (id, "it stopped renewing"));
         let mut doomed: Vec<_> = lapsed.filter(|(id, _)| view.state.may_propose(*id)).collect();
@@ -68,13 +72,20 @@ impl MemberWatch {
         if doomed.is_empty() && view.awake >= self.next_eviction {
             doomed.extend(self.useless(view, reports));
         }
+        self.decided.retain(|_, at| view.awake - *at < COMMITTED_WITHIN);
         for (id, reason) in doomed {
+            self.decided.insert(id, view.awake);
             let address = &view.map.members[&id].applicant.address;
             warn!(node = %id, ?address, reason, "evicting a node");
             self.next_eviction = view.awake + BETWEEN_EVICTIONS;
             steps.push(Step::Evicting(id));
         }
         self.watch_recoveries(view, steps);
+    }
+
+    /// Whether its eviction is decided, though the map may not show that yet.
+    pub fn is_doomed(&self, id: Incarnation) -> bool {
+        self.decided.contains_key(&id)
     }
 
     fn note_awaited(&mut self, view: View) {

@@ -52,7 +52,7 @@ impl Deref for View<'_> {
 
 pub(crate) struct Leader {
     batcher: Batcher,
-    members: MemberWatch,
+    pub members: MemberWatch,
     pub reports: Reports,
     pub servers: ServerWatch,
     pub cleaner: Cleaner,

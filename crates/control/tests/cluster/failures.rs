@@ -121,6 +121,19 @@ fn a_restarted_coordinator_assumes_that_it_had_just_granted() {
 }
 
 #[test]
+fn a_node_that_wakes_just_after_its_eviction_is_decided_is_not_called_healthy() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.run(ms(2000));
+    (cluster.disks_stall, cluster.nodes[0].running) = (true, false);
+    cluster.run(ms(650));
+    cluster.nodes[0].running = true;
+    cluster.within(ms(200), |c| c.nodes[0].lease_until() > c.now.moment);
+    assert!(!cluster.status().healthy);
+    cluster.disks_stall = false;
+    cluster.within(ms(2000), |c| c.status().evictions == 1 && c.status().healthy);
+}
+
+#[test]
 fn useless_nodes_are_evicted_and_rejoin() {
     let faults: [fn(&mut Cluster); 3] = [
         |c| {

@@ -99,6 +99,8 @@ pub struct Cluster {
     pub leader: usize,
     pub log: Vec<Command>,
     uncommitted: VecDeque<Command>,
+    /// Nothing is committed while this is set.
+    pub disks_stall: bool,
     config: Config,
     /// Whether to encode each message to a node, and count that as the sender's time.
     pub encode: bool,
@@ -142,6 +144,7 @@ impl Cluster {
             leader: 0,
             log: Vec::new(),
             uncommitted: VecDeque::new(),
+            disks_stall: false,
             config,
             encode: false,
             frames: 0,
@@ -202,7 +205,7 @@ impl Cluster {
 
     pub fn step(&mut self) {
         self.now.moment = self.now.moment + STEP;
-        if self.coordinators[self.leader].running {
+        if self.coordinators[self.leader].running && !self.disks_stall {
             self.log.extend(self.uncommitted.drain(..));
         }
         self.step_nodes();
