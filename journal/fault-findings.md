@@ -350,3 +350,26 @@ Seven one-off scenarios tried the three newest changes. Their limits were fixed 
 | Shedding an index in parts | The same, with tables of 21 and 43 MB | Shards turned pooled at least 230 times in each of three runs, with 15 to 20 trades. The longest recovery took 0.54 s. |
 
 No fault was aimed at a trade or a shedding, so we do not know that one met either.
+
+## The check of 0aa655a
+
+Both misses of 003d8d4 were fixed in the store, and no scenario was changed.
+
+- **`OOM` in `large-tables`.** The pool is [never full while a table is stale](room-for-tables.md#sites-that-filled-a-small-pool).
+- **`UNKNOWN` in `brief-pauses`.** The fault was in `status`, not in the runner's `settle`. A node that woke after its eviction was decided, but before that was committed, renewed its lease and made the
+  cluster look healthy. The leader now counts a node as gone from the decision on, or for 2 s if that is never committed. The node is still evicted, and its own clients may still get `UNKNOWN`.
+
+94 runs: the 36 short scenarios, which now include the one-offs `silent-owner` and `trades`, the 13 on one core, repeats, and the 30-minute soak. All passed at the first try, and none was late. So did all 50,000 seeds.
+`double-failure` had a median of 548 ms and a worst of 665.
+
+The soak ran beside a benchmark for much of its time, and had 69,976 `TRYAGAIN`. Its `recovery_ms`, on which it has no limit, was **2,046**, against 980 on 003d8d4.
+
+| `TRYAGAIN` | When | Cause |
+|---|---|---|
+| 69,888, all of sweeps | After one of the 13 cuts of a node | The three survivors reached every shard within 0.57 s of the cut. Their next sweeps, from 0.97 s, took 1.08 s each. One first sweep must have begun while the cut was still being made, so its second counted as the recovery. The second stall is like that on 003d8d4, and probably puts that queued while space was `Tight`. A run that passes keeps no logs, so this is still not confirmed. |
+| 88, of cold keys and counters | Within a second of four kills of a node, a server and a coordinator | Not traced |
+
+The runs say little about the fixes themselves. In the five of `large-tables`, tables were stale for at most 1.75 s, and the failure took 2 s. The five of `brief-pauses` had no `UNKNOWN`, but the race is about 1 ms wide.
+Each fix has a test on the coordinators' model, and the first was also run with a longer absence.
+
+No scenario has a pool that is full of live data lose a server. By the code, its puts then change from `OOM` at once to `TRYAGAIN` after a wait, for as long as a table is stale.
