@@ -74,7 +74,7 @@ probably for a gentle rebuild, since a shard cannot move during one. A leaving n
 ## What is left
 
 - On 04c57ed with no cleaning, so that loads took their full 12 s, four runs at 2M had a p99 of 15, 2.9, 2.7 and 362, with 8 moves. The last failed 12,669 auctions.
-  The host was at its worst, and `hot-counter` had just collapsed too, but we did not trace it.
+  The host was at its worst, and `hot-counter` had just collapsed too, but we did not trace it. On a quiet host, 6f25d7f passed the same setup six times in six, at 2M to 4M, though with no moves.
 - A taker that has not touched its memory beforehand still stalls on such a VM, once for every 2 MB that it loads.
 - The loader and the cleaner each have the bulk rate, and on one shard they often fetch the same pages.
 - A rebuild that is given up still frees its pages at once.

@@ -275,4 +275,7 @@ On 975df60, with many cores at 60 to 75% of their speed, static placement passed
 planner with a p99 of 2.4 ms and static placement with 110. So 1.5 times was not shown (`speed.md`). On f067bfe, on a worse host, the planner passed 1.56M and
 static placement failed 1M, but the planner failed 1.25M too, so that is one lucky run.
 
+On a quiet host 6f25d7f gave 1.17 times (8.75M against 7.5M). The planner was then at the rate of `auction` and `storm`, which have no hot steward, so no placement could have done better.
+On an overloaded one 0aa655a gave 1.6 times (3.3M against 2.06M), and in the next series neither passed. So the planner's lead is mostly a matter of how slow the hot stewards' cores are.
+
 [Heavy shards](heavy-shards.md) has the tables of 300 MB.

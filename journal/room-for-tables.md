@@ -60,6 +60,9 @@ delete keys, and denied puts the wait that would have served them. Now the pool 
 | 003d8d4 | 12 of 12, with 42,000 to 147,000 each | 0 |
 | Never full while a table is stale | 0 of 12 | 0 to 4,275 |
 
+The price is that a pool which really is full also answers `TRYAGAIN` while a table is stale. Sites are then no longer given up for being `Full` either; in the model, 190 of 200 seeds
+still repair everything while the server stays down, and all 200 once it restarts.
+
 Puts still stop until the server is back. Only cleaning kept segments would end that, and a stale table needs them.
 
 Sites changed the coordinators' stored state, so its format is now 2. Format 1 was never released, and such a folder is refused by name.
