@@ -75,6 +75,9 @@ probably for a gentle rebuild, since a shard cannot move during one. A leaving n
 
 - On 04c57ed with no cleaning, so that loads took their full 12 s, four runs at 2M had a p99 of 15, 2.9, 2.7 and 362, with 8 moves. The last failed 12,669 auctions.
   The host was at its worst, and `hot-counter` had just collapsed too, but we did not trace it. On a quiet host, 6f25d7f passed the same setup six times in six, at 2M to 4M, though with no moves.
+- 0aa655a collapsed once in five runs, at 2.8M, and that run's timeline was read. One node stood at 78% busy from the start, the rest at 17 to 45%, and nothing moved until the hot set shifted
+  4 s later. So no move caused it, but none ended it. We infer that the cost rule held the shards back: a node has four, each relieves about a tenth of a CPU by the planner's reckoning, and 12% is needed.
+  The rule counts CPU time alike whether or not the giver is drowning. Weighing relief by the giver's backlog is the next thing to try. The planner's slow learning of a node's speed would look the same, and was not ruled out.
 - A taker that has not touched its memory beforehand still stalls on such a VM, once for every 2 MB that it loads.
 - The loader and the cleaner each have the bulk rate, and on one shard they often fetch the same pages.
 - A rebuild that is given up still frees its pages at once.
