@@ -22,18 +22,25 @@ pub(super) fn density(piece: &Piece) -> f32 {
 }
 
 /// A node's shards of one mode, the most requests for each byte first.
-pub(super) fn ranked(board: &Board, at: usize, owned: bool) -> Vec<Piece> {
+fn ranked(board: &Board, at: usize, owned: bool) -> Vec<Piece> {
     let all = board.nodes[at].shards.iter().copied();
     let mut pieces: Vec<Piece> = all.filter(|p| p.owned == owned && board.free(p)).collect();
     pieces.sort_by(|a, b| density(b).total_cmp(&density(a)));
     pieces
 }
 
+/// A node's owned shards that could be pooled, in the same order.
+pub(super) fn displaceable(board: &Board, at: usize) -> Vec<Piece> {
+    let mut owned = ranked(board, at, true);
+    owned.retain(|piece| board.poolable(piece));
+    owned
+}
+
 /// Pools every shard that can be.
 pub(super) fn pool_all(board: &mut Board) {
     for at in 0..board.nodes.len() {
-        for piece in ranked(board, at, true) {
-            if board.free(&piece) && board.poolable(&piece) {
+        for piece in displaceable(board, at) {
+            if board.free(&piece) {
                 board.place(&piece, at, at, false);
             }
         }
@@ -64,8 +71,7 @@ impl Fitter {
             if board.nodes[at].holding.pooled == 0 && !over(board) {
                 continue;
             }
-            let mut owned = ranked(board, at, true);
-            owned.retain(|piece| board.poolable(piece));
+            let mut owned = displaceable(board, at);
             if over(board) {
                 while let Some(coldest) = owned.pop_if(|piece| over(board) && board.free(piece)) {
                     board.place(&coldest, at, at, false);

@@ -2,7 +2,7 @@
 //! cold ones. They move as they are, and then displace those as any pooled shard would.
 
 use super::board::{Board, Piece};
-use super::ownership::{BEATEN_TURNS, Fitter, density, displaced, ranked};
+use super::ownership::{BEATEN_TURNS, Fitter, density, displaceable, displaced};
 
 /// For how many turns running there has been a shard to move.
 #[derive(Debug, Default)]
@@ -22,8 +22,7 @@ impl Trader {
             return;
         }
         let mut takers: Vec<(usize, Vec<Piece>)> =
-            settled.iter().map(|&at| (at, ranked(board, at, true))).collect();
-        takers.iter_mut().for_each(|(_, owned)| owned.retain(|piece| board.poolable(piece)));
+            settled.iter().map(|&at| (at, displaceable(board, at))).collect();
 
         for (from, hot) in stranded {
             let offers = takers.iter_mut().filter_map(|(to, owned)| {
