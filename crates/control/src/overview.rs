@@ -154,7 +154,7 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
     }
     if let Some(leader) = leader.filter(|_| !status.formed) {
         problems.extend(view.state.roster.watched().filter_map(|address| {
-            let objection = leader.servers.objection(address, view)?;
+            let objection = leader.servers.probes.objection(address, view)?;
             Some(format!("memory server {} cannot be used: {objection}", address.escape_debug()))
         }));
     }

@@ -3,6 +3,7 @@
 
 mod batcher;
 mod members;
+mod probes;
 mod reports;
 mod requests;
 mod servers;
@@ -113,7 +114,7 @@ impl Leader {
     }
 
     pub fn probed(&mut self, probe: Probe, result: Probed, view: View) {
-        self.servers.probed(probe, result, view);
+        self.servers.probes.probed(probe, result, view);
     }
 
     /// Returns when to call it again.
@@ -121,7 +122,7 @@ impl Leader {
         if view.now >= self.next_tick {
             self.next_tick = view.now + TICK;
             self.reports.follow(view);
-            self.servers.probe(view, out);
+            self.servers.probes.probe(view, out);
             for (steward, advice) in self.planner.poll(view, &self.reports) {
                 let link = feed.link_of(steward, view.map);
                 out.extend(link.map(|link| Output::Send(link, ToNode::Advice(advice))));

@@ -28,7 +28,7 @@ impl Leader {
         if address.is_empty() || address.len() > MAX_ADDRESS {
             return Err(Refusal::Unusable(format!("an address has 1 to {MAX_ADDRESS} bytes")));
         }
-        if let Some(objection) = self.servers.objection(&address, view) {
+        if let Some(objection) = self.servers.probes.objection(&address, view) {
             return Err(Refusal::Unusable(objection.to_owned()));
         }
         match view.state.server_at(&address) {

@@ -1,4 +1,4 @@
-//! The leader's watch over memory servers: probing them, and judging which are up.
+//! The leader's watch over memory servers: judging which are up.
 //!
 //! The nodes' word counts for more than the probe's, since it is they who need the server.
 
@@ -6,19 +6,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::{MapVersion, ServerId};
-use tracing::{info, warn};
+use tracing::warn;
 
 use super::View;
+use super::probes::Probes;
 use super::reports::Reports;
 use crate::clock::{Awake, Streak};
 use crate::command::Step;
-use crate::{Output, Probe, Probed};
 
-const PROBE_EVERY: Duration = Duration::from_millis(200);
-/// A probe that has not come back by then is taken for lost.
-const PROBE_LOST: Duration = Duration::from_millis(1500);
-/// A probe that takes longer counts as failing.
-const PROBE_SLOW: Duration = Duration::from_millis(300);
 /// A complaint that has stood for this long was in two reports.
 const REPEATED: Duration = Duration::from_millis(50);
 /// The time that nodes get to connect to a server that has just come up.
@@ -28,22 +23,6 @@ const CONNECTING: Duration = Duration::from_millis(500);
 const DOUBTFUL: Duration = Duration::from_millis(800);
 /// How long a server must be heard before it is up again.
 const STEADY: Duration = Duration::from_millis(300);
-
-/// The probing of one address.
-#[derive(Debug, Default)]
-struct Target {
-    next: Awake,
-    waiting_since: Option<Awake>,
-    /// The last result, with the server that the map had there when that probe began.
-    last: Option<(Option<ServerId>, Probed)>,
-}
-
-impl Target {
-    fn failing(&self, now: Awake) -> bool {
-        self.waiting_since.is_some_and(|since| now - since > PROBE_SLOW)
-            || matches!(self.last, Some((_, Probed::Unreachable | Probed::Foreign)))
-    }
-}
 
 /// A server since it last went up or down.
 #[derive(Debug)]
@@ -81,43 +60,11 @@ impl Vote {
 
 #[derive(Debug, Default)]
 pub(crate) struct ServerWatch {
-    targets: BTreeMap<String, Target>,
+    pub probes: Probes,
     spells: BTreeMap<ServerId, Spell>,
 }
 
 impl ServerWatch {
-    pub fn probe(&mut self, view: View, out: &mut Vec<Output>) {
-        self.targets.retain(|address, _| view.state.roster.watches(address));
-        for address in view.state.roster.watched() {
-            let target = self.targets.entry(address.clone()).or_default();
-            if view.awake >= target.next {
-                target.next = view.awake + PROBE_LOST;
-                target.waiting_since.get_or_insert(view.awake);
-                let (cluster, known) = (view.map.settings.cluster, view.state.server_at(address));
-                out.push(Output::Probe(Probe { address: address.clone(), cluster, known }));
-            }
-        }
-    }
-
-    pub fn probed(&mut self, probe: Probe, result: Probed, view: View) {
-        if let Some(target) = self.targets.get_mut(&probe.address) {
-            let last = Some((probe.known, result));
-            *target = Target { next: view.awake + PROBE_EVERY, waiting_since: None, last };
-        }
-    }
-
-    /// Why the server that answers at an address is not in the map, if there is a lasting reason.
-    pub fn objection(&self, address: &str, view: View) -> Option<&'static str> {
-        match self.targets.get(address)?.last? {
-            _ if view.state.server_at(address).is_some() => None,
-            (_, Probed::Foreign) => Some("another cluster has claimed it"),
-            (None, Probed::Found { incarnation, region_bytes }) => {
-                view.state.objection(incarnation, region_bytes)
-            }
-            _ => None,
-        }
-    }
-
     /// For how long a server has been as it is, as far as this leader has seen.
     pub fn unchanged_for(&self, id: ServerId, view: View) -> Duration {
         let spell = self.spells.get(&id).filter(|s| s.since == view.state.pool.arenas[&id].since);
@@ -125,39 +72,12 @@ impl ServerWatch {
     }
 
     pub(super) fn decide(&mut self, view: View, reports: &Reports, steps: &mut Vec<Step>) {
-        let roster = &view.state.roster;
-        if let Some(new) = view.config.servers.iter().find(|a| !roster.addresses.contains_key(*a)) {
-            steps.push(Step::Watch {
-                address: new.clone(),
-                watched: true,
-                revision: roster.revision,
-            });
-        }
-        self.follow_probes(view, steps);
+        self.probes.decide(view, steps);
         self.judge(view, reports, steps);
     }
 
-    fn follow_probes(&self, view: View, steps: &mut Vec<Step>) {
-        for (address, target) in &self.targets {
-            let Some((known, Probed::Found { incarnation, region_bytes })) = target.last else {
-                continue;
-            };
-            let present = view.state.server_at(address);
-            if let Some(id) = present {
-                if known == present && view.map.servers[&id].incarnation != incarnation {
-                    warn!(server = %id, ?address, "a memory server has restarted and lost its copies");
-                    steps.push(Step::ServerGone(id));
-                }
-            } else if view.state.objection(incarnation, region_bytes).is_none() {
-                info!(?address, region_bytes, "adding a memory server");
-                steps.push(Step::AddServer { address: address.clone(), incarnation, region_bytes });
-            }
-        }
-    }
-
     fn vote(&self, id: ServerId, view: View, reports: &Reports) -> Vote {
-        let target = self.targets.get(&view.map.servers[&id].address);
-        let probe_failing = target.is_some_and(|target| target.failing(view.awake));
+        let probe_failing = self.probes.failing(id, view);
         let mut vote = Vote { reporters: 0, silent: 0, sure: 0, probe_failing };
         for (_, heard) in reports.fresh(view.awake) {
             let silence = heard.server_silence(id);
