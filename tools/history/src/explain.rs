@@ -80,7 +80,7 @@ fn endings(steps: &[Step]) -> impl Iterator<Item = Part> {
         start: State { value, life: value.and(life) },
         steps: (steps.iter())
             .filter(|step| step.origin != anchor.origin)
-            .filter(|step| step.end.is_none_or(|ended| ended >= anchor.call))
+            .filter(|step| step.end.or(step.lapses).is_none_or(|ended| ended >= anchor.call))
             .filter_map(|step| keep_if(step, step.call > end))
             .collect(),
     })
@@ -105,10 +105,12 @@ fn describe(key: &[u8], all: &[Operation], part: &Part) -> Violation {
         let refused_write = operation.reply == Reply::Refused && operation.action != Action::Get;
         refused_write && operation.end >= from && operation.call <= until
     });
+    let lapsed = all.iter().filter(|it| it.reply == Reply::Unknown && it.end < from);
     Violation {
         key: key.to_vec(),
         after: part.anchor.map(|anchor| all[anchor.origin].clone()),
         operations: by_end(part.steps.iter().map(|step| all[step.origin].clone()).collect()),
+        lapsed: by_end(lapsed.cloned().collect()),
         refused: by_end(refused.cloned().collect()),
     }
 }

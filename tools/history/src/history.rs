@@ -9,7 +9,7 @@ use crate::explain::{Finding, check_key};
 use crate::{Operation, Report};
 
 /// What a saved history starts with. The number is the format's version.
-const HEADER: &[u8] = b"hotshard history 1\n";
+const HEADER: &[u8] = b"hotshard history 2\n";
 
 /// Every operation on some keys, each of which was absent at the start.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,5 @@
-//! Records what the clients of a key-value store saw, and checks each key for linearizability.
+//! Records what the clients of a key-value store saw, and checks each key for strict
+//! linearizability: even a write whose outcome is unknown can take effect only before its end.
 //!
 //! The checker shares no code with the store: it has its own model of what each operation means.
 //! It passes a key only when it has found an order that explains every reply, rejects one only when
@@ -30,5 +31,5 @@ mod report;
 mod search;
 
 pub use history::{History, LoadError, Options};
-pub use operation::{Action, Condition, Expiry, Operation, Reply};
+pub use operation::{Action, Condition, Expiry, FINAL_AFTER, Operation, Reply};
 pub use report::{Report, Verdict, Violation};

@@ -43,11 +43,20 @@ pub enum NewLife {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Verb {
     Get,
-    Put { value: Value, test: Test, life: NewLife, return_old: bool },
-    Delete { return_old: bool },
+    Put {
+        value: Value,
+        test: Test,
+        life: NewLife,
+        return_old: bool,
+    },
+    Delete {
+        return_old: bool,
+    },
     Increment(i64),
     Spend(u64),
     Expire(NewLife),
+    /// No client's doing. It marks the time after which some optional steps cannot happen.
+    Lapse,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,8 +76,9 @@ pub struct Step {
     /// With none, any answer will do.
     pub answer: Option<Answer>,
     pub call: u64,
-    /// With none, the step may happen at any time after its call, or never.
+    /// With none, the step is optional: it happens between its call and `lapses`, or never.
     pub end: Option<u64>,
+    pub lapses: Option<u64>,
     /// Its place among the key's operations.
     pub origin: usize,
 }
@@ -106,7 +116,7 @@ impl Verb {
             Some(_) => None,
         };
         match (self, counter) {
-            (Self::Get, _) => (old, Answer::Value(old.value)),
+            (Self::Get | Self::Lapse, _) => (old, Answer::Value(old.value)),
             (Self::Put { value, test, life, return_old }, _) if test.holds(old.value) => {
                 (State { value: Some(value), life: life.after(old) }, report(return_old, true))
             }
@@ -135,9 +145,14 @@ impl Verb {
 }
 
 impl Step {
+    pub fn lapse(time: u64) -> Self {
+        let (call, end) = (time, Some(time));
+        Self { verb: Verb::Lapse, answer: None, call, end, lapses: None, origin: usize::MAX }
+    }
+
     /// The state after this step, if it can happen in `state`.
     pub fn apply(&self, state: State) -> Option<State> {
-        if state.life.is_some_and(|life| self.call > life.latest) {
+        if self.verb != Verb::Lapse && state.life.is_some_and(|life| self.call > life.latest) {
             return None;
         }
         let (next, answer) = self.verb.run(state);
@@ -215,7 +230,7 @@ impl<'a> Translator<'a> {
     fn step(&mut self, origin: usize, operation: &'a Operation) -> Option<Step> {
         let answer = match operation.reply {
             Reply::Refused => return None,
-            Reply::Unknown => None,
+            Reply::Unknown | Reply::Unanswered => None,
             Reply::Value(ref value) => Some(Answer::Value(value.as_ref().map(|v| self.value(v)))),
             Reply::Applied(applied) => Some(Answer::Applied(applied)),
             Reply::Number(number) => Some(Answer::Number(number)),
@@ -224,21 +239,22 @@ impl<'a> Translator<'a> {
             Reply::Overflow => Some(Answer::Overflow),
         };
         let (call, end) = (operation.call, answer.map(|_| operation.end));
+        let lapses = (operation.reply == Reply::Unknown).then_some(operation.end);
         let verb = match operation.action {
             Action::Get if answer.is_none() => return None,
             Action::Get => Verb::Get,
             Action::Put { ref value, ref condition, expiry, return_old } => Verb::Put {
                 value: self.value(value),
                 test: self.test(condition),
-                life: self.life(expiry, call, end),
+                life: self.life(expiry, call, end.or(lapses)),
                 return_old,
             },
             Action::Delete { return_old } => Verb::Delete { return_old },
             Action::Increment(amount) => Verb::Increment(amount),
             Action::Spend(amount) => Verb::Spend(amount),
-            Action::Expire(expiry) => Verb::Expire(self.life(expiry, call, end)),
+            Action::Expire(expiry) => Verb::Expire(self.life(expiry, call, end.or(lapses))),
         };
-        Some(Step { verb, answer, call, end, origin })
+        Some(Step { verb, answer, call, end, lapses, origin })
     }
 
     fn value(&mut self, bytes: &'a [u8]) -> Value {

@@ -72,9 +72,15 @@ pub enum Reply {
     Overflow,
     /// `TRYAGAIN`, `OOM`, `DATALOSS` or a late key. It must never take effect.
     Refused,
-    /// `UNKNOWN`, or no reply. It may take effect once, at any time after its call.
+    /// It took effect once before its end, or never will. That is what `UNKNOWN` means. A write
+    /// whose node died is recorded as this too, with an end [`FINAL_AFTER`] its start.
     Unknown,
+    /// The client gave up on a node that may still be alive, and so may begin the write at any time.
+    Unanswered,
 }
+
+/// A write whose node died is final this many nanoseconds after it began.
+pub const FINAL_AFTER: u64 = 2_000_000_000;
 
 /// Shows bytes as escaped text, cut short.
 pub(crate) struct Quoted<'a>(pub &'a [u8]);
@@ -134,6 +140,7 @@ impl fmt::Display for Reply {
             Self::Overflow => write!(f, "overflow"),
             Self::Refused => write!(f, "refused"),
             Self::Unknown => write!(f, "unknown"),
+            Self::Unanswered => write!(f, "unanswered"),
         }
     }
 }

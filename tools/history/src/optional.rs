@@ -1,6 +1,6 @@
 //! Steps that may or may not have happened: writes with unknown outcomes, and expiry.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 
@@ -19,19 +19,41 @@ pub fn within(fewer: &Used, more: &Used) -> bool {
     fewer.iter().zip(more).all(|(fewer, more)| fewer <= more)
 }
 
+fn last_chance(step: &Step) -> u64 {
+    step.lapses.unwrap_or(u64::MAX)
+}
+
 impl Optional {
-    /// `steps` come in the order of their calls.
+    /// `steps` come in the order of their calls. Within a group they also lapse in that order, so
+    /// using the earliest that is left loses nothing.
     pub fn new(steps: impl Iterator<Item = Step>) -> Self {
-        let mut places = FxHashMap::default();
+        let mut places: FxHashMap<_, Vec<usize>> = FxHashMap::default();
         let mut groups: Vec<Vec<Step>> = Vec::new();
         for step in steps {
-            let place = *places.entry((step.verb, step.answer)).or_insert_with(|| {
-                groups.push(Vec::new());
-                groups.len() - 1
-            });
-            groups[place].push(step);
+            let alike = places.entry((step.verb, step.answer)).or_default();
+            let follows =
+                |group: &[Step]| group.last().map(last_chance) <= Some(last_chance(&step));
+            match alike.iter().find(|&&place| follows(&groups[place])) {
+                Some(&place) => groups[place].push(step),
+                None => {
+                    alike.push(groups.len());
+                    groups.push(vec![step]);
+                }
+            }
         }
         Self { groups }
+    }
+
+    /// One step for each time at which some of these lapse.
+    pub fn lapses(&self) -> impl Iterator<Item = Step> {
+        let times: BTreeSet<u64> = self.groups.iter().flatten().filter_map(|s| s.lapses).collect();
+        times.into_iter().map(Step::lapse)
+    }
+
+    /// Counts the steps that have lapsed by `time` as used.
+    pub fn without_lapsed(&self, used: &Used, time: u64) -> Used {
+        let lapsed = |group: &[Step]| group.partition_point(|s| last_chance(s) <= time) as u32;
+        self.groups.iter().zip(used).map(|(group, &used)| lapsed(group).max(used)).collect()
     }
 
     pub fn unused(&self) -> Used {

@@ -39,6 +39,8 @@ pub struct Violation {
     pub operations: Vec<Operation>,
     /// Refused writes of that time, one of which may have been applied.
     pub refused: Vec<Operation>,
+    /// Writes with unknown outcomes that were final before the part, and may have come late.
+    pub lapsed: Vec<Operation>,
 }
 
 impl Report {
@@ -81,9 +83,10 @@ impl fmt::Display for Violation {
             None => write!(f, "It was absent, and no order explains")?,
         }
         list(f, &self.operations)?;
-        if !self.refused.is_empty() {
-            write!(f, "\nwhile these must have had no effect")?;
-            list(f, &self.refused)?;
+        let suspects = [("must have had no effect", &self.refused), ("were final", &self.lapsed)];
+        for (claim, writes) in suspects.into_iter().filter(|(_, writes)| !writes.is_empty()) {
+            write!(f, "\nwhile these {claim}")?;
+            list(f, writes)?;
         }
         Ok(())
     }

@@ -2,7 +2,8 @@
 //!
 //! It is a depth-first search that remembers its dead ends. A step may come next if it was called
 //! before every unplaced step had ended. Reads are placed as soon as they fit, which loses nothing.
-//! Writes are tried in the order of their ends, and optional steps only when that fails.
+//! Writes are tried in the order of their ends, and optional steps only when that fails. The time
+//! at which an optional step lapses is a step too, so no read is placed past it unawares.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -26,6 +27,8 @@ pub fn search(start: State, steps: &[Step], effort: u64) -> Verdict {
     let lookahead = Lookahead::new(&steps, start.life.is_some());
     let optional = Optional::new(steps.iter().filter(|step| step.end.is_none()).copied());
     steps.retain(|step| step.end.is_some());
+    steps.extend(optional.lapses());
+    steps.sort_by_key(|step| step.call);
     let search = Search {
         unplaced: (0..steps.len()).collect(),
         steps,
@@ -70,7 +73,7 @@ fn require_seen_puts(start: State, steps: &mut [Step]) {
             && lookahead.has_one_maker(value)
             && let Some(seen) = lookahead.needed_by(value)
         {
-            step.end = Some(seen.max(step.call));
+            step.end = Some(seen.max(step.call).min(step.lapses.unwrap_or(u64::MAX)));
             if let (Verb::Put { return_old, .. }, None) = (&mut step.verb, step.answer) {
                 (*return_old, step.answer) = (false, Some(Answer::Applied(true)));
             }
@@ -114,7 +117,7 @@ impl Search {
             self.rewind(choice.placed);
             let (next, horizon) = self.next_steps();
             if let Some(state) = self.place_next(choice, next) {
-                let used = choice.from.1.clone();
+                let used = self.used_after_last_step(&choice.from.1);
                 path.extend(self.arrive(state, used));
             } else if !self.take_detour(choice, horizon) {
                 let dead_end = self.dead_ends.entry((self.fingerprint, choice.state));
@@ -123,6 +126,15 @@ impl Search {
             }
         }
         Verdict::Linearizable
+    }
+
+    fn used_after_last_step(&self, used: &Rc<Used>) -> Rc<Used> {
+        match self.order.last().map(|&index| self.steps[index]) {
+            Some(Step { verb: Verb::Lapse, call, .. }) => {
+                Rc::new(self.optional.without_lapsed(used, call))
+            }
+            _ => used.clone(),
+        }
     }
 
     /// Places the reads that fit, and returns the choice that is left unless it is a dead end.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hotshard_history::Action::{Delete, Expire, Get, Increment, Spend};
-use hotshard_history::Reply::{Applied, Number, Refused, Unknown};
+use hotshard_history::Reply::{Applied, Number, Refused, Unanswered, Unknown};
 use hotshard_history::Verdict::{Linearizable, Undecided, Violated};
 use hotshard_history::{Action, Condition, Expiry, History, Operation, Options, Reply, Verdict};
 
@@ -92,13 +92,33 @@ fn a_refused_write_never_takes_effect() {
 }
 
 #[test]
-fn an_unknown_write_takes_effect_at_most_once_at_any_later_time() {
-    let start = || [(put("a"), Unknown), (put("b"), OK), saw("b"), saw("a")];
-    assert_eq!(in_turn(start()), Linearizable);
-    assert_eq!(in_turn(start().into_iter().chain([(put("c"), OK), saw("a")])), Violated);
-    assert_eq!(in_turn([saw("a"), (put("a"), Unknown)]), Violated);
+fn an_unknown_write_takes_effect_before_its_end_or_never() {
+    assert_eq!(in_turn([(put("a"), Unknown), saw("a")]), Linearizable);
+    assert_eq!(in_turn([(put("a"), Unknown), (Get, ABSENT)]), Linearizable);
+    assert_eq!(in_turn([(put("a"), Unknown), (Get, ABSENT), saw("a")]), Violated);
+    assert_eq!(in_turn([(put("a"), Unknown), (put("b"), OK), saw("a")]), Violated);
     assert_eq!(in_turn([(Increment(1), Unknown), (Increment(1), Number(2))]), Linearizable);
     assert_eq!(in_turn([(Increment(1), Unknown), (Increment(1), Number(3))]), Violated);
+
+    let doubt = [(put("1000"), OK), (Spend(100), Unknown), saw("1000")];
+    assert_eq!(in_turn(doubt.into_iter().chain([(Spend(100), spent(true, 800))])), Violated);
+}
+
+#[test]
+fn a_read_that_began_before_an_unknown_write_ended_is_not_final_about_it() {
+    let verdict = |end| {
+        let reads = [(10, 30, Get, ABSENT), (40, 41, Get, saw("a").1)];
+        history(reads.into_iter().chain([(0, end, put("a"), Unknown)])).check(&EXACT).verdict()
+    };
+    assert_eq!((verdict(9), verdict(10)), (Violated, Linearizable));
+}
+
+#[test]
+fn an_unanswered_write_takes_effect_at_most_once_at_any_later_time() {
+    let start = || [(put("a"), Unanswered), (put("b"), OK), saw("b"), saw("a")];
+    assert_eq!(in_turn(start()), Linearizable);
+    assert_eq!(in_turn(start().into_iter().chain([(put("c"), OK), saw("a")])), Violated);
+    assert_eq!(in_turn([saw("a"), (put("a"), Unanswered)]), Violated);
 }
 
 #[test]
@@ -124,7 +144,7 @@ fn only_the_shortest_spelling_of_a_number_is_a_counter() {
 
 #[test]
 fn giving_up_is_not_a_pass() {
-    let unknown = (0..40).map(|bit| (Increment(2 << bit), Unknown));
+    let unknown = (0..40).map(|bit| (Increment(2 << bit), Unanswered));
     assert_eq!(in_turn(unknown.chain([saw("1")])), Undecided);
 }
 

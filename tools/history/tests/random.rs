@@ -56,18 +56,24 @@ fn run(cell: &mut Cell, action: &Action) -> Reply {
     }
 }
 
+fn is_in_doubt(operation: &Operation) -> bool {
+    matches!(operation.reply, Reply::Unknown | Reply::Unanswered)
+}
+
 fn every_order(cell: &Cell, left: &[&Operation]) -> bool {
-    let known = left.iter().filter(|operation| operation.reply != Reply::Unknown);
-    let Some(horizon) = known.map(|operation| operation.end).min() else { return true };
+    let bounded = left.iter().filter(|operation| operation.reply != Reply::Unanswered);
+    let Some(horizon) = bounded.map(|operation| operation.end).min() else { return true };
     let expires = cell.as_ref().and_then(|(_, at)| *at).unwrap_or(u64::MAX);
     if expires <= horizon && every_order(&None, left) {
         return true;
     }
-    (0..left.len()).filter(|&n| left[n].call <= horizon.min(expires)).any(|n| {
-        let (mut cell, mut rest) = (cell.clone(), left.to_vec());
+    (0..left.len()).any(|n| {
+        let (mut after, mut rest) = (cell.clone(), left.to_vec());
         let operation = rest.remove(n);
-        let reply = run(&mut cell, &operation.action);
-        [reply, Reply::Unknown].contains(&operation.reply) && every_order(&cell, &rest)
+        let happens = operation.call <= horizon.min(expires)
+            && (run(&mut after, &operation.action) == operation.reply || is_in_doubt(operation));
+        let lapses = operation.reply == Reply::Unknown && operation.end == horizon;
+        happens && every_order(&after, &rest) || lapses && every_order(cell, &rest)
     })
 }
 
@@ -83,9 +89,10 @@ fn generate(
     let operation = |n| {
         let (now, action) = (spread + 10 * n, action(rng, n));
         cell.take_if(|(_, expires)| expires.is_some_and(|at| at <= now));
+        let doubt = if rng.u8(..4) == 0 { Reply::Unanswered } else { Reply::Unknown };
         let reply = match rng.u32(..2 * unknown_one_in) {
-            0 => Reply::Unknown,
-            1 => (run(&mut cell, &action), Reply::Unknown).1,
+            0 => doubt,
+            1 => (run(&mut cell, &action), doubt).1,
             _ => run(&mut cell, &action),
         };
         let (call, end) = (now - rng.u64(..=spread), now + rng.u64(..=spread));
@@ -126,8 +133,9 @@ fn it_agrees_with_a_search_of_every_order() {
         for _ in 0..rng.u8(..3) {
             let other = rng.choice(&operations).unwrap().clone();
             let spoilt = &mut operations[rng.usize(..count as usize)];
-            match rng.u8(..3) {
+            match rng.u8(..4) {
                 0 => spoilt.reply = Reply::Refused,
+                3 => (spoilt.call, spoilt.end, spoilt.reply) = (0, spoilt.call, Reply::Unknown),
                 1 => (spoilt.action, spoilt.reply) = (other.action, other.reply),
                 _ => spoilt.action = any_action(rng, 0),
             }
@@ -180,6 +188,6 @@ fn one_stale_read_in_a_long_history_gets_a_short_counter_example() {
         let report = check(&operations);
         let shown = &report.violations[0].operations;
         assert!(shown.contains(&operations[stale]), "{report}");
-        assert!(shown.iter().filter(|o| o.reply != Reply::Unknown).count() < 30, "{report}");
+        assert!(shown.iter().filter(|o| !is_in_doubt(o)).count() < 30, "{report}");
     }
 }

@@ -221,7 +221,7 @@ impl World {
             self.ledger.errors += 1;
             if let Some((key, action)) = open.write.take() {
                 self.workload.write_ended(&key, true);
-                self.record(&open, &key, action, Reply::Unknown);
+                self.record(&open, &key, action, Reply::Unanswered);
             }
         }
     }
@@ -271,7 +271,7 @@ pub fn action(write: &Write) -> Action {
 
 fn reply(action: &Action, result: Result<Outcome, Error>) -> Reply {
     match (action, result) {
-        (_, Err(Error::Unknown)) => Reply::Unknown,
+        (_, Err(Error::Unknown)) => Reply::Unanswered,
         (_, Err(Error::NotAnInteger)) => Reply::NotAnInteger,
         (_, Err(Error::Overflow)) => Reply::Overflow,
         (_, Err(_)) => Reply::Refused,

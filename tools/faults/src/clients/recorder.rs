@@ -222,10 +222,10 @@ impl Recorder {
     }
 
     fn interpret(&mut self, key: &str, action: &Action, value: Option<Value>) -> (Reply, Fate) {
-        let Some(value) = value else { return (Reply::Unknown, Fate::Unanswered) };
+        let Some(value) = value else { return (Reply::Unanswered, Fate::Unanswered) };
         resp::reply(action, &value).unwrap_or_else(|| {
             self.complain(format_args!("answered {key} {action} with {value:?}"));
-            (Reply::Unknown, Fate::Unknown)
+            (Reply::Unanswered, Fate::Unknown)
         })
     }
 }
