@@ -12,7 +12,7 @@ const SHRINK_LIMIT: usize = 400;
 
 pub enum Finding {
     Linearizable,
-    Violated(Violation),
+    Violated(Box<Violation>),
     Undecided,
 }
 
@@ -48,7 +48,7 @@ pub fn check_key(key: &[u8], operations: &[Operation], options: &Options) -> Fin
             }
         }
     }
-    Finding::Violated(describe(key, operations, &part))
+    Finding::Violated(describe(key, operations, &part).into())
 }
 
 fn shortest_failing_prefix(steps: &[Step], effort: u64) -> Vec<Step> {

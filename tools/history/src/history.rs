@@ -78,7 +78,7 @@ impl History {
             report.operations += operations.len() as u64;
             match check_key(key, operations, options) {
                 Finding::Linearizable => {}
-                Finding::Violated(violation) => report.violations.push(violation),
+                Finding::Violated(violation) => report.violations.push(*violation),
                 Finding::Undecided => report.undecided.push(key.to_vec()),
             }
         }

@@ -4,7 +4,7 @@ use hotshard_format::ids::ServerId;
 
 use crate::dice::Nanos;
 use crate::excuses::{Excuses, Trouble};
-use crate::host::{HOSTS, Host, Hosts, PER_ROLE};
+use crate::host::{HOSTS, Host, Hosts, MOST_NODES};
 use crate::net::Packet;
 use crate::plan::{Cue, Fault, Scene, Start, Way, Who};
 use crate::world::{Event, World};
@@ -15,7 +15,7 @@ pub struct Faults {
     waiting: Vec<(usize, Cue, u32)>,
     pub paused_until: [Nanos; HOSTS],
     /// The nodes that have been told to leave.
-    pub leaving: [bool; PER_ROLE],
+    pub leaving: [bool; MOST_NODES],
     /// The one memory server that may be draining, and since when.
     pub server_drain: Option<(ServerId, Nanos)>,
     /// When the last fault that has begun, or is scheduled, ends.
@@ -29,7 +29,7 @@ impl Faults {
             scenes,
             waiting: Vec::new(),
             paused_until: [0; HOSTS],
-            leaving: [false; PER_ROLE],
+            leaving: [false; MOST_NODES],
             server_drain: None,
             healed_at: 0,
             excuses: Excuses::default(),

@@ -6,10 +6,11 @@ use hotshard_format::time::{Moment, Now, UnixMillis};
 
 use crate::dice::{Dice, MILLI, Nanos, SECOND};
 
-/// The most hosts of one role.
-pub const PER_ROLE: usize = 8;
+pub const MOST_NODES: usize = 40;
+pub const MOST_SERVERS: usize = 12;
 pub const COORDINATORS: usize = 3;
-pub const HOSTS: usize = 2 * PER_ROLE + COORDINATORS;
+pub const HOSTS: usize = FIRST_COORDINATOR + COORDINATORS;
+const FIRST_COORDINATOR: usize = MOST_NODES + MOST_SERVERS;
 
 /// What a correct wall clock shows when a run begins.
 pub const FIRST_WALL: u64 = 1_800_000_000_000;
@@ -26,19 +27,23 @@ impl Host {
     pub fn index(self) -> usize {
         match self {
             Self::Node(n) => n,
-            Self::Server(s) => PER_ROLE + s,
-            Self::Coordinator(c) => 2 * PER_ROLE + c,
+            Self::Server(s) => MOST_NODES + s,
+            Self::Coordinator(c) => FIRST_COORDINATOR + c,
         }
     }
 
     pub fn at(index: usize) -> Self {
-        [Self::Node, Self::Server, Self::Coordinator][index / PER_ROLE](index % PER_ROLE)
+        match index {
+            ..MOST_NODES => Self::Node(index),
+            MOST_NODES..FIRST_COORDINATOR => Self::Server(index - MOST_NODES),
+            _ => Self::Coordinator(index - FIRST_COORDINATOR),
+        }
     }
 
     /// The host that displays as `address`.
     pub fn parse(address: &str) -> Self {
-        let (role, number) = address.split_at(address.len() - 1);
-        let number = number.parse().expect("an address ends in a digit");
+        let role = address.trim_end_matches(|letter: char| letter.is_ascii_digit());
+        let number = address[role.len()..].parse().expect("an address ends in a number");
         match role {
             "node" => Self::Node(number),
             "server" => Self::Server(number),
@@ -60,12 +65,12 @@ impl fmt::Display for Host {
 
 /// A set of hosts, as one bit for each [`Host::index`].
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Hosts(pub u32);
+pub struct Hosts(pub u64);
 
 impl Hosts {
-    pub const NODES: Self = Self(0xff);
-    pub const SERVERS: Self = Self(0xff << PER_ROLE);
-    pub const COORDINATORS: Self = Self(0x7 << (2 * PER_ROLE));
+    pub const NODES: Self = Self((1 << MOST_NODES) - 1);
+    pub const SERVERS: Self = Self(((1 << MOST_SERVERS) - 1) << MOST_NODES);
+    pub const COORDINATORS: Self = Self(((1 << COORDINATORS) - 1) << FIRST_COORDINATOR);
     pub const ALL: Self = Self((1 << HOSTS) - 1);
 
     pub fn only(host: Host) -> Self {

@@ -47,6 +47,14 @@ pub struct Setup {
     pub reckless: bool,
 }
 
+impl Setup {
+    /// The hosts that take part.
+    pub fn hosts(&self) -> Hosts {
+        let others = (0..self.nodes).map(Host::Node).chain((0..self.servers).map(Host::Server));
+        others.map(Hosts::only).fold(Hosts::COORDINATORS, Hosts::and)
+    }
+}
+
 /// The clients.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {

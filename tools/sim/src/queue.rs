@@ -15,7 +15,8 @@ pub struct Queue<E> {
     scheduled: u64,
     order: BinaryHeap<Reverse<(Nanos, u64, usize)>>,
     events: Slab<E>,
-    alarms: [Nanos; HOSTS],
+    /// A tournament of (time, host): host `h` is at `HOSTS + h`, and the earliest at 1.
+    alarms: [(Nanos, usize); 2 * HOSTS],
 }
 
 pub enum Due<E> {
@@ -26,7 +27,7 @@ pub enum Due<E> {
 impl<E> Queue<E> {
     pub fn new() -> Self {
         let (order, events) = (BinaryHeap::new(), Slab::new());
-        Self { now: 0, scheduled: 0, order, events, alarms: [Nanos::MAX; HOSTS] }
+        Self { now: 0, scheduled: 0, order, events, alarms: [(Nanos::MAX, 0); 2 * HOSTS] }
     }
 
     pub fn now(&self) -> Nanos {
@@ -44,21 +45,32 @@ impl<E> Queue<E> {
 
     /// Makes the host's alarm ring at `time`, unless it is set to ring before.
     pub fn wake(&mut self, host: Host, time: Nanos) {
-        let alarm = &mut self.alarms[host.index()];
-        *alarm = time.max(self.now).min(*alarm);
+        if time.max(self.now) < self.alarms[HOSTS + host.index()].0 {
+            self.set_alarm(host.index(), time.max(self.now));
+        }
+    }
+
+    fn set_alarm(&mut self, host: usize, time: Nanos) {
+        let mut place = HOSTS + host;
+        self.alarms[place] = (time, host);
+        while place > 1 {
+            place /= 2;
+            self.alarms[place] = self.alarms[2 * place].min(self.alarms[2 * place + 1]);
+        }
     }
 
     /// Moves time on to the next thing that is due, or to `limit` if that comes first.
     pub fn advance(&mut self, limit: Nanos) -> Option<Due<E>> {
         let event = self.order.peek().map_or(Nanos::MAX, |next| next.0.0);
-        let alarm = self.alarms.into_iter().fold(Nanos::MAX, Nanos::min);
+        let (alarm, host) = self.alarms[1];
         self.now = limit.max(self.now).min(event).min(alarm);
         if event == self.now {
             let Reverse((_, _, key)) = self.order.pop()?;
             return Some(Due::Event(self.events.remove(key)));
         }
-        let host = self.alarms.iter().position(|&alarm| alarm == self.now)?;
-        self.alarms[host] = Nanos::MAX;
-        Some(Due::Alarm(Host::at(host)))
+        (alarm == self.now).then(|| {
+            self.set_alarm(host, Nanos::MAX);
+            Due::Alarm(Host::at(host))
+        })
     }
 }

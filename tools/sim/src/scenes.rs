@@ -97,8 +97,12 @@ impl Author {
         self.dice.pick(&[Who::AnyNode, Who::Owner, Who::AnyServer, coordinator])
     }
 
+    fn some_hosts(&mut self) -> Hosts {
+        Hosts(self.dice.any() & self.setup.hosts().0)
+    }
+
     fn others(&mut self) -> Hosts {
-        let some = Hosts(self.dice.any() as u32 & Hosts::ALL.0);
+        let some = self.some_hosts();
         let roles = [Hosts::NODES, Hosts::SERVERS, Hosts::COORDINATORS];
         let role = self.dice.pick(&roles);
         self.dice.pick(&[Hosts::ALL, role, Hosts::ALL.without(role), some, Hosts(some.0 & role.0)])
@@ -201,9 +205,10 @@ pub fn clock_step(a: &mut Author, at: Nanos) -> Vec<Scene> {
 
 /// Splits all hosts in two.
 pub fn partition(a: &mut Author, at: Nanos) -> Vec<Scene> {
-    let others = Hosts(a.dice.any() as u32 & Hosts::ALL.0);
+    let others = a.some_hosts();
     let fault = Fault::Cut { others, way: a.way(), span: a.any_span() };
-    let acts = Hosts::ALL.without(others).iter().map(|host| (0, Who::Host(host), fault)).collect();
+    let near = a.setup.hosts().without(others);
+    let acts = near.iter().map(|host| (0, Who::Host(host), fault)).collect();
     vec![Scene { at, start: Start::With(Who::Leader), acts }]
 }
 

@@ -79,8 +79,7 @@ impl World {
             failure: None,
             dice,
         };
-        let hosts = (0..setup.nodes).map(Host::Node).chain((0..setup.servers).map(Host::Server));
-        for host in hosts.chain((0..COORDINATORS).map(Host::Coordinator)) {
+        for host in setup.hosts().iter() {
             let delay = world.dice.between(0, 20 * setup.latency);
             world.queue.after(delay, Event::Start(host));
         }

@@ -3,7 +3,9 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{SEGMENT, assert_passes, at, crash, cut, on, overfull, plan, server};
+use crate::script::{
+    SEGMENT, assert_passes, assert_reaches, at, crash, cut, on, overfull, plan, server,
+};
 
 /// One of two servers restarts. Before repair has begun, the other dies without a sign.
 fn lose_both_servers(seed: u64) -> Plan {
@@ -163,13 +165,14 @@ fn away_and_lost(seed: u64) -> Plan {
     (plan.setup.servers, plan.setup.shards, plan.setup.first_buckets) = (4, 8, 200);
     plan.setup.bulk_bytes_per_second = Some(1 << 20);
     (plan.load.keys, plan.load.delete_percent, plan.load.span) = (100, 20, 6 * SECOND);
-    let acts = [(0, server(0), Fault::Pause(1500 * MILLI)), (400 * MILLI, server(1), crash(6000))];
+    let lost = server(1 + seed as usize % 3);
+    let acts = [(0, server(0), Fault::Pause(1500 * MILLI)), (400 * MILLI, lost, crash(6000))];
     plan.scenes = vec![at(100, Who::AnyNode, &acts)];
     plan
 }
 
 fn assert_catches_up(script: impl Fn(u64) -> Plan + Sync) {
-    assert!(assert_passes(10, script).counts.contains_key("catch_ups"));
+    assert_reaches(&["shards with only stale tables", "catch_ups"], 4, script);
 }
 
 #[test]

@@ -1,9 +1,13 @@
 //! A small cluster to write scenarios for.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
 pub const SEGMENT: u64 = 16 << 10;
+/// A script that reaches its paths in fewer than one run in this many needs to be written anew.
+const RAREST: u64 = 25;
 
 /// Three nodes, three servers with ample room, one shard, a light load and no faults.
 pub fn plan(seed: u64) -> Plan {
@@ -76,9 +80,32 @@ pub fn cut(others: Hosts, way: Way, millis: u64) -> Fault {
 
 /// Runs a script with many seeds, so that it keeps reaching its bug when timings change.
 pub fn assert_passes(seeds: u64, script: impl Fn(u64) -> Plan + Sync) -> Tally {
-    let Findings { failures, tally, .. } = search(0..seeds, 2, 1, |seed| run(&script(seed), false));
+    assert_all_pass(0..seeds, |seed| run(&script(seed), false))
+}
+
+fn assert_all_pass(
+    seeds: impl Iterator<Item = u64> + Send,
+    attempt: impl Fn(u64) -> Report + Sync,
+) -> Tally {
+    let Findings { failures, tally, .. } = search(seeds, 2, 1, attempt);
     if let Some((seed, failure)) = failures.first() {
         panic!("seed {seed} failed: {failure}");
     }
     tally
+}
+
+/// Runs a script until `times` runs have each reached all of `paths`. Every run must pass.
+///
+/// Any change to the store shifts the traces, so no single seed can be relied on to reach a bug.
+pub fn assert_reaches(paths: &[&str], times: u64, script: impl Fn(u64) -> Plan + Sync) {
+    let (reached, most) = (AtomicU64::new(0), RAREST * times);
+    let seeds = (0..most).take_while(|_| reached.load(Relaxed) < times);
+    let tally = assert_all_pass(seeds, |seed| {
+        let report = run(&script(seed), false);
+        let all = paths.iter().all(|path| report.tally.counts.contains_key(path));
+        reached.fetch_add(all.into(), Relaxed);
+        report
+    });
+    let (reached, counts) = (reached.into_inner(), tally.counts);
+    assert!(reached >= times, "only {reached} of {most} runs reached {paths:?}: {counts:#?}");
 }
