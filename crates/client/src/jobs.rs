@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
 use hotshard_format::write::{Condition, Error, Write};
+use hotshard_link::clock::boot_nanos;
 use hotshard_node::{Done, Job, Lookups, Ticket};
 use slab::Slab;
 
@@ -92,8 +94,16 @@ impl Kind {
 struct Running {
     kind: Kind,
     large_bytes: usize,
+    deadline: Moment,
     token: u64,
     mailbox: Arc<Mailbox>,
+}
+
+impl Running {
+    fn end_at_deadline(self) {
+        thread::sleep(self.deadline - Moment(boot_nanos()));
+        self.mailbox.deliver([(self.token, self.kind.failure(Error::Unknown))]);
+    }
 }
 
 /// The engine's jobs.
@@ -116,7 +126,7 @@ impl Jobs {
         let large_bytes = request.large_bytes();
         let Request { job, deadline, token, mailbox } = request;
         self.running_bytes += large_bytes;
-        let running = Running { kind: Kind::of(&job), large_bytes, token, mailbox };
+        let running = Running { kind: Kind::of(&job), large_bytes, deadline, token, mailbox };
         Some((Ticket(self.running.insert(running) as u64), job, deadline))
     }
 
@@ -164,15 +174,23 @@ impl Jobs {
         }
     }
 
-    /// Ends every job, because the node is gone.
+    /// Ends every job, because the node is gone. A write that the node had may still be logged, so
+    /// it ends only at its deadline.
     pub fn abandon(&mut self) {
         let held = self.held.drain(..).map(|(request, _)| request);
         held.chain(self.arrived.drain(..)).for_each(|request| request.refuse(Error::Unknown));
+        let mut writes = Vec::new();
         for job in self.running.drain() {
-            let done = job.kind.failure(Error::Unknown);
-            self.finished.push((job, done));
+            match job.kind {
+                Kind::Write => writes.push(job),
+                kind => self.finished.push((job, kind.failure(Error::Unknown))),
+            }
         }
         self.hand_back();
+        if !writes.is_empty() {
+            writes.sort_unstable_by_key(|job| job.deadline);
+            thread::spawn(|| writes.into_iter().for_each(Running::end_at_deadline));
+        }
     }
 }
 

@@ -37,7 +37,7 @@ mod shared;
 mod store;
 
 pub use config::{Config, JoinError};
-pub use hotshard_format::time::{REQUEST_LIMIT, UnixMillis};
+pub use hotshard_format::time::{LEAST_WRITE_TIME, REQUEST_LIMIT, UnixMillis};
 pub use hotshard_format::write::{
     Condition, Error, Expiry, ExpiryGuard, Outcome, Write, parse_counter,
 };

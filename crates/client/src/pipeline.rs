@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
-use hotshard_format::time::Moment;
+use hotshard_format::time::{LEAST_WRITE_TIME, Moment};
 use hotshard_link::clock;
 use hotshard_node::{Done, Job};
 
@@ -70,6 +70,7 @@ impl Pipeline {
 
     /// Queues a job until the next flush. It ends after `within` at the latest, or after
     /// [`REQUEST_LIMIT`](crate::REQUEST_LIMIT) if that is shorter, and its result carries `token`.
+    /// A write gets at least [`LEAST_WRITE_TIME`], so that it is final when it ends.
     #[inline]
     pub fn submit(&mut self, token: u64, mut job: Job, within: Duration) {
         let now = Moment(clock::boot_nanos());
@@ -78,7 +79,9 @@ impl Pipeline {
         {
             return self.answered.push((token, Done::Lookups(std::mem::take(lookups))));
         }
-        let deadline = now + within.min(crate::REQUEST_LIMIT);
+        let least =
+            if matches!(job, Job::Write { .. }) { LEAST_WRITE_TIME } else { Duration::ZERO };
+        let deadline = now + within.clamp(least, crate::REQUEST_LIMIT);
         self.unsent.push(Request { job, deadline, token, mailbox: self.mailbox.clone() });
     }
 

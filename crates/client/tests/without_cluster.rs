@@ -140,10 +140,10 @@ fn a_batch_ends_at_its_deadline_while_the_nodes_thread_is_stuck() {
 #[test]
 fn a_panic_on_the_nodes_thread_fails_every_request() {
     let (store, _coordinator) = lonely();
-    let mut waiting = store.pipeline(|| {});
+    let (mut waiting, began) = (store.pipeline(|| {}), Instant::now());
     waiting.submit(0, lookups(3), LONG);
-    waiting.submit(1, Job::Write { key: vec![], write: Write::Increment(1) }, LONG);
     waiting.flush();
+    let write = store.increment("k", 1);
 
     let mut culprit = store.pipeline(|| panic!("expected by this test"));
     assert!(culprit.arm());
@@ -153,10 +153,10 @@ fn a_panic_on_the_nodes_thread_fails_every_request() {
 
     let mut results = Vec::new();
     waiting.drain(&mut results);
-    results.sort_by_key(|(token, _)| *token);
-    let [(0, Done::Lookups(found)), (1, Done::Write(Err(_)))] = &results[..] else {
-        panic!("{results:?}");
-    };
+    let [(0, Done::Lookups(found))] = &results[..] else { panic!("{results:?}") };
+    // The node may have sent the write, so it is final only at its deadline.
+    assert_eq!(write.wait(), Err(Error::Unknown));
+    assert!(began.elapsed() >= hotshard_client::REQUEST_LIMIT);
     assert_eq!(Vec::from_iter(found.answers()), [LATE; 3]);
     assert_eq!(store.put("k", "v").wait(), Err(Error::Unknown));
     assert_eq!(store.get("k").wait(), Err(Error::TryAgain));

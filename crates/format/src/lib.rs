@@ -3,6 +3,7 @@
 
 pub mod batch;
 pub mod checksum;
+pub mod cursor;
 pub mod encoding;
 pub mod ids;
 pub mod peer;

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+pub use crate::cursor::Cursor;
 use crate::ids::{Epoch, RequestId, ShardId};
 use crate::slot::{Fingerprint, Slot};
-use crate::time::UnixMillis;
+use crate::time::{Moment, UnixMillis};
 use crate::write::{Error, Outcome, Write};
 
 /// What every frame carries for the session and the pair leases.
@@ -19,12 +20,14 @@ pub struct Head {
     pub number: U64,
     /// The sender has acted on all frames up to this number.
     pub confirmed: U64,
-    /// The sender's clock, if it wants a pair lease; else zero.
-    pub lease_from: U64,
+    /// The sender's clock, no later than when the frame left; or zero.
+    pub clock: U64,
     /// The end of the receiver's pair lease, on the receiver's clock; or zero.
     pub lease_until: U64,
     /// 1 if the sender is waiting for the next frame in the other direction.
     pub urgent: u8,
+    /// 1 if the sender wants a pair lease, counted from `clock`.
+    pub wants_lease: u8,
 }
 
 /// A request to a steward, its reply, or a note about copies or a move.
@@ -47,10 +50,10 @@ pub enum Message<'a> {
         expires: Option<UnixMillis>,
         grant: Option<Fingerprint>,
     },
-    /// The steward gives the write up if it has not begun it `within_millis` of getting it.
+    /// The steward refuses the write unless it logs it before its own clock reaches `limit`.
     Write {
         request: RequestId,
-        within_millis: u32,
+        limit: Moment,
         #[serde(with = "serde_bytes")]
         key: &'a [u8],
         write: Cow<'a, Write>,
@@ -135,33 +138,6 @@ impl<const N: usize> Fixed<N> {
     fn take<T>(bytes: &[u8], make: impl Fn(RequestId, [u8; N]) -> T) -> Option<(T, &[u8])> {
         let (fixed, rest) = Self::read_from_prefix(bytes).ok()?;
         Some((make(RequestId(fixed.request.get()), fixed.payload), rest))
-    }
-}
-
-/// A place in a scan. From the top: shard (20 bits), the tables' birth (its low 22), bucket (22).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cursor(pub u64);
-
-impl Cursor {
-    /// The most buckets in a table.
-    pub const BUCKETS: u32 = 1 << 22;
-    const FIELD: u64 = Self::BUCKETS as u64 - 1;
-
-    pub fn start_of(shard: ShardId) -> Self {
-        Self::new(shard, 0, 0)
-    }
-
-    pub fn new(shard: ShardId, born: u64, bucket: u32) -> Self {
-        Self(u64::from(shard.0) << 44 | (born & Self::FIELD) << 22 | u64::from(bucket))
-    }
-
-    pub fn shard(self) -> ShardId {
-        ShardId((self.0 >> 44) as u32)
-    }
-
-    /// The bucket to go on from. In tables of another birth slots have moved, so that is the first.
-    pub fn bucket(self, born: u64) -> u32 {
-        if (self.0 >> 22 ^ born) & Self::FIELD == 0 { (self.0 & Self::FIELD) as u32 } else { 0 }
     }
 }
 

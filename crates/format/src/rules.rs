@@ -51,6 +51,16 @@ pub enum Rule {
     CatchUpWithTails,
     /// Once a table is said to have caught up, changes wait for it and no longer go to the log.
     HoldAfterCatchUp,
+    /// A write is logged only before its limit, which is a pair lease short of its origin's deadline.
+    WriteLimit,
+    /// A steward answers no read of a key whose logged write is past its limit.
+    AwaitOverdue,
+    /// A direct read needs a pair lease from the shard's steward.
+    DirectLease,
+    /// A steward gives no pair lease while a logged write is past its limit.
+    WithholdLease,
+    /// An origin says that a write's outcome is unknown only at the write's deadline.
+    UnknownAtDeadline,
 }
 
 /// Whether `rule` is in force.

@@ -53,7 +53,45 @@ pub const RENEWAL: Duration = Duration::from_millis(100);
 /// The longest that a request waits. It leaves time to deliver the answer within 2 s.
 pub const REQUEST_LIMIT: Duration = Duration::from_millis(1800);
 
-/// What the holder may use of a lease of length `granted`: any two clocks may differ in rate by 5%.
-pub fn less_drift(granted: Duration) -> Duration {
-    granted - granted / 20
+/// The least time that a write gets, however short a deadline its caller sets. A write must be
+/// logged a pair lease before it ends, or never, and the steward's clock is known only roughly.
+pub const LEAST_WRITE_TIME: Duration = Duration::from_millis(500);
+
+/// How long a pair lease lasts, and so the longest that a dead sharer can delay a write.
+pub const PAIR_LEASE: Duration = Duration::from_millis(100);
+
+/// The least that any other clock advances while one advances by `span`. So it is also what a
+/// holder may use of a lease of that length.
+///
+/// Linux lets a time daemon change a clock's rate by 10% either way, and 0.9 / 1.1 is over 4 / 5.
+#[inline]
+pub const fn less_drift(span: Duration) -> Duration {
+    Duration::from_nanos(span.as_nanos() as u64 / 5 * 4)
+}
+
+/// The most that any other clock advances while one advances by `span`.
+pub const fn plus_drift(span: Duration) -> Duration {
+    Duration::from_nanos(span.as_nanos() as u64 / 4 * 5)
+}
+
+const _: () = {
+    assert!(
+        less_drift(LEASE).as_nanos() >= 4 * RENEWAL.as_nanos(),
+        "a lease survives lost renewals"
+    );
+    assert!(less_drift(LEAST_WRITE_TIME).as_nanos() >= 4 * PAIR_LEASE.as_nanos());
+    assert!(REQUEST_LIMIT.as_millis() * 10 / 9 <= 2000, "a request ends in 2 s on a slow clock");
+};
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_holder_stops_before_a_fast_grantor_gives_it_up() {
+        // The kernel's bounds: a tenth through the tick's length, and 500 ppm through the frequency.
+        let (slow, fast) = (0.8995, 1.1005);
+        assert!(less_drift(LEASE).div_f64(slow) < LEASE.div_f64(fast));
+        assert!(plus_drift(LEASE).div_f64(fast) > LEASE.div_f64(slow));
+    }
 }

@@ -5,13 +5,13 @@ use std::time::Duration;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::peer::Message;
-use hotshard_format::time::Moment;
+use hotshard_format::time::{Moment, PAIR_LEASE};
 use hotshard_map::{Counters, Map};
 use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
 
 use crate::dial::Links;
-use crate::session::{CONFIRM, PAIR_LEASE, Peer, Session, Terms};
+use crate::session::{CONFIRM, Peer, Session, Terms};
 use crate::{Io, LinkId};
 
 /// A peer that is silent for this long is reported, and gets no more requests.
@@ -74,6 +74,21 @@ impl Peers {
         let own = incarnation == self.me.incarnation;
         let session = self.session(self.named(incarnation)?)?;
         (own || session.dial.open().is_some() && session.silence(now) < SILENT).then_some(session)
+    }
+
+    /// The least that a member's clock will show when ours shows `moment`, if it has been heard.
+    #[inline]
+    pub fn least_clock(&self, incarnation: Incarnation, moment: Moment) -> Option<Moment> {
+        if incarnation == self.me.incarnation {
+            return Some(moment);
+        }
+        self.get(self.named(incarnation)?)?.least_clock(moment)
+    }
+
+    #[inline]
+    pub fn allows_direct_read(&mut self, steward: Incarnation, now: Moment) -> bool {
+        let session = self.named(steward).and_then(|peer| self.session(peer));
+        session.is_some_and(|session| session.allows_direct_read(now))
     }
 
     pub fn watch(&mut self, now: Moment) {
@@ -192,10 +207,11 @@ impl Peers {
         self.seats.keys().copied().collect()
     }
 
-    /// Asks for a pair lease from each owner that no recent frame has asked.
-    pub fn renew(&mut self, now: Moment, holds_copies_of: impl Fn(Seat) -> bool) {
+    /// Asks for each pair lease that is in use and that no recent frame has asked for.
+    pub fn renew(&mut self, now: Moment, uses_copies_of: impl Fn(Seat) -> bool) {
         for session in self.by_seat.iter_mut().flatten() {
-            if now - session.last_sent >= PAIR_LEASE / 3 && holds_copies_of(session.peer.seat) {
+            let used = session.reads_directly(now) || uses_copies_of(session.peer.seat);
+            if used && now - session.last_sent >= PAIR_LEASE / 4 {
                 session.urge(now);
             }
         }

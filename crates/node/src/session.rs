@@ -9,15 +9,15 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, less_drift};
+use hotshard_format::time::{Moment, PAIR_LEASE, less_drift};
 use hotshard_wire::frame;
 use zerocopy::IntoBytes;
 
 use crate::dial::Dial;
 use crate::rides::Rides;
 
-/// The longest that a dead sharer can delay a write.
-pub const PAIR_LEASE: Duration = Duration::from_millis(100);
+/// Pair leases are asked for until this long after the last use of one.
+pub const KEEP_LEASED: Duration = Duration::from_millis(500);
 /// How long an ordinary confirmation may wait for a frame to ride on.
 pub const CONFIRM: Duration = Duration::from_millis(20);
 /// A frame is ended once it is this long.
@@ -74,6 +74,11 @@ pub struct Session {
     lease_asked: Moment,
     /// The end, on our clock, of the pair lease that we gave.
     pub lease_given: Moment,
+    /// The end of the pair lease that we hold, and until when direct reads want it renewed.
+    lease_held: Moment,
+    direct_until: Moment,
+    /// A reading of the peer's clock, and our own clock some time after it was taken.
+    reading: Option<(Moment, Moment)>,
     pub last_sent: Moment,
     pub last_ping: Moment,
     pub last_heard: Moment,
@@ -82,6 +87,24 @@ pub struct Session {
 impl Session {
     pub fn new(peer: Peer, now: Moment) -> Self {
         Self { peer, due: Moment::NEVER, last_heard: now, ..Self::default() }
+    }
+
+    /// The least that the peer's clock will show when ours shows `moment`, which is not in the past.
+    #[inline]
+    pub fn least_clock(&self, moment: Moment) -> Option<Moment> {
+        self.reading.map(|(theirs, ours)| theirs + less_drift(moment - ours))
+    }
+
+    /// Whether the tables of the peer's pooled shards may be read directly. The pair lease is its
+    /// word that no write of theirs that has ended is still on its way there.
+    #[inline]
+    pub fn allows_direct_read(&mut self, now: Moment) -> bool {
+        self.direct_until = now + KEEP_LEASED;
+        now < self.lease_held
+    }
+
+    pub fn reads_directly(&self, now: Moment) -> bool {
+        now < self.direct_until
     }
 
     /// The number of the frame that the next message goes into.
@@ -151,7 +174,8 @@ impl Session {
     pub fn flush(&mut self, terms: Terms, mut send: impl FnMut(&[u8])) {
         let mut head = Head {
             confirmed: self.received.into(),
-            lease_from: if terms.wants_lease { terms.now.0 } else { 0 }.into(),
+            clock: terms.now.0.into(),
+            wants_lease: (terms.wants_lease || self.reads_directly(terms.now)).into(),
             urgent: std::mem::take(&mut self.urgent).into(),
             ..Head::default()
         };
@@ -212,7 +236,14 @@ impl Session {
         if head.urgent != 0 {
             (self.for_copies, self.due) = (true, self.ride(now).min(self.due));
         }
-        self.lease_asked = self.lease_asked.max(Moment(head.lease_from.get()));
+        let clock = Moment(head.clock.get());
+        if head.wants_lease != 0 {
+            self.lease_asked = self.lease_asked.max(clock);
+        }
+        if clock > self.least_clock(now).unwrap_or_default() {
+            self.reading = Some((clock, now));
+        }
+        self.lease_held = self.lease_held.max(Moment(head.lease_until.get()));
         Some(true)
     }
 

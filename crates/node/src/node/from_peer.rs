@@ -41,8 +41,8 @@ impl Node {
                 self.origin.prefetch(request);
                 self.found.push((request, slot));
             }
-            Message::Write { request, within_millis, key, write } => {
-                steward.write(ctx, Asker { peer, request }, within_millis, key, write.into_owned());
+            Message::Write { request, limit, key, write } => {
+                steward.write(ctx, Asker { peer, request }, limit, key, write.into_owned());
             }
             Message::Scan { request, cursor, count } => {
                 steward.scan(ctx, Asker { peer, request }, cursor, count)

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, RequestId, ShardId};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Map;
@@ -24,15 +25,13 @@ use crate::dial::Links;
 use crate::origin::Origin;
 use crate::pace::Every;
 use crate::recovery::Recoverer;
-use crate::session::{Peer, Terms};
+use crate::session::{KEEP_LEASED, Peer, Terms};
 use crate::steward::Steward;
 use crate::sweep::Sweeper;
 use crate::{Config, Copies, Io, Job, LinkId, Phase, Status, Ticket};
 
 /// The longest time between polls, which is what drives the slow timers.
 const TICK: Duration = Duration::from_millis(10);
-/// Pair leases are renewed unasked for this long after a copy was last used.
-const KEEP_COPIES_LEASED: Duration = Duration::from_millis(500);
 
 /// What is lost with an eviction.
 #[derive(Default)]
@@ -99,7 +98,8 @@ impl Node {
         (self.ctx.now, self.ctx.wall) = (now.moment.max(self.ctx.now), self.sharer.wall(now));
     }
 
-    /// Takes a job, which will end through [`Io::complete`] by its deadline, and within 2 s.
+    /// Takes a job, which will end through [`Io::complete`] by its deadline, and within 2 s. A
+    /// write with much less than [`hotshard_format::time::LEAST_WRITE_TIME`] is refused.
     pub fn submit(&mut self, ticket: Ticket, job: Job, deadline: Moment, now: Now) {
         self.set_time(now);
         self.origin.submit(&mut self.ctx, ticket, job, deadline, self.departure.takes_jobs());
@@ -255,8 +255,9 @@ impl Node {
         {
             self.copies_used = ctx.now;
         }
-        if ctx.now - self.copies_used < KEEP_COPIES_LEASED && self.departure.takes_jobs() {
-            ctx.peers.renew(ctx.now, |seat| self.sharer.holds_copies_of(seat));
+        if self.departure.takes_jobs() {
+            let used = ctx.now - self.copies_used < KEEP_LEASED;
+            ctx.peers.renew(ctx.now, |seat| used && self.sharer.holds_copies_of(seat));
         }
         ctx.peers.watch(ctx.now);
         ctx.density.sample(ctx.now, &ctx.counters);
@@ -266,9 +267,11 @@ impl Node {
 
     fn terms(&self) -> Terms {
         let open = self.departure.takes_jobs();
+        let withheld =
+            self.life.steward.has_overdue_write(self.ctx.now) && upheld(Rule::WithholdLease);
         Terms {
             now: self.ctx.now,
-            lease: self.ctx.lease,
+            lease: if withheld { Moment::default() } else { self.ctx.lease },
             wants_lease: open && self.sharer.has_copies(),
         }
     }

@@ -9,7 +9,7 @@ use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::{Slot, buckets_of};
-
+use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
@@ -42,6 +42,8 @@ pub fn ask(
     let mut asked = Asked { version: ctx.map.version, steward: Incarnation::default() };
     if !shard.placement.owned
         && let Some(primary) = shard.tables.copies.first()
+        && (ctx.peers.allows_direct_read(shard.placement.steward, ctx.now)
+            || !upheld(Rule::DirectLease))
     {
         let reads = buckets_of(of.tag(), shard.tables.buckets).map(|bucket| Verb::Read {
             offset: primary.offset + u64::from(bucket) * BUCKET_BYTES,
@@ -95,7 +97,7 @@ pub fn inspect(
 ) -> Option<Incarnation> {
     let steward = ctx.shard(shard).placement.steward;
     let write = Cow::Owned(Write::Inspect);
-    let message = Message::Write { request, within_millis: 1000, key, write };
+    let message = Message::Write { request, limit: Moment::NEVER, key, write };
     ctx.peers.responsive(steward, ctx.now)?.send(&message);
     Some(steward)
 }

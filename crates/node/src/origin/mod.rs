@@ -13,6 +13,7 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, RequestId, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, REQUEST_LIMIT};
 use hotshard_format::write::{Error, Write};
@@ -321,11 +322,16 @@ impl Origin {
         self.poll_orphans(ctx);
     }
 
-    /// This life is over. A write that it sent can be neither traced nor repeated by the next.
+    /// This life is over. A write that it sent can be neither traced nor repeated by the next, so it
+    /// waits for its deadline, as if it had gone to a steward that nobody knows.
     pub fn evicted(&mut self, ctx: &mut Context, stewards: &[Incarnation]) {
-        let unknown = self.jobs.iter_mut().filter(|(_, running)| running.work.may_have_applied());
-        for id in unknown.map(|(id, _)| id).collect::<Vec<_>>() {
-            self.finish(id, |work| failed(ctx, work, Error::Unknown));
+        for (_, running) in self.jobs.iter_mut() {
+            if let Work::Write(Writing { steward: Some(steward), .. }) = &mut running.work {
+                *steward = Incarnation::default();
+                if !upheld(Rule::UnknownAtDeadline) {
+                    (running.deadline, self.next_deadline) = (ctx.now, ctx.now);
+                }
+            }
         }
         self.orphans = Orphans::default();
         stewards.iter().for_each(|&steward| self.steward_gone(ctx, steward));

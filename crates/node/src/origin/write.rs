@@ -1,4 +1,9 @@
 //! A write on its way to its steward.
+//!
+//! A write that ends at its deadline with no reply must be final by then. So it carries a *limit*
+//! on the steward's clock, which comes a pair lease before the deadline. Past the limit the steward
+//! does not log it. If it is logged but still hidden, the steward answers no read of its key and gives
+//! no pair lease, and so by the deadline nobody can read what it replaces.
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -6,18 +11,18 @@ use std::time::Duration;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, RequestId};
 use hotshard_format::peer::Message;
-use hotshard_format::time::Moment;
+use hotshard_format::time::{Moment, PAIR_LEASE};
 use hotshard_format::write::{Error, Outcome, Write};
 
 use super::{Origin, Work, failed, split};
 use crate::Done;
 use crate::context::Context;
 
-/// Half of a write's time, and at most this much, is kept back for an overloaded steward to commit or
-/// refuse it. A write that stalls then ends as not applied and not as unknown.
+/// A write is not sent with less time than this left, since it could hardly be logged by its limit.
+const LEAST_LEFT: Duration = PAIR_LEASE.saturating_mul(2);
+/// Nor is it sent again with less than this, or than half of its time. That is kept back for an
+/// overloaded steward to commit or refuse it, so that it ends as not applied and not as unknown.
 const MARGIN: Duration = Duration::from_millis(400);
-/// However short its time was, a write is not sent again with less than this left.
-const LEAST_LEFT: Duration = Duration::from_millis(25);
 
 pub struct Writing {
     key: Vec<u8>,
@@ -42,7 +47,7 @@ impl Writing {
         (arrived, deadline): (Moment, Moment),
     ) -> Result<bool, Error> {
         let (left, margin) = (deadline - ctx.now, ((deadline - arrived) / 2).min(MARGIN));
-        if std::mem::replace(&mut self.delayed, true) && left < margin.max(LEAST_LEFT) {
+        if left < LEAST_LEFT || std::mem::replace(&mut self.delayed, true) && left < margin {
             return Err(Error::TryAgain);
         }
         if ctx.map.shards.is_empty() {
@@ -50,13 +55,14 @@ impl Writing {
         }
         let of = Fingerprint::of(&self.key, ctx.map.settings.seed, ctx.map.settings.shards);
         let steward = ctx.shard(of.shard()).placement.steward;
+        let Some(end) = ctx.peers.least_clock(steward, deadline) else { return Ok(false) };
         let Some(session) = ctx.peers.responsive(steward, ctx.now) else { return Ok(false) };
         if session.is_swamped(ctx.now) {
             return Err(Error::TryAgain);
         }
-        let within_millis = left.saturating_sub(margin).as_millis() as u32;
+        let limit = Moment(end.0.saturating_sub(PAIR_LEASE.as_nanos() as u64));
         let write = Cow::Borrowed(&self.write);
-        session.send(&Message::Write { request, within_millis, key: &self.key, write });
+        session.send(&Message::Write { request, limit, key: &self.key, write });
         self.steward = Some(steward);
         Ok(true)
     }

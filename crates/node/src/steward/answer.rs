@@ -1,21 +1,19 @@
-//! Answering lookups and scans from the index and the value cache.
+//! Answering lookups from the index and the value cache.
 
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
-use hotshard_format::peer::{Cursor, Message};
+use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 
 use super::held::STRIDE;
-use super::index::PAGE_BUCKETS;
 use super::{Asker, Steward, Waiter};
 use crate::Tuning;
 use crate::context::Context;
 use crate::pool::{Reader, Unreadable};
 
-/// A page of a scan ends once its records add up to this.
-const SCANNED_BYTES: u32 = 1 << 20;
 /// An asker that has not confirmed what was sent this long ago gets slots in place of cached values,
 /// unless those are short. A hot steward's values can fill its network link, and the appends and
 /// proposals that would move its shards away then queue behind them.
@@ -40,6 +38,13 @@ impl Steward {
         let Some(held) = self.shards.get_mut(of.shard()).filter(|_| ctx.may_answer()) else {
             return asker.turn_away(ctx, Unreadable::ForNow);
         };
+        // The origin may have said "unknown" by now, and this lookup would then be the last word.
+        if ctx.now >= self.log.overdue_at()
+            && self.lanes.logged_mut(of).is_some_and(|logged| ctx.now >= logged.limit)
+            && upheld(Rule::AwaitOverdue)
+        {
+            return asker.turn_away(ctx, Unreadable::ForNow);
+        }
         // A direct reader may have seen a logged write already, so nobody may see what it replaces.
         if held.exposed > 0
             && let Some(logged) = self.lanes.logged_mut(of).filter(|logged| logged.exposed)
@@ -104,36 +109,5 @@ impl Steward {
         {
             held.cache.admit(of.tag(), record.into(), &mut self.cache_room);
         }
-    }
-
-    /// Answers one request of a scan, from at most one page of the index.
-    pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {
-        let Some(held) = self.shards.get(cursor.shard()).filter(|_| ctx.may_answer()) else {
-            return asker.turn_away(ctx, Unreadable::ForNow);
-        };
-        let (request, index) = (asker.request, &held.index);
-        if let (0, Some(keys)) = (count, index.keys()) {
-            let page = Message::Page { request, whole: true, keys, slots: Vec::new(), next: None };
-            return ctx.peers.send(asker.peer, &page);
-        }
-        let first = cursor.bucket(held.born.0).min(index.buckets() - 1);
-        let page = first / PAGE_BUCKETS;
-        if !index.has_page(page) {
-            let fetched = held.fetch_page(ctx, page, Waiter::Scan(asker, cursor, count));
-            return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
-        }
-        let (mut slots, mut bytes, mut bucket) = (Vec::new(), 0, first);
-        while bucket < index.page_range(page).end
-            && (count == 0 || slots.len() < count as usize && bytes < SCANNED_BYTES)
-        {
-            let used = index.slots(bucket).filter(|slot| !slot.is_empty());
-            slots.extend(used.inspect(|slot| bytes = slot.size().saturating_add(bytes)));
-            bucket += 1;
-        }
-        let keys = slots.len() as u32;
-        slots.truncate(if count == 0 { 0 } else { slots.len() });
-        let next = (bucket < index.buckets()).then(|| Cursor::new(held.id, held.born.0, bucket));
-        ctx.peers
-            .send(asker.peer, &Message::Page { request, whole: first == 0, keys, slots, next });
     }
 }

@@ -87,7 +87,10 @@ impl Held {
     /// Whether everyone who could answer for the shard from an older state has stopped.
     pub fn barriers_passed(&self, ctx: &Context) -> bool {
         let (row, settled) = (ctx.shard(self.id), ctx.map.globals.settled);
-        (self.released || row.handed_over <= settled) && row.retabled <= settled
+        // A direct reader relies on the pair lease of the steward that its own map names.
+        let released =
+            self.released && !(ctx.has_direct_readers(self.id) && upheld(Rule::DirectLease));
+        (released || row.handed_over <= settled) && row.retabled <= settled
             || !upheld(Rule::Barrier)
     }
 

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, ShardId};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_format::write::{Error, Outcome, Write};
@@ -26,7 +27,7 @@ pub struct Queued {
     pub asker: Asker,
     pub key: Key,
     pub write: Write,
-    /// If it is still held up at this time, it is given up.
+    /// It is logged before this time or never.
     pub limit: Moment,
     /// Of its key and the value that it puts.
     pub length: usize,
@@ -50,6 +51,8 @@ pub enum Change {
 /// A change that is in the log and not yet visible.
 pub struct Logged {
     pub batch: BatchNumber,
+    /// The earliest limit of its writes.
+    pub limit: Moment,
     pub position: u32,
     pub old: Slot,
     /// Relative to the batch until that is committed.
@@ -86,6 +89,9 @@ pub struct Lane {
 impl Lane {
     /// Refuses the writes whose limit is no later than `due`, and returns the sum of their `bytes`.
     pub fn refuse_due(&mut self, ctx: &mut Context, due: Moment) -> usize {
+        if !upheld(Rule::WriteLimit) || self.queue.iter().all(|queued| queued.limit > due) {
+            return 0;
+        }
         let mut bytes = 0;
         self.queue.retain(|queued| {
             let late = queued.limit <= due;

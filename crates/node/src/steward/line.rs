@@ -36,9 +36,6 @@ impl Steward {
         while !self.log.is_crowded(ctx)
             && let Some(place) = self.line.0.pop_front()
         {
-            if let Some(lane) = self.lanes.get_mut(place.of) {
-                self.lanes.queued_bytes -= lane.refuse_due(ctx, ctx.now);
-            }
             self.advance(ctx, place.of);
         }
         while let Some(place) = self.line.0.pop_front_if(|first| ctx.now - first.since > PATIENCE) {

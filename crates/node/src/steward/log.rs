@@ -14,7 +14,7 @@ use hotshard_format::batch::{Batch, Builder, Entry, Marks, Update};
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, ServerId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, REQUEST_LIMIT};
+use hotshard_format::time::{Moment, REQUEST_LIMIT, plus_drift};
 use hotshard_map::{Map, Space};
 use hotshard_wire::verb::Verb;
 
@@ -32,7 +32,7 @@ const BATCH_BYTES: usize = 128 << 10;
 const MISSED_BYTES: usize = 48;
 
 /// By this long after a reply was sent, its origin's deadline has passed on any clock.
-const REMEMBER: Duration = REQUEST_LIMIT.saturating_add(Duration::from_millis(400));
+const REMEMBER: Duration = plus_drift(REQUEST_LIMIT);
 /// A second append wastes space and may slow the next pair in turn, so hedges are limited to this
 /// many bytes a second, and may draw this far on the future.
 const HEDGE_RATE: u64 = 1 << 20;
@@ -54,6 +54,8 @@ struct Closed {
     committed: bool,
     lanes: Vec<Fingerprint>,
     hidden: usize,
+    /// No write in it has an earlier limit.
+    limit: Moment,
     swaps: usize,
     missed: usize,
 }
@@ -67,6 +69,10 @@ impl Closed {
 #[derive(Default)]
 pub struct Log {
     open: Streams,
+    /// The earliest limit of a write in the open batches, and a time no later than that of any
+    /// write that is still hidden.
+    open_limit: Option<Moment>,
+    overdue_at: Option<Moment>,
     /// The batches from `finished` on.
     closed: VecDeque<Closed>,
     /// The first batch that is not finished, and the first that is not committed.
@@ -126,10 +132,23 @@ impl Log {
         self.closed.get_mut(number.0.checked_sub(self.finished.0)? as usize)
     }
 
+    /// Until this time, no hidden write is past its limit.
+    #[inline]
+    pub fn overdue_at(&self) -> Moment {
+        self.overdue_at.unwrap_or(Moment::NEVER)
+    }
+
     /// The open batch, to which this lane is about to add its change. Another stream's may have a
     /// higher number.
     #[inline]
-    pub fn open_batch(&mut self, of: Fingerprint, stream: Stream) -> (BatchNumber, &mut Builder) {
+    pub fn open_batch(
+        &mut self,
+        of: Fingerprint,
+        stream: Stream,
+        limit: Moment,
+    ) -> (BatchNumber, &mut Builder) {
+        self.open_limit = Some(self.open_limit.unwrap_or(limit).min(limit));
+        self.overdue_at = Some(self.overdue_at().min(limit));
         let first = self.open_number();
         let (batch, nth) = self.open.open(stream);
         batch.lanes.push(of);
@@ -158,6 +177,7 @@ impl Log {
 
     fn close(&mut self, ctx: &Context) {
         let marks = Marks { trim: self.trim, finished: self.finished };
+        let limit = self.open_limit.take().unwrap_or(Moment::NEVER);
         while let (number, Some((stream, open))) = (self.open_number(), self.open.next_used()) {
             let batch = open.builder.finish(number, marks, &ctx.checksums);
             let capacity = open.lanes.len();
@@ -167,7 +187,8 @@ impl Log {
             self.window.sent(length);
             self.credit = self.credit.saturating_sub(length);
             self.room = self.room.saturating_sub(length);
-            let closed = Closed { batch, stream, length, at, lanes, hidden, ..Closed::default() };
+            let closed =
+                Closed { batch, stream, length, at, lanes, hidden, limit, ..Closed::default() };
             self.closed.push_back(closed);
         }
     }
@@ -284,6 +305,8 @@ impl Log {
             self.finished = self.finished.next();
         }
         if self.trimming.due(ctx.now, TRIM_EVERY) {
+            let hidden = self.closed.iter().filter(|closed| closed.hidden > 0);
+            self.overdue_at = hidden.map(|closed| closed.limit).chain(self.open_limit).min();
             let awaited = |receipt: &Receipt| ctx.peers.awaits_origin(receipt, ctx.now);
             let confirmed = |(_, receipts): &mut (_, Vec<Receipt>)| {
                 !receipts.iter().any(awaited) || !upheld(Rule::TrimAfterReplies)

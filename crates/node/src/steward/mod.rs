@@ -20,6 +20,7 @@ mod reap;
 mod rebuild;
 mod reshape;
 mod reveal;
+mod scan;
 mod segments;
 mod sketch;
 mod streams;
@@ -34,6 +35,7 @@ use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Epoch, RequestId, SegmentId, ServerId, ShardId};
 use hotshard_format::peer::{Cursor, Message};
+use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Outcome};
 use hotshard_map::Report;
 use rustc_hash::FxHashMap;
@@ -169,6 +171,11 @@ impl Steward {
     /// Whether every write that it took has been replied to, and the reply confirmed.
     pub fn is_idle(&self) -> bool {
         self.lanes.is_empty() && self.log.is_empty()
+    }
+
+    /// Whether a write that is logged and not yet visible may be past its limit.
+    pub fn has_overdue_write(&self, now: Moment) -> bool {
+        now >= self.log.overdue_at()
     }
 
     /// The epoch in which this node answers for the shard, and whether it takes writes.

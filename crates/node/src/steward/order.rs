@@ -3,6 +3,7 @@
 use hotshard_format::Fingerprint;
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
+use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Write};
 
 use super::held::Held;
@@ -21,7 +22,7 @@ impl Steward {
         &mut self,
         ctx: &mut Context,
         asker: Asker,
-        within_millis: u32,
+        limit: Moment,
         key: &[u8],
         write: Write,
     ) {
@@ -34,7 +35,6 @@ impl Steward {
         if self.shards.get(of.shard()).is_none() || self.lanes.queued_bytes >= QUEUE_BYTES {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
-        let limit = ctx.now + std::time::Duration::from_millis(within_millis.into());
         let length = key.len() + value;
         let queued = Queued { asker, key: Key::from_slice(key), write, limit, length };
         self.lanes.queued_bytes += queued.bytes();
@@ -87,6 +87,7 @@ impl Steward {
     /// The same, with a record that has just been read. It is copied only if the lane must wait.
     fn advance_with(&mut self, ctx: &mut Context, of: Fingerprint, fresh: Fresh<'_>) {
         let Some((lane, queued_bytes)) = self.lanes.with_queued_bytes(of) else { return };
+        *queued_bytes -= lane.refuse_due(ctx, ctx.now);
         let mut pause = None;
         while pause.is_none() && lane.logged.is_none() && (lane.tidy || !lane.queue.is_empty()) {
             let (log, sketch) = (&mut self.log, &mut self.sketch);
@@ -113,10 +114,7 @@ impl Steward {
             lane.records.push((slot, Some(record.into())));
         }
         match pause {
-            Some(Pause::Stalled) => {
-                *queued_bytes -= lane.refuse_due(ctx, ctx.now);
-                self.lanes.stalled.push(of);
-            }
+            Some(Pause::Stalled) => self.lanes.stalled.push(of),
             Some(Pause::Crowded) => {
                 let tidy = lane.tidy;
                 self.line_up(of, tidy, ctx.now);

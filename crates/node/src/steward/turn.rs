@@ -6,7 +6,7 @@ use hotshard_format::Fingerprint;
 use hotshard_format::batch::{Entry, MOST_FRAMING, MOST_REPLY, USUAL_REPLY, Update};
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
-use hotshard_format::time::UnixMillis;
+use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_format::write::Error;
 use hotshard_map::{SegmentState, Space};
 
@@ -34,6 +34,9 @@ pub enum Pause {
 
 /// A record that is still in the frame that brought it.
 pub type Fresh<'a> = Option<(Slot, Record<'a>)>;
+
+/// The replies to the writes of one change, and the earliest of their limits.
+type Applied = (Replies, Moment);
 
 /// One step of one lane.
 pub struct Turn<'a> {
@@ -184,11 +187,23 @@ impl Turn<'_> {
             match record {
                 Some(record) if record.has_expired(self.ctx.wall) => {
                     self.ctx.counters.expirations += 1;
-                    return self.log(position, slot, None, Change::Value(None), Replies::new());
+                    return self.log(
+                        position,
+                        slot,
+                        None,
+                        Change::Value(None),
+                        (Replies::new(), Moment::NEVER),
+                    );
                 }
                 Some(record) if self.is_in_victim(slot) => {
                     self.ctx.counters.relocations += 1;
-                    return self.log(position, slot, Some(record), Change::Place, Replies::new());
+                    return self.log(
+                        position,
+                        slot,
+                        Some(record),
+                        Change::Place,
+                        (Replies::new(), Moment::NEVER),
+                    );
                 }
                 None if self.is_in_victim(slot) => self.held.cleaning.give_up(),
                 _ => {}
@@ -216,7 +231,7 @@ impl Turn<'_> {
             }
             None => self.vacancy(),
         };
-        let replies =
+        let (replies, limit) =
             self.apply_queued(&key, &mut state, place.is_some(), own.is_none() && any_lost);
         let Some((position, old)) = place.filter(|_| state.changed) else {
             if replies.is_empty() {
@@ -236,7 +251,7 @@ impl Turn<'_> {
             old,
             record,
             Change::Value(record.filter(|_| cached).map(Into::into)),
-            replies,
+            (replies, limit),
         );
         Ok(())
     }
@@ -258,9 +273,9 @@ impl Turn<'_> {
         state: &mut State<'_>,
         has_place: bool,
         lost: bool,
-    ) -> Replies {
+    ) -> Applied {
         let space = self.ctx.map.globals.space;
-        let (mut replies, mut bytes) = (Replies::new(), 0);
+        let (mut replies, mut bytes, mut limit) = (Replies::new(), 0, Moment::NEVER);
         let may_begin = |next: &mut Queued| {
             &next.key[..] == key
                 && (!next.write.stores()
@@ -271,6 +286,7 @@ impl Turn<'_> {
             && let Some(queued) = self.lane.queue.pop_front_if(may_begin)
         {
             *self.queued_bytes -= queued.bytes();
+            limit = limit.min(queued.limit);
             let result = if space == Space::Full && queued.write.stores() {
                 Err(Error::OutOfMemory)
             } else if lost && !state.changed && !is_blind(&queued.write) {
@@ -289,7 +305,7 @@ impl Turn<'_> {
         if let Some(cached) = self.held.cache.get_mut(self.of.tag()) {
             cached.requested(replies.len() as u32);
         }
-        replies
+        (replies, limit)
     }
 
     /// Appends the slot's next content and the replies to the open batch. A change of value also
@@ -300,7 +316,7 @@ impl Turn<'_> {
         old: Slot,
         record: Option<Record<'_>>,
         change: Change,
-        replies: Replies,
+        (replies, limit): Applied,
     ) {
         let (ctx, held, tag) = (&mut *self.ctx, &mut *self.held, self.of.tag());
         let stream = match change {
@@ -308,7 +324,7 @@ impl Turn<'_> {
             Change::Value(Some(_)) => Stream::Hot,
             Change::Value(None) => Stream::New,
         };
-        let (batch, builder) = self.log.open_batch(self.of, stream);
+        let (batch, builder) = self.log.open_batch(self.of, stream, limit);
         let new = record
             .map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums))
             .after(old);
@@ -344,6 +360,7 @@ impl Turn<'_> {
         let (committed, awaits_primary, readers) = (false, false, Vec::new());
         self.lane.logged = Some(Logged {
             batch,
+            limit,
             position,
             old,
             new,
