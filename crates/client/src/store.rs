@@ -25,6 +25,7 @@ struct Inner {
     shared: Arc<Shared>,
     helm: Arc<Helm>,
     address: SocketAddr,
+    has_secret: bool,
     engine: Option<JoinHandle<()>>,
 }
 
@@ -34,7 +35,7 @@ impl Store {
     pub fn join(config: Config) -> Result<Self, JoinError> {
         config.check()?;
         let listener = listen(config.listen, config.secret.as_ref())?;
-        let address = listener.local_addr()?;
+        let (address, has_secret) = (listener.local_addr()?, config.secret.is_some());
         let node_config = node::Config {
             address: config.advertise.unwrap_or_else(|| address.to_string()),
             coordinators: config.coordinators,
@@ -49,7 +50,7 @@ impl Store {
         let own = helm.clone();
         let engine =
             thread::Builder::new().name("hotshard-node".into()).spawn(move || own.run())?;
-        Ok(Self(Arc::new(Inner { shared, helm, address, engine: Some(engine) })))
+        Ok(Self(Arc::new(Inner { shared, helm, address, has_secret, engine: Some(engine) })))
     }
 
     /// Waits until the node serves, and returns false if it does not within `timeout`.
@@ -90,6 +91,11 @@ impl Store {
     /// Where the node listens for other nodes.
     pub fn address(&self) -> SocketAddr {
         self.0.address
+    }
+
+    /// Whether the cluster has a secret. Whatever passes requests on to this node must then check who asks.
+    pub fn has_secret(&self) -> bool {
+        self.0.has_secret
     }
 
     /// The time by which expiry is judged.

@@ -19,7 +19,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// A Unix socket to listen on as well.
     pub unix_socket: Option<PathBuf>,
-    /// What clients must send with `AUTH` or `HELLO`, on both sockets.
+    /// What clients must send with `AUTH` or `HELLO`, on both sockets. A cluster that has a secret
+    /// needs one, or any user of this host could get past the secret.
     pub password: Option<Password>,
     /// With this, the TCP address speaks only TLS.
     pub tls: Option<Tls>,
@@ -42,6 +43,17 @@ impl Config {
             max_clients: Self::MAX_CLIENTS,
         }
     }
+
+    /// Whether it keeps out all whom the cluster keeps out. [`serve`](crate::serve) checks this too.
+    pub fn check(&self, cluster_has_secret: bool) -> Result<(), ServeError> {
+        match self.password {
+            None if cluster_has_secret => Err(ServeError::Unguarded),
+            None if !self.listen.ip().to_canonical().is_loopback() => {
+                Err(ServeError::Exposed(self.listen))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 /// Why the front end cannot start.
@@ -53,6 +65,13 @@ pub enum ServeError {
         variable = Password::VARIABLE
     )]
     Exposed(SocketAddr),
+    #[error(
+        "this cluster has a secret, so its Redis port needs a password too, or every user of this \
+         host could read and write all keys: give a password file or set {variable}, or open no \
+         Redis port",
+        variable = Password::VARIABLE
+    )]
+    Unguarded,
     #[error("cannot read the Redis password from {path:?}: {error}")]
     PasswordFile { path: PathBuf, error: io::Error },
     #[error("the Redis password must be 1 to {STRANGER_BYTES} bytes long")]

@@ -28,9 +28,6 @@ pub struct Listener {
 
 impl Listener {
     pub fn bind(config: &Config) -> Result<Self, ServeError> {
-        if config.password.is_none() && !config.listen.ip().to_canonical().is_loopback() {
-            return Err(ServeError::Exposed(config.listen));
-        }
         let tls = config.tls.as_ref().map(Tls::load).transpose()?;
         let tcp = bind_tcp(config.listen)
             .map_err(|error| ServeError::Listen { place: config.listen.to_string(), error })?;
@@ -59,8 +56,9 @@ impl Listener {
         }
         let (socket, _) = self.tcp.accept()?;
         socket.set_nodelay(true)?;
-        // BBR, where it is the default, would pace a reply out over milliseconds.
-        SockRef::from(&socket).set_tcp_congestion(b"reno")?;
+        // BBR, where it is the default, would pace a reply out over milliseconds. A host that
+        // does not allow Reno is served all the same.
+        _ = SockRef::from(&socket).set_tcp_congestion(b"reno");
         SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
         let Some(config) = &self.tls else { return Ok(Stream::Tcp(socket)) };
         let tls = ServerConnection::new(config.clone()).map_err(io::Error::other)?;

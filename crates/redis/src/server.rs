@@ -30,6 +30,7 @@ pub struct Server {
 
 /// Serves `store` to Redis clients from a thread named `hotshard-redis`. Returns once it listens.
 pub fn serve(store: Store, config: Config) -> Result<Server, ServeError> {
+    config.check(store.has_secret())?;
     Server::start(config, |waker| Embedded::new(store, move || _ = waker.wake()))
 }
 

@@ -1,6 +1,6 @@
 //! `hotshard node`: a node with the Redis front end.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +18,7 @@ use crate::settings;
 
 /// Long enough for most hand-overs. After it, the coordinators are asked whether one can succeed.
 const QUICK_LEAVE: Duration = Duration::from_secs(1);
+const REDIS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 6379);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,13 +53,16 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Redis port")]
 struct RedisArgs {
-    /// Where Redis clients connect
-    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:6379")]
-    redis: SocketAddr,
+    /// Where Redis clients connect [default: 127.0.0.1:6379, or nowhere if the cluster has a secret and there is no password]
+    #[arg(long, value_name = "IP:PORT")]
+    redis: Option<SocketAddr>,
+    /// Open no Redis port, as suits a node that only stewards
+    #[arg(long, conflicts_with_all = ["redis", "unix_socket"])]
+    no_redis: bool,
     /// A Unix socket for Redis clients, beside the TCP port
     #[arg(long, value_name = "PATH")]
     unix_socket: Option<PathBuf>,
-    /// The file with the password, which is needed beyond loopback [default: $HOTSHARD_REDIS_PASSWORD]
+    /// The file with the password, which is needed beyond loopback and in a cluster with a secret [default: $HOTSHARD_REDIS_PASSWORD]
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
     /// A PEM certificate chain. With it, the TCP port speaks only TLS
@@ -73,21 +77,35 @@ struct RedisArgs {
 }
 
 impl RedisArgs {
-    fn config(self) -> Result<hotshard_redis::Config> {
+    /// The port's settings, unless it stays closed.
+    fn config(self, has_secret: bool) -> Result<Option<hotshard_redis::Config>> {
+        if self.no_redis {
+            return Ok(None);
+        }
+        let password = Password::load(self.password_file.as_deref())?;
+        if has_secret && password.is_none() && self.redis.is_none() && self.unix_socket.is_none() {
+            tracing::warn!(
+                "the Redis port stays closed, because the cluster has a secret and there is no \
+                 password: give --password-file to open it, or --no-redis"
+            );
+            return Ok(None);
+        }
         let tls = self.tls_certificate.zip(self.tls_key);
-        Ok(hotshard_redis::Config {
+        let config = hotshard_redis::Config {
             unix_socket: self.unix_socket,
-            password: Password::load(self.password_file.as_deref())?,
+            password,
             tls: tls.map(|(certificate, key)| Tls { certificate, key }),
             max_clients: self.max_clients,
-            ..hotshard_redis::Config::new(self.redis)
-        })
+            ..hotshard_redis::Config::new(self.redis.unwrap_or(REDIS))
+        };
+        config.check(has_secret)?;
+        Ok(Some(config))
     }
 }
 
 pub fn run(args: Args) -> Result<()> {
     let mut process = Process::start(&args.common)?;
-    let redis = args.redis.config()?;
+    let redis = args.redis.config(process.secret.is_some())?;
     if args.prefault {
         hotshard_link::prefault_heap(args.memory);
     }
@@ -100,16 +118,17 @@ pub fn run(args: Args) -> Result<()> {
         tuning: Tuning { gather: Duration::from_micros(args.gather_us), ..Tuning::default() },
         ..Config::new(&args.coordinators)
     })?;
-    let redis = Arc::new(Mutex::new(Some(hotshard_redis::serve(store.clone(), redis)?)));
+    let server = redis.map(|config| hotshard_redis::serve(store.clone(), config)).transpose()?;
+    let redis = Arc::new(Mutex::new(Port { server, stopping: false }));
     process.serve_metrics(Measured { store: store.clone(), redis: redis.clone() })?;
     tracing::info!(address = %store.address(), budget = args.memory, "node started");
 
-    let redis_runs = || redis.lock().as_ref().is_some_and(Server::is_running);
+    let redis_runs = || redis.lock().server.as_ref().is_none_or(Server::is_running);
     process.stop.wait_unless(|| store.wait_left(Duration::ZERO) || !redis_runs());
     let failed = store.has_failed() || !redis_runs();
     // Commands that have started get their answers while the node is still a member.
-    let server = redis.lock().take();
-    drop(server);
+    let port = std::mem::replace(&mut *redis.lock(), Port { server: None, stopping: true });
+    drop(port);
     log_stop(leave(&process, &store, &args.coordinators));
     ensure!(!failed, "the node stopped on an internal error");
     Ok(())
@@ -127,16 +146,21 @@ fn leave(process: &Process, store: &Store, coordinators: &[String]) -> Result<()
     Ok(())
 }
 
+/// The Redis port, if one is open.
+struct Port {
+    server: Option<Server>,
+    stopping: bool,
+}
+
 struct Measured {
     store: Store,
-    /// `None` once the node is stopping.
-    redis: Arc<Mutex<Option<Server>>>,
+    redis: Arc<Mutex<Port>>,
 }
 
 impl Subject for Measured {
     fn health(&self) -> Result<(), String> {
         match self.store.status().phase {
-            Phase::Serving if self.redis.lock().is_some() => Ok(()),
+            Phase::Serving if !self.redis.lock().stopping => Ok(()),
             Phase::Joining => Err(match self.store.last_dial_error() {
                 Some(error) => format!("joining; the last failure to connect: {error}"),
                 None => "joining".to_owned(),
@@ -157,7 +181,7 @@ impl Subject for Measured {
         for (name, help, total) in status.counters.list() {
             samples.counter(format!("node_{name}"), help, total);
         }
-        if let Some(stats) = self.redis.lock().as_ref().map(Server::stats) {
+        if let Some(stats) = self.redis.lock().server.as_ref().map(Server::stats) {
             measure_redis(&stats, samples);
         }
     }

@@ -3,6 +3,7 @@
 //! These need `valkey-server`, `valkey-benchmark`, `redis-cli`, `python3` with `redis`, and `node`
 //! with `ioredis` on `NODE_PATH`. `.ci/run` installs them.
 
+mod access;
 mod clients;
 mod differential;
 mod guards;

@@ -3,10 +3,13 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hotshard_cluster::{Cluster, Role, Spec};
 use tempfile::TempDir;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_hotshard");
+const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Rig {
     pub cluster: Cluster,
@@ -20,11 +23,26 @@ impl Rig {
 
     /// Starts two nodes, after `adjust` has seen their settings and a folder for its own files.
     pub fn with(adjust: impl FnOnce(&mut Spec, &TempDir)) -> Self {
+        let mut rig = Self::launched(adjust);
+        rig.cluster.wait_serving(PATIENCE).unwrap();
+        rig
+    }
+
+    /// The same, without waiting for them to serve.
+    pub fn launched(adjust: impl FnOnce(&mut Spec, &TempDir)) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let mut spec = Spec::new(env!("CARGO_BIN_EXE_hotshard"), folder.path().join("cluster"));
+        let mut spec = Spec::new(PROGRAM, folder.path().join("cluster"));
         (spec.nodes, spec.memory_servers, spec.shards) = (2, 2, 64);
         adjust(&mut spec, &folder);
-        Self { cluster: Cluster::start(spec).unwrap(), folder }
+        Self { cluster: Cluster::launch(spec).unwrap(), folder }
+    }
+
+    pub fn until(&self, mut holds: impl FnMut() -> bool) {
+        let start = Instant::now();
+        while !holds() {
+            assert!(start.elapsed() < PATIENCE, "waited in vain: {:?}", self.cluster.status());
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 
     pub fn address(&self, node: usize) -> SocketAddr {
@@ -43,7 +61,7 @@ impl Rig {
 
     pub fn raw(&self, node: usize) -> Raw<TcpStream> {
         let socket = TcpStream::connect(self.address(node)).unwrap();
-        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
         Raw(BufReader::new(socket))
     }
 }

@@ -6,20 +6,32 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::Arc;
 
-use hotshard_client::MAX_VALUE;
+use hotshard_client::{MAX_VALUE, Secret, Store};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
 use super::client::{Client, encode};
 use super::fake::Rig;
-use crate::{Password, ServeError, Tls};
+use crate::{Config, Password, ServeError, Tls, serve};
 
 #[test]
 fn an_open_address_needs_a_password() {
-    let refused = Rig::with(|config| config.listen = ([0, 0, 0, 0], 0).into()).err().unwrap();
+    let refused = Config::new(([0, 0, 0, 0], 0).into()).check(false).unwrap_err();
     assert!(matches!(refused, ServeError::Exposed(_)));
     assert!(refused.to_string().contains(Password::VARIABLE));
     assert!(matches!(Password::new(" \n"), Err(ServeError::PasswordLength)));
     assert!(!format!("{:?}", Password::new("sesame")).contains("sesame"));
+}
+
+#[test]
+fn a_node_that_has_a_secret_serves_only_with_a_password() {
+    // A coordinator that never answers: the node need not be a member to be served.
+    let coordinator = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut node = hotshard_client::Config::new([coordinator.local_addr().unwrap().to_string()]);
+    node.secret = Some(Secret::new("a secret of the whole cluster").unwrap());
+    let (store, open) = (Store::join(node).unwrap(), Config::new(([127, 0, 0, 1], 0).into()));
+    assert!(matches!(serve(store.clone(), open.clone()), Err(ServeError::Unguarded)));
+    let guarded = Config { password: Password::new("sesame").ok(), ..open };
+    assert!(serve(store, guarded).is_ok());
 }
 
 #[test]
