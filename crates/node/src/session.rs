@@ -24,6 +24,9 @@ pub const CONFIRM: Duration = Duration::from_millis(20);
 const FRAME_BYTES: usize = 256 << 10;
 /// The age and the size of the unconfirmed frames at which a peer is swamped.
 const SWAMPED: (Duration, usize) = (Duration::from_millis(100), 256 << 10);
+/// The age or the size of the unconfirmed frames at which a peer is sent only short values.
+const BACKED_UP: (Duration, usize) = (Duration::from_millis(15), 1 << 20);
+const SHORT_VALUE: usize = 64;
 const BODY_AT: usize = frame::PREFIX + size_of::<Head>();
 
 /// One life of a member.
@@ -57,6 +60,7 @@ pub struct Session {
     open: Vec<u8>,
     /// Ended frames that are not confirmed. The first has the number `confirmed + 1`.
     kept: VecDeque<Kept>,
+    kept_bytes: usize,
     /// How many of `kept` the present connection has carried.
     carried: usize,
     spare: Vec<Vec<u8>>,
@@ -164,6 +168,7 @@ impl Session {
         let mut bytes = std::mem::replace(&mut self.open, self.spare.pop().unwrap_or_default());
         bytes[frame::PREFIX..BODY_AT].copy_from_slice(head.as_bytes());
         frame::end(&mut bytes, 0);
+        self.kept_bytes += bytes.len();
         self.kept.push_back(Kept { bytes, at });
     }
 
@@ -220,6 +225,7 @@ impl Session {
         self.dial.works();
         while self.confirmed < confirmed {
             let mut bytes = self.kept.pop_front()?.bytes;
+            self.kept_bytes -= bytes.len();
             (self.confirmed, self.carried) = (self.confirmed + 1, self.carried.saturating_sub(1));
             if self.spare.len() < 8 && bytes.capacity() <= 2 * FRAME_BYTES {
                 bytes.clear();
@@ -252,7 +258,16 @@ impl Session {
     pub fn is_swamped(&self, now: Moment) -> bool {
         self.lag(now) > SWAMPED.0
             && now - self.last_heard < SWAMPED.0 / 2
-            && self.kept.iter().map(|kept| kept.bytes.len()).sum::<usize>() > SWAMPED.1
+            && self.kept_bytes > SWAMPED.1
+    }
+
+    /// Whether the peer should be sent a cached value, and not only the slot that it can read it by.
+    /// A hot steward's values can fill its network link, and the appends and proposals that would
+    /// move its shards away then queue behind them. A copy is worth that, within a bound.
+    #[inline]
+    pub fn has_room_for_value(&self, bytes: usize, is_copy: bool, now: Moment) -> bool {
+        bytes <= SHORT_VALUE
+            || self.kept_bytes < BACKED_UP.1 && (is_copy || self.lag(now) <= BACKED_UP.0)
     }
 
     /// The age of the oldest frame that is not confirmed.

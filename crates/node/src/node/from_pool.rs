@@ -114,6 +114,11 @@ impl Node {
                 let record = record(at);
                 origin.record_read(ctx, request, record);
             }
+            Purpose::Segment(at, Reader::LargeLookup(request, bytes)) => {
+                let record = record(at);
+                origin.large_read_ended(bytes);
+                origin.record_read(ctx, request, record);
+            }
             Purpose::Segment(at, Reader::Scan(request, attempt)) => {
                 let record = record(at);
                 origin.scanned(ctx, request, attempt, record);

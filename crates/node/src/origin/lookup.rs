@@ -15,7 +15,7 @@ use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
 use super::shared_reads::SharedReads;
-use super::{Origin, Running, Work, split};
+use super::{LARGE, Origin, Running, Work, split};
 use crate::context::Context;
 use crate::lookups::Asked;
 use crate::pool::{Purpose, Reader, Unreadable};
@@ -187,11 +187,38 @@ impl Origin {
         lookups.expect(slot.size());
         let asked = lookups.asked(part).expect("the key is open");
         asked.steward = Incarnation::default();
-        match ctx.read_known_record(slot, asked.version, Reader::Lookup(request)) {
-            Ok(()) => {}
-            Err(Unreadable::Lost) => self.answer(request, Answer::Unavailable(Error::DataLoss)),
-            Err(Unreadable::ForNow) => self.retry(ctx, request),
+        if slot.size() >= LARGE {
+            self.large.push(request, slot);
+        } else if let Err(why) = ctx.read_known_record(slot, asked.version, Reader::Lookup(request))
+        {
+            self.unreadable(ctx, request, why);
         }
+    }
+
+    fn unreadable(&mut self, ctx: &mut Context, request: RequestId, why: Unreadable) {
+        match why {
+            Unreadable::Lost => self.answer(request, Answer::Unavailable(Error::DataLoss)),
+            Unreadable::ForNow => self.retry(ctx, request),
+        }
+    }
+
+    pub(super) fn start_large_reads(&mut self, ctx: &mut Context) {
+        while let Some((request, slot)) = self.large.next() {
+            let asked = self.open(request).and_then(|(lookups, part)| lookups.asked(part).copied());
+            let reader = Reader::LargeLookup(request, slot.size());
+            let read = asked
+                .ok_or(Unreadable::ForNow)
+                .and_then(|asked| ctx.read_known_record(slot, asked.version, reader));
+            if let Err(why) = read {
+                self.large.ended(slot.size());
+                self.unreadable(ctx, request, why);
+            }
+        }
+    }
+
+    /// Takes note that the read of a large record has come back.
+    pub fn large_read_ended(&mut self, bytes: u32) {
+        self.large.ended(bytes);
     }
 
     /// Takes in the record for a slot, or none if the bytes were not that record.

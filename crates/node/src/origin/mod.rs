@@ -2,6 +2,7 @@
 //! deadline.
 
 mod admission;
+mod large_reads;
 mod lookup;
 mod orphans;
 mod scan;
@@ -22,6 +23,7 @@ use hotshard_map::Space;
 use rustc_hash::FxHashMap;
 
 use self::admission::{Admission, Pass, Quota};
+use self::large_reads::{LARGE, LargeReads};
 use self::orphans::Orphans;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
@@ -77,6 +79,7 @@ pub struct Origin {
     parked: Vec<RequestId>,
     unpark: Every,
     shared: SharedReads,
+    large: LargeReads,
     /// For a lookup whose tag several slots have, those still to try.
     candidates: FxHashMap<RequestId, Vec<Slot>>,
     orphans: Orphans,
@@ -168,6 +171,7 @@ impl Origin {
                 .into_iter()
                 .for_each(|request| self.send(ctx, request));
         }
+        self.start_large_reads(ctx);
         self.poll_orphans(ctx);
     }
 
@@ -245,6 +249,7 @@ impl Origin {
 
     fn take(&mut self, id: u64) -> Option<Running> {
         let running = self.jobs.remove(id)?;
+        self.large.job_ended(id);
         self.admissions[running.work.class()].finish(running.pass);
         Some(running)
     }
@@ -293,6 +298,9 @@ impl Origin {
             Message::Absent(_) => self.answer(request, Answer::Absent),
             Message::Found(_, slot) => self.found(ctx, request, slot),
             Message::Several(_, slots) => self.found_among(ctx, request, slots),
+            Message::Value { value, .. } if !self.admits_value(request, value.len()) => {
+                self.retry(ctx, request)
+            }
             Message::Value { key, value, expires, .. } => {
                 self.read(ctx, request, Record { key, value, expires });
             }
@@ -303,6 +311,12 @@ impl Origin {
             }
             _ => self.retry(ctx, request),
         }
+    }
+
+    #[inline]
+    fn admits_value(&mut self, request: RequestId, bytes: usize) -> bool {
+        bytes < LARGE as usize
+            || self.jobs.contains_key(split(request).0) && self.large.admits_value(request, bytes)
     }
 
     /// The session with `steward` has ended, so no more replies will come from it.

@@ -50,7 +50,9 @@ impl Purpose {
     #[inline]
     pub fn holds_up_a_lookup(&self) -> bool {
         match self {
-            Self::Segment(_, reader) => matches!(reader, Reader::Lookup(_)),
+            Self::Segment(_, reader) => {
+                matches!(reader, Reader::Lookup(_) | Reader::LargeLookup(..))
+            }
             Self::Buckets { waiter, .. } => matches!(waiter, Waiter::Lookup(_)),
             Self::WriteBack(swap) => swap.awaited,
             other => matches!(other, Self::Direct(..)),
@@ -74,6 +76,8 @@ impl Purpose {
 #[derive(Clone, Copy, Debug)]
 pub enum Reader {
     Lookup(RequestId),
+    /// A lookup whose record, of this size, had to be admitted.
+    LargeLookup(RequestId, u32),
     /// One try at a page of a scan.
     Scan(RequestId, u32),
     /// An origin wants the replies in an evicted steward's decided tail.

@@ -1,7 +1,5 @@
 //! Answering lookups from the index and the value cache.
 
-use std::time::Duration;
-
 use hotshard_format::Fingerprint;
 use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
@@ -10,15 +8,8 @@ use hotshard_format::slot::Slot;
 
 use super::held::STRIDE;
 use super::{Asker, Steward, Waiter};
-use crate::Tuning;
 use crate::context::Context;
 use crate::pool::{Reader, Unreadable};
-
-/// An asker that has not confirmed what was sent this long ago gets slots in place of cached values,
-/// unless those are short. A hot steward's values can fill its network link, and the appends and
-/// proposals that would move its shards away then queue behind them.
-const BACKED_UP: Duration = Tuning::MOST_GATHER.saturating_mul(3);
-const SHORT_VALUE: usize = 64;
 
 impl Steward {
     /// Answers the lookups that came in since the last poll.
@@ -57,7 +48,13 @@ impl Steward {
         let mut is_load = true;
         if let Some(cached) = held.cache.get_mut(of.tag()) {
             cached.requested(1);
+            let (length, now) = (cached.record.get().value.len(), ctx.now);
+            let link = ctx.peers.session(asker.peer);
+            let has_room = [false, true].map(|is_copy| {
+                link.as_ref().is_none_or(|link| link.has_room_for_value(length, is_copy, now))
+            });
             let grant = cached.read(ctx, self.horizon)
+                && has_room[1]
                 && !reshaping
                 && !ctx.config.tuning.no_copies
                 && !ctx.has_direct_readers(of.shard())
@@ -70,8 +67,7 @@ impl Steward {
             let (Record { key, value, expires }, grant) =
                 (cached.record.get(), grant.then_some(of));
             if grant.is_none()
-                && value.len() > SHORT_VALUE
-                && ctx.peers.session(asker.peer).is_some_and(|link| link.lag(ctx.now) > BACKED_UP)
+                && !has_room[0]
                 && let Some(&[(_, slot)]) = held.index.find(of.tag()).as_deref()
             {
                 ctx.peers.send(asker.peer, &Message::Found(request, slot));
