@@ -21,12 +21,15 @@ pub struct Coordinator {
 impl World {
     pub(crate) fn start_coordinator(&mut self, c: usize) {
         let setup = self.setup;
+        let stewards = setup.nodes as u64 - u64::from(setup.guest);
+        // A cluster that waits for all its nodes has moved no shard, so the planner may move any.
+        let awaited = if self.dice.percent(60) { stewards } else { self.dice.between(1, stewards) };
         let config = Config {
             shards: setup.shards,
             segment_bytes: setup.segment_bytes,
             first_buckets: setup.first_buckets,
             servers: (0..setup.servers).map(|s| Host::Server(s).to_string()).collect(),
-            nodes: self.dice.between(1, setup.nodes as u64 - u64::from(setup.guest)) as u32,
+            nodes: awaited as u32,
             policy: setup.policy,
         };
         let random = [self.dice.any(), self.dice.any()];
@@ -83,6 +86,9 @@ impl World {
     }
 
     pub(crate) fn tell_node(&mut self, socket: SocketId, message: &ToNode) {
+        if let ToNode::Advice(advice) = message {
+            advice.iter().for_each(|advice| self.planner_advised(advice));
+        }
         let body = postcard::to_stdvec(message).expect("a vector takes any message");
         self.send(socket, Packet::Frame(body));
     }

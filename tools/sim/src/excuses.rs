@@ -18,6 +18,8 @@ pub enum Trouble {
     /// A pause, or something that delays or loses messages.
     Other,
     Short(Space),
+    /// Callers ask for more than can be carried.
+    Overload,
 }
 
 #[derive(Default)]
@@ -85,7 +87,8 @@ impl Excuses {
         match error {
             _ if self.data_lost => true,
             Error::TryAgain => {
-                beyond_promise || short || crashes(Hosts::ALL).any(|each| end <= each.1 + AFTERMATH)
+                let crashed = crashes(Hosts::ALL).any(|each| end <= each.1 + AFTERMATH);
+                beyond_promise || short || crashed || any(|trouble| trouble == Trouble::Overload)
             }
             Error::Unknown => beyond_promise || short && ever_crashed,
             Error::OutOfMemory => any(|trouble| trouble == Trouble::Short(Space::Full)),

@@ -7,6 +7,7 @@ use crate::excuses::{Excuses, Trouble};
 use crate::host::{HOSTS, Host, Hosts, MOST_NODES};
 use crate::net::Packet;
 use crate::plan::{Cue, Fault, Scene, Start, Way, Who};
+use crate::workload::Rush;
 use crate::world::{Event, World};
 
 pub struct Faults {
@@ -122,6 +123,10 @@ impl World {
             (Fault::Burst { span }, _) => self.burst(span),
             (Fault::Flood(span), _) => self.flood(span),
             _ if !self.is_up(host) => {}
+            (Fault::Rush { span, gap, batch, write_percent }, Host::Node(node)) => {
+                let until = self.trouble(Trouble::Overload, span);
+                self.rush(Rush { node, until, gap, batch, write_percent });
+            }
             (Fault::Crash { down, silent }, _) => self.crash(host, down, silent),
             (Fault::Pause(span), _) => self.pause(host, span),
             (Fault::Hold { others, way, span }, _) => self.hold(host, others, way, span),

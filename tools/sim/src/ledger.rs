@@ -104,7 +104,7 @@ impl World {
         };
         self.trace_done(open.node, ticket.0, &done);
         self.ledger.open -= 1;
-        let due = open.deadline.max(self.paused_until(Host::Node(open.node)));
+        let due = self.due(&open);
         if self.now() > due + GRACE {
             let late = (self.now() - due) / MICRO;
             self.fail(Check::EndsOnce, format!("{ticket:?} ended {late} µs after its deadline"));
@@ -143,6 +143,12 @@ impl World {
                 self.fail(Check::EndsOnce, format!("{ticket:?} ended as another job: {done:?}"))
             }
         }
+    }
+
+    /// A job's deadline, or the first time after it at which its node could take a turn.
+    fn due(&self, open: &Open) -> Nanos {
+        let busy_until = self.nodes[open.node].as_ref().map_or(0, |process| process.held_up_until);
+        open.deadline.max(busy_until).max(self.paused_until(Host::Node(open.node)))
     }
 
     fn note_error(&mut self, open: &Open, ticket: Ticket, error: Error) {
@@ -229,9 +235,8 @@ impl World {
     /// Fails the run if a job is still open after its deadline.
     pub(crate) fn check_deadlines(&mut self) {
         let late = self.ledger.jobs.iter().position(|open| {
-            open.as_ref().filter(|open| open.with_caller.is_none()).is_some_and(|open| {
-                self.now() > open.deadline.max(self.paused_until(Host::Node(open.node))) + GRACE
-            })
+            let handed_over = open.as_ref().filter(|open| open.with_caller.is_none());
+            handed_over.is_some_and(|open| self.now() > self.due(open) + GRACE)
         });
         if let Some(ticket) = late {
             self.fail(

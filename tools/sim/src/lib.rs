@@ -22,6 +22,7 @@ mod oracle;
 mod plan;
 mod queue;
 mod raft;
+mod reach;
 mod report;
 mod run;
 mod scenes;

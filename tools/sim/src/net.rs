@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use hotshard_wire::Identity;
 
-use crate::dice::{MILLI, Nanos};
-use crate::host::{HOSTS, Host};
+use crate::dice::{MILLI, Nanos, SECOND};
+use crate::host::{HOSTS, Host, MOST_SERVERS};
 use crate::world::{Event, World};
 
 /// One end of a link.
@@ -41,11 +41,13 @@ pub struct Net {
     sockets: Vec<Socket>,
     /// By sender and receiver.
     cut_until: [[Nanos; HOSTS]; HOSTS],
+    /// When each memory server's network is free again, for what it is sent and for what it sends.
+    free_at: [[Nanos; 2]; MOST_SERVERS],
 }
 
 impl Net {
     pub fn new() -> Self {
-        Self { sockets: Vec::new(), cut_until: [[0; HOSTS]; HOSTS] }
+        Self { sockets: Vec::new(), cut_until: [[0; HOSTS]; HOSTS], free_at: Default::default() }
     }
 
     pub fn socket(&mut self, id: SocketId) -> &mut Socket {
@@ -98,8 +100,22 @@ impl World {
         }
     }
 
+    /// When a packet has left, after those that stand before it in a memory server's queue.
+    fn transmit(&mut self, from: SocketId, packet: &Packet) -> Nanos {
+        let (Some(bandwidth), Packet::Frame(body)) = (self.setup.bandwidth, packet) else {
+            return self.now();
+        };
+        let free_at = match (self.net.remote(from), self.net.remote(from.other_end())) {
+            (Host::Server(s), _) => &mut self.net.free_at[s][0],
+            (_, Host::Server(s)) => &mut self.net.free_at[s][1],
+            _ => return self.now(),
+        };
+        *free_at = self.queue.now().max(*free_at) + body.len() as u64 * SECOND / bandwidth;
+        *free_at
+    }
+
     fn carry(&mut self, from: SocketId, packet: Packet, extra: Nanos) {
-        let due = self.now() + self.latency() + extra;
+        let due = self.transmit(from, &packet) + self.latency() + extra;
         let inbound = &mut self.net.socket(from.other_end()).inbound;
         inbound.push_back((due, packet));
         if inbound.len() == 1 {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Counters;
-use hotshard_node::{Config, Copies, Done, Io, Job, LinkId, Node, Phase, Ticket, Tuning};
+use hotshard_node::{Config, Copies, Done, Io, Job, LinkId, Node, Phase, Ticket};
 use hotshard_wire::{Identity, frame};
 use rustc_hash::FxHashMap;
 
@@ -58,6 +58,10 @@ pub struct NodeProcess {
     inbox: Vec<Input>,
     /// A clock reading from before a pause, and how many inputs had arrived by then.
     stale_reading: Option<(Now, usize)>,
+    /// It is at work on its last turn until then.
+    busy_until: Nanos,
+    /// The end of its last turn that took as long as a pause.
+    pub held_up_until: Nanos,
     unsent: Outputs,
     sockets: FxHashMap<LinkId, SocketId>,
     links: FxHashMap<usize, LinkId>,
@@ -101,12 +105,7 @@ impl World {
             coordinators: (0..COORDINATORS).map(|c| Host::Coordinator(c).to_string()).collect(),
             memory_budget: if is_guest && !no_shards { 0 } else { self.setup.node_memory },
             no_shards,
-            tuning: Tuning {
-                no_copies: self.setup.no_copies,
-                unbatched_invalidations: self.setup.unbatched_invalidations,
-                bulk_bytes_per_second: self.setup.bulk_bytes_per_second,
-                ..Tuning::default()
-            },
+            tuning: self.setup.tuning,
         };
         let copies = Arc::new(Copies::new(config.memory_budget));
         self.nodes[n] = Some(NodeProcess {
@@ -114,6 +113,8 @@ impl World {
             copies,
             inbox: Vec::new(),
             stale_reading: None,
+            busy_until: 0,
+            held_up_until: 0,
             unsent: Outputs::default(),
             sockets: FxHashMap::default(),
             links: FxHashMap::default(),
@@ -135,8 +136,8 @@ impl World {
     pub(crate) fn give_node(&mut self, n: usize, input: Input) {
         if let Some(process) = &mut self.nodes[n] {
             process.inbox.push(input);
-            let due = self.now() + self.dice.between(MICRO, self.setup.reaction);
-            self.queue.wake(Host::Node(n), due);
+            let due = self.queue.now() + self.dice.between(MICRO, self.setup.reaction);
+            self.queue.wake(Host::Node(n), due.max(process.busy_until));
         }
     }
 
@@ -154,7 +155,12 @@ impl World {
         process.node.add_busy(Duration::from_nanos(self.setup.cost * arrived as Nanos));
         let next = self.clocks[host.index()].when(process.node.poll(now, &mut process.unsent));
         let next = if inbox.is_empty() { next } else { 0 };
-        self.queue.wake(host, next.max(self.now() + 10 * MICRO));
+        let steps = arrived + process.unsent.0.len();
+        process.busy_until = self.now() + self.setup.work * steps as Nanos;
+        if process.busy_until > self.now() + 5 * MILLI {
+            process.held_up_until = process.busy_until;
+        }
+        self.queue.wake(host, next.max(self.now() + 10 * MICRO).max(process.busy_until));
         process.inbox = inbox;
         self.nodes[n] = Some(process);
 

@@ -1,7 +1,7 @@
 //! What only the simulator can see: who serves each shard right now, and which copies really exist.
 
 use hotshard_format::ids::{ServerId, ShardId};
-use hotshard_map::{Change, Delta, Extents, MemberState, SegmentState, Space};
+use hotshard_map::{Delta, Extents, MemberState};
 use hotshard_node::Phase;
 
 use crate::host::Host;
@@ -31,33 +31,7 @@ impl World {
     }
 
     pub(crate) fn map_changed(&mut self, delta: &Delta) {
-        for change in &delta.changes {
-            match change {
-                Change::Recovery(_, Some(row)) if row.done => self.tally.add("recoveries", 1),
-                Change::Recovery(_, Some(row))
-                    if row.tail.as_ref().is_some_and(|t| !t.records.is_empty()) =>
-                {
-                    self.tally.add("tails with records", 1);
-                }
-                Change::Shard(_, row) if row.tables.born == delta.version => {}
-                Change::Shard(_, row)
-                    if row.draft.as_ref().is_some_and(|d| d.born == delta.version) =>
-                {
-                    self.tally.add("drafts", 1);
-                }
-                Change::Shard(_, row) if row.tables.copies.is_empty() && !row.tables.are_lost() => {
-                    self.tally.add("shards with only stale tables", 1);
-                }
-                Change::Segment(_, Some(row)) if matches!(row.state, SegmentState::Kept(_)) => {
-                    self.tally.add("segments kept", 1);
-                }
-                Change::Segment(_, None) => self.tally.add("segments freed", 1),
-                Change::Globals(globals) if globals.space == Space::Full => {
-                    self.tally.add("full pools", 1)
-                }
-                _ => {}
-            }
-        }
+        self.tally_changes(delta);
         let (space, now) = (self.map().globals.space, self.now());
         self.faults.excuses.space_is(space, now);
         self.judge_losses();

@@ -1,6 +1,7 @@
 //! What a run does, as data: the cluster, the load and the faults.
 
 use hotshard_control::Policy;
+use hotshard_node::Tuning;
 
 use crate::dice::Nanos;
 use crate::host::{Host, Hosts};
@@ -29,11 +30,8 @@ pub struct Setup {
     pub node_memory: u64,
     /// Whether the last node has no memory to spare, and so is never a steward.
     pub guest: bool,
-    /// The pace at which tables are loaded and written, if not the default.
-    pub bulk_bytes_per_second: Option<u64>,
     pub policy: Policy,
-    pub no_copies: bool,
-    pub unbatched_invalidations: bool,
+    pub tuning: Tuning,
     /// The usual one-way delay.
     pub latency: Nanos,
     /// The usual time that Raft takes to commit.
@@ -42,6 +40,10 @@ pub struct Setup {
     pub reaction: Nanos,
     /// The work that a node reports for each input, which the planner takes for load.
     pub cost: Nanos,
+    /// The time that each input and each output really takes a node, so that it can fall behind.
+    pub work: Nanos,
+    /// The bytes a second that a memory server's network carries each way, if there is a limit.
+    pub bandwidth: Option<u64>,
     pub drift: bool,
     /// Whether a memory server may be lost while the last loss is not repaired.
     pub reckless: bool,
@@ -197,6 +199,14 @@ pub enum Fault {
     Drain,
     /// Many writes on all keys.
     Flood(Nanos),
+    /// One node's callers ask for more than it can carry: a job every `gap`, and up to `batch` keys
+    /// in each lookup.
+    Rush {
+        span: Nanos,
+        gap: Nanos,
+        batch: u64,
+        write_percent: u64,
+    },
     /// Many jobs on hot keys.
     Burst {
         span: Nanos,

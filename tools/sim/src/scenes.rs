@@ -400,6 +400,25 @@ pub fn flood(a: &mut Author, at: Nanos) -> Vec<Scene> {
     vec![befall(at, Who::AnyNode, Fault::Flood(a.dice.spread(MILLI, 20 * MILLI)))]
 }
 
+/// A node's callers ask for too much: a stream of single lookups, which keeps it sending, or wide
+/// batches, or writes. A fault may come in the middle.
+pub fn rush(a: &mut Author, at: Nanos) -> Vec<Scene> {
+    let (jobs, gap, batch, write_percent) = match a.dice.below(3) {
+        0 => (2500, a.dice.spread(5 * MICRO, 15 * MICRO), 2, a.dice.pick(&[2, 20])),
+        1 => (300, a.dice.spread(10 * MICRO, 200 * MICRO), 150, a.dice.pick(&[0, 30])),
+        _ => (1200, a.dice.spread(5 * MICRO, 100 * MICRO), 2, 95),
+    };
+    let span = jobs * gap;
+    let mut acts = vec![(0, Who::Subject, Fault::Rush { span, gap, batch, write_percent })];
+    let reshape = Fault::Reshape { moved: None, owned: None };
+    let (someone, fault) = (a.anyone(), a.any_fault());
+    let others = [(Who::Subject, fault), (someone, fault), (Who::Owner, reshape)];
+    if let Some(&(who, fault)) = others.get(a.dice.below(5)) {
+        acts.push((a.dice.between(0, span), who, fault));
+    }
+    vec![Scene { at, start: Start::With(a.dice.pick(&[Who::Owner, Who::AnyNode])), acts }]
+}
+
 /// Faults while the cluster forms.
 pub fn prologue(a: &mut Author) -> Vec<(Nanos, Host, Fault)> {
     let one = |a: &mut Author| {

@@ -1,11 +1,15 @@
 //! Makes a plan from a seed. Each seed has its own sizes, load and subset of the faults, and all
 //! sizes are tiny, so that paths which are rare in a real cluster are common here.
 
+use std::time::Duration;
+
 use hotshard_control::Policy;
 use hotshard_format::BUCKET_BYTES;
+use hotshard_node::Tuning;
 use hotshard_wire::region::FIRST_EXTENT;
 
 use crate::dice::{Dice, MICRO, MILLI, SECOND};
+use crate::host::{MOST_NODES, MOST_SERVERS};
 use crate::plan::{Load, Plan, Setup};
 use crate::scenes::{self, Author, Story};
 
@@ -30,10 +34,14 @@ pub enum Theme {
     Reckless,
     /// A memory server dies while another is away.
     Away,
+    /// Up to 40 nodes and 12 memory servers, which the planner has reason to balance.
+    Large,
+    /// Work takes time, the servers' links are narrow, and callers ask for too much.
+    Overload,
 }
 
 impl Theme {
-    pub const TURNS: [Self; 14] = [
+    pub const TURNS: [Self; 16] = [
         Self::Mixed,
         Self::Calm,
         Self::Promise,
@@ -48,6 +56,8 @@ impl Theme {
         Self::Full,
         Self::Reckless,
         Self::Away,
+        Self::Large,
+        Self::Overload,
     ];
 
     pub fn of(seed: u64) -> Self {
@@ -59,7 +69,7 @@ impl Theme {
         let own: &[Story] = match self {
             Self::Calm => return vec![reshape, reshape, burst, flood, drain, election],
             Self::Promise => return vec![reshape, burst],
-            Self::Mixed | Self::Full => &[],
+            Self::Mixed | Self::Full | Self::Large | Self::Overload => &[],
             Self::Zombies => &[zombie, ambush, unwitting_zombie, uneven_append],
             Self::Recoverers => &[recoverer_fails, recoverer_fails, uneven_append, lost_reply],
             Self::Copies => &[sharer_fails, owner_fails, burst],
@@ -94,7 +104,7 @@ impl Plan {
         };
         setup.region_bytes = region_bytes(&setup, &load, slack);
         let stories = theme.stories(&mut dice);
-        let count = dice.spread(2, 10);
+        let count = if theme == Theme::Overload { dice.between(0, 2) } else { dice.spread(2, 10) };
         let mut author = Author { dice, setup, span: load.span };
         let mut scenes = Vec::new();
         for _ in 0..count {
@@ -104,6 +114,13 @@ impl Plan {
         if theme == Theme::Promise {
             let at = author.time();
             scenes.extend(scenes::triple_crash(&mut author, at));
+        }
+        if theme == Theme::Overload {
+            let at = author.time();
+            for _ in 0..author.dice.between(1, 3) {
+                let at = at + author.dice.spread(MICRO, SECOND / 4);
+                scenes.extend(scenes::rush(&mut author, at));
+            }
         }
         scenes.sort_by_key(|scene| scene.at);
         let troubled_start = theme == Theme::Mixed && author.dice.percent(25);
@@ -127,10 +144,9 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
     let (copies, promise) = (theme == Theme::Copies, theme == Theme::Promise);
     let tight_memory = !copies && dice.percent(25);
     let nodes = dice.pick(&[2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 8]);
-    Setup {
+    let usual = Setup {
         nodes,
         guest: nodes > 2 && dice.percent(10),
-        bulk_bytes_per_second: dice.percent(30).then(|| dice.spread(1 << 20, 16 << 20)),
         servers: dice.pick(&[2, 3, 3, 3, 4, 4, 5][usize::from(promise)..]),
         shards,
         first_buckets,
@@ -138,24 +154,60 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
         region_bytes: 0,
         node_memory: if tight_memory { dice.spread(4 * BUCKET_BYTES, 64 << 10) } else { 4 << 20 },
         policy: dice.pick(&policies[..if copies { 4 } else { 6 }]),
-        no_copies: !copies && dice.percent(5),
-        unbatched_invalidations: dice.percent(10),
+        tuning: tuning(theme, dice),
         latency: dice.spread(20 * MICRO, 1500 * MICRO),
         commit: dice.spread(200 * MICRO, 15 * MILLI),
         reaction: dice.spread(5 * MICRO, 500 * MICRO),
         cost: dice.spread(MICRO, 500 * MICRO),
+        work: if dice.percent(20) { dice.spread(MICRO, 10 * MICRO) } else { 0 },
+        bandwidth: None,
         drift: dice.percent(60),
         reckless: theme == Theme::Reckless,
+    };
+    match theme {
+        Theme::Large => large(usual, dice),
+        Theme::Overload => Setup {
+            segment_bytes: 64 << 10,
+            latency: dice.spread(20 * MICRO, 200 * MICRO),
+            reaction: dice.spread(5 * MICRO, 20 * MICRO),
+            work: dice.spread(MICRO, 10 * MICRO),
+            bandwidth: dice.percent(70).then(|| dice.spread(10 << 20, 100 << 20)),
+            ..usual
+        },
+        _ => usual,
+    }
+}
+
+fn large(usual: Setup, dice: &mut Dice) -> Setup {
+    let nodes = dice.pick(&[10, 12, 16, 24, MOST_NODES]);
+    Setup {
+        nodes,
+        servers: dice.pick(&[3, 4, 6, MOST_SERVERS]),
+        shards: nodes as u32 * dice.between(1, 4) as u32,
+        first_buckets: dice.spread(1, 4) as u32,
+        policy: Policy::Planner,
+        cost: dice.spread(100 * MICRO, 1000 * MICRO),
+        ..usual
+    }
+}
+
+fn tuning(theme: Theme, dice: &mut Dice) -> Tuning {
+    let gather = if dice.percent(15) { dice.spread(20 * MICRO, 5 * MILLI) } else { 0 };
+    Tuning {
+        no_copies: theme != Theme::Copies && dice.percent(5),
+        unbatched_invalidations: dice.percent(10),
+        bulk_bytes_per_second: dice.percent(30).then(|| dice.spread(1 << 20, 16 << 20)),
+        gather: Duration::from_nanos(gather),
     }
 }
 
 fn load(theme: Theme, setup: &Setup, dice: &mut Dice) -> Load {
     let overfull = theme == Theme::Full;
     let largest = u64::from(setup.segment_bytes) / 4;
-    let keys = if overfull {
-        dice.between(80, 120) * (2 + setup.nodes as u64)
-    } else {
-        dice.spread(4, 300)
+    let keys = match theme {
+        Theme::Full => dice.between(80, 120) * (2 + setup.nodes as u64),
+        Theme::Large | Theme::Overload => dice.between(150, 600),
+        _ => dice.spread(4, 300),
     } as usize;
     Load {
         span: dice.between(1500 * MILLI, 4 * SECOND),
@@ -167,7 +219,7 @@ fn load(theme: Theme, setup: &Setup, dice: &mut Dice) -> Load {
         } else {
             dice.pick(&[16, 200, largest / 2, largest])
         },
-        rate: dice.spread(100, 600),
+        rate: if theme == Theme::Large { dice.spread(1000, 3000) } else { dice.spread(100, 600) },
         write_percent: dice.pick(&[10, 30, 50, 70]),
         delete_percent: dice.pick(&[0, 5, 10, 40]),
         expiring_percent: dice.pick(&[0, 0, 10, 50]),

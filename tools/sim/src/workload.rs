@@ -38,6 +38,16 @@ pub struct Workload {
     burst_write_percent: u64,
 }
 
+/// See [`Fault::Rush`](crate::Fault::Rush).
+#[derive(Clone, Copy)]
+pub struct Rush {
+    pub node: usize,
+    pub until: Nanos,
+    pub gap: Nanos,
+    pub batch: u64,
+    pub write_percent: u64,
+}
+
 struct Key {
     name: Vec<u8>,
     counter: bool,
@@ -163,14 +173,25 @@ impl Workload {
         Write::Put { value: self.value(place, dice), condition, expiry, return_old }
     }
 
-    fn random_job(&mut self, now: Nanos, dice: &mut Dice) -> Job {
-        let (hot_percent, write_percent) = if now < self.flood_until {
+    fn usual_job(&mut self, now: Nanos, dice: &mut Dice) -> Job {
+        let shares = if now < self.flood_until {
             (10, 90)
         } else if now < self.burst_until {
             (95, self.burst_write_percent)
         } else {
             (35, self.load.write_percent)
         };
+        let batch = if dice.percent(70) { 1 } else { 1 + dice.spread(1, 6) };
+        self.random_job(shares, batch, now, dice)
+    }
+
+    fn random_job(
+        &mut self,
+        (hot_percent, write_percent): (u64, u64),
+        batch: u64,
+        now: Nanos,
+        dice: &mut Dice,
+    ) -> Job {
         let (hot, all) = (self.load.hot_keys, self.keys.len());
         let pick = |dice: &mut Dice| {
             let among = if dice.percent(hot_percent) { hot } else { all };
@@ -185,8 +206,7 @@ impl Workload {
             let write = self.random_write(place, now, dice);
             return self.write(place, write);
         }
-        let more = if dice.percent(70) { 0 } else { dice.spread(1, 6) };
-        self.lookups(std::iter::once(place).chain((0..more).map(|_| pick(dice))))
+        self.lookups(std::iter::once(place).chain((1..batch).map(|_| pick(dice))))
     }
 }
 
@@ -256,7 +276,21 @@ impl World {
                 false => self.begin_scan(n),
             };
         }
-        let job = self.workload.random_job(now, &mut self.dice);
+        let job = self.workload.usual_job(now, &mut self.dice);
+        self.call_as_client(n, job);
+    }
+
+    pub(crate) fn rush(&mut self, rush: Rush) {
+        let now = self.now();
+        if now < rush.until && self.nodes[rush.node].is_some() {
+            self.queue.after(self.dice.between(1, 2 * rush.gap), Event::Rush(rush));
+            let (shares, batch) = ((5, rush.write_percent), self.dice.between(1, rush.batch));
+            let job = self.workload.random_job(shares, batch, now, &mut self.dice);
+            self.call_as_client(rush.node, job);
+        }
+    }
+
+    fn call_as_client(&mut self, n: usize, job: Job) {
         let hurried = self.dice.percent(if matches!(job, Job::Write { .. }) { 1 } else { 10 });
         let within = if hurried { self.dice.spread(100 * MICRO, SECOND) } else { PATIENT };
         let stall = if self.dice.percent(1) { self.dice.spread(10 * MICRO, SECOND) } else { 0 };

@@ -17,7 +17,7 @@ use crate::raft::Raft;
 use crate::report::{Check, Failure, Tally};
 use crate::server::Server;
 use crate::trace::Tracer;
-use crate::workload::Workload;
+use crate::workload::{Rush, Workload};
 
 pub enum Event {
     Arrival(SocketId),
@@ -29,6 +29,8 @@ pub enum Event {
     Drain(Host),
     /// A client begins a job.
     Job,
+    /// A client in a rush begins one.
+    Rush(Rush),
     /// A caller's thread goes on with this job.
     Caller(usize),
     RaftTick,
@@ -160,6 +162,7 @@ impl World {
             Event::Fault(host, fault) => self.inflict(host, fault),
             Event::Drain(host) => self.drain(host),
             Event::Job => self.next_job(),
+            Event::Rush(rush) => self.rush(rush),
             Event::Caller(job) => self.caller_goes_on(job),
             Event::RaftTick => self.raft_tick(),
             Event::Commit => self.commit(),

@@ -51,7 +51,7 @@ fn a_hurried_lookup_does_not_wait_for_an_owner_that_has_long_been_silent() {
     let refused_early = |pause_millis: u64| {
         let tally = assert_passes(10, |seed| {
             let mut plan = plan(seed);
-            (plan.setup.no_copies, plan.load.rate, plan.load.span) = (true, 2000, SECOND);
+            (plan.setup.tuning.no_copies, plan.load.rate, plan.load.span) = (true, 2000, SECOND);
             let pause = [(0, Who::Subject, Fault::Pause(pause_millis * MILLI))];
             plan.scenes = vec![at(300, Who::Owner, &pause)];
             plan
@@ -163,7 +163,7 @@ fn full_pools_that_once_stopped_for_good_heal() {
 fn away_and_lost(seed: u64) -> Plan {
     let mut plan = plan(seed);
     (plan.setup.servers, plan.setup.shards, plan.setup.first_buckets) = (4, 8, 200);
-    plan.setup.bulk_bytes_per_second = Some(1 << 20);
+    plan.setup.tuning.bulk_bytes_per_second = Some(1 << 20);
     (plan.load.keys, plan.load.delete_percent, plan.load.span) = (100, 20, 6 * SECOND);
     let lost = server(1 + seed as usize % 3);
     let acts = [(0, server(0), Fault::Pause(1500 * MILLI)), (400 * MILLI, lost, crash(6000))];
