@@ -125,15 +125,16 @@ pub struct Clock {
     pub wall_error_millis: i64,
 }
 
-const UNIT: u64 = 1024;
+const UNIT: u64 = 1000;
 
-/// The slowest rate is within 5% of the fastest.
-const MOST_DRIFT: u64 = 24;
+/// Linux lets a time daemon change a clock's rate by a tenth either way.
+const RATES: [u64; 2] = [900, 1100];
 
 impl Clock {
-    /// A drifting clock runs at one end of what the protocol allows.
+    /// Most drifting clocks run at one end of that range, which is hardest on a lease.
     pub fn new(dice: &mut Dice, drifts: bool) -> Self {
-        let rate = if drifts { dice.pick(&[UNIT - MOST_DRIFT, UNIT + MOST_DRIFT]) } else { UNIT };
+        let ([slow, fast], any) = (RATES, dice.between(RATES[0], RATES[1]));
+        let rate = if drifts { dice.pick(&[slow, slow, fast, fast, any]) } else { UNIT };
         Self { boot: dice.spread(SECOND, 100_000 * SECOND), rate, wall_error_millis: 0 }
     }
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::time::REQUEST_LIMIT;
+use hotshard_format::time::{LEAST_WRITE_TIME, Now, REQUEST_LIMIT};
 use hotshard_format::write::{self, Error, Outcome, Write};
-use hotshard_history::{Action, Condition, Expiry, History, Operation, Reply};
+use hotshard_history::{Action, Condition, Expiry, FINAL_AFTER, History, Operation, Reply};
 use hotshard_node::{Answer, Done, Job, Page, Phase, Ticket};
 use rustc_hash::FxHashSet;
 
@@ -42,7 +42,7 @@ struct Open {
     excused: bool,
     write: Option<(Vec<u8>, Action)>,
     /// Until the caller's thread has handed it to the node.
-    with_caller: Option<(Job, hotshard_format::time::Now)>,
+    with_caller: Option<(Job, Now)>,
 }
 
 pub struct Scan {
@@ -97,6 +97,15 @@ impl World {
         self.give_node(n, Input::Job(ticket, job, deadline));
     }
 
+    /// However short its deadline, a write has some time once its node takes it.
+    pub(crate) fn job_taken(&mut self, ticket: Ticket, now: Now) {
+        let open = self.ledger.jobs[ticket.0 as usize].as_mut();
+        if let Some(open) = open.filter(|open| open.write.is_some()) {
+            let least = self.clocks[open.node].when(now.moment + LEAST_WRITE_TIME);
+            open.deadline = open.deadline.max(least);
+        }
+    }
+
     pub(crate) fn job_ended(&mut self, ticket: Ticket, done: Done) {
         let Some(mut open) = self.ledger.jobs.get_mut(ticket.0 as usize).and_then(Option::take)
         else {
@@ -114,7 +123,8 @@ impl World {
                 if let Err(error) = result {
                     self.note_error(&open, ticket, error);
                 }
-                self.workload.write_ended(&key, result == Err(Error::Unknown));
+                self.workload
+                    .write_ended(&key, (result == Err(Error::Unknown)).then(|| self.now()));
                 let reply = reply(&action, result);
                 self.record(&open, &key, action, reply);
             }
@@ -178,8 +188,12 @@ impl World {
     }
 
     fn record(&mut self, open: &Open, key: &[u8], action: Action, reply: Reply) {
+        self.record_until(self.now(), open, key, action, reply);
+    }
+
+    fn record_until(&mut self, end: Nanos, open: &Open, key: &[u8], action: Action, reply: Reply) {
         self.tally.operations += 1;
-        let (client, call, end) = (open.node as u32, open.call, self.now());
+        let (client, call) = (open.node as u32, open.call);
         self.ledger.history.record(key, Operation { client, call, end, action, reply });
     }
 
@@ -226,8 +240,10 @@ impl World {
             self.ledger.open -= 1;
             self.ledger.errors += 1;
             if let Some((key, action)) = open.write.take() {
-                self.workload.write_ended(&key, true);
-                self.record(&open, &key, action, Reply::Unanswered);
+                let end = open.call + FINAL_AFTER;
+                self.tally.add("writes whose node died", 1);
+                self.workload.write_ended(&key, Some(end));
+                self.record_until(end, &open, &key, action, Reply::Unknown);
             }
         }
     }
@@ -276,7 +292,7 @@ pub fn action(write: &Write) -> Action {
 
 fn reply(action: &Action, result: Result<Outcome, Error>) -> Reply {
     match (action, result) {
-        (_, Err(Error::Unknown)) => Reply::Unanswered,
+        (_, Err(Error::Unknown)) => Reply::Unknown,
         (_, Err(Error::NotAnInteger)) => Reply::NotAnInteger,
         (_, Err(Error::Overflow)) => Reply::Overflow,
         (_, Err(_)) => Reply::Refused,

@@ -55,9 +55,20 @@ struct Key {
     /// What a read last found, for a conditional put to name.
     seen: Option<Vec<u8>>,
     open_writes: u32,
-    unknown_writes: u32,
-    /// Since when some write to it has been unacknowledged.
+    /// When each write whose outcome is unknown becomes final.
+    doubts: Vec<Nanos>,
+    /// Since when some write to it has not been final, if one is not.
     unsettled: Nanos,
+}
+
+impl Key {
+    fn pending_writes(&self, now: Nanos) -> u32 {
+        self.open_writes + self.doubts.iter().filter(|&&until| until >= now).count() as u32
+    }
+
+    fn horizon(&self, now: Nanos) -> Nanos {
+        if self.pending_writes(now) == 0 { now } else { self.unsettled }
+    }
 }
 
 impl Workload {
@@ -78,8 +89,8 @@ impl Workload {
 
     pub fn write_began(&mut self, name: &[u8], now: Nanos) {
         let key = &mut self.keys[self.places[name]];
+        key.unsettled = key.horizon(now);
         key.open_writes += 1;
-        key.unsettled = key.unsettled.min(now);
     }
 
     pub fn saw(&mut self, name: &[u8], value: Option<&[u8]>) {
@@ -88,19 +99,17 @@ impl Workload {
         }
     }
 
-    pub fn write_ended(&mut self, name: &[u8], unknown: bool) {
+    /// A write whose outcome is unknown comes with the time at which it is final.
+    pub fn write_ended(&mut self, name: &[u8], in_doubt_until: Option<Nanos>) {
         let key = &mut self.keys[self.places[name]];
         key.open_writes -= 1;
-        key.unknown_writes += u32::from(unknown);
-        if key.open_writes + key.unknown_writes == 0 {
-            key.unsettled = Nanos::MAX;
-        }
+        key.doubts.extend(in_doubt_until);
     }
 
     /// For each key, the earliest time whose value a scan that is called `now` may still show. A scan
-    /// shows every acknowledged write, but may lack one that only a lookup has seen.
+    /// shows every write that is final, but may lack one that only a lookup has seen.
     pub fn scan_horizons(&self, now: Nanos) -> BTreeMap<Vec<u8>, Nanos> {
-        self.keys.iter().map(|key| (key.name.clone(), key.unsettled.min(now))).collect()
+        self.keys.iter().map(|key| (key.name.clone(), key.horizon(now))).collect()
     }
 
     /// The least and the most keys that a count may find, if nothing changed since all were read.
@@ -201,7 +210,7 @@ impl Workload {
         let key = &self.keys[place];
         if dice.percent(write_percent)
             && key.open_writes < MOST_OPEN_WRITES
-            && key.open_writes + key.unknown_writes < MOST_DOUBTFUL_WRITES
+            && key.pending_writes(now) < MOST_DOUBTFUL_WRITES
         {
             let write = self.random_write(place, now, dice);
             return self.write(place, write);
@@ -224,8 +233,8 @@ impl World {
                 expiring: self.dice.percent(load.expiring_percent),
                 seen: None,
                 open_writes: 0,
-                unknown_writes: 0,
-                unsettled: Nanos::MAX,
+                doubts: Vec::new(),
+                unsettled: 0,
             });
         }
     }

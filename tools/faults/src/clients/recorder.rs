@@ -1,5 +1,6 @@
 //! One connection, and the log of all that went over it.
 
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::io::Write;
 use std::net::TcpStream;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use hotshard_history::{Action, Condition, History, Operation, Reply};
+use hotshard_history::{Action, Condition, FINAL_AFTER, History, Operation, Reply};
 use redis::{Parser, Value, cmd};
 
 use super::resp::{self, Fate};
@@ -71,12 +72,14 @@ pub struct Recorder {
     node: usize,
     kind: Kind,
     connection: Option<(TcpStream, Parser)>,
+    /// Whether the last connection was ended by its node, and not given up for its silence.
+    hung_up: bool,
     log: Log,
 }
 
 impl Recorder {
     pub fn new(site: Arc<Site>, id: u32, node: usize, kind: Kind) -> Self {
-        Self { site, id, node, kind, connection: None, log: Log::default() }
+        Self { site, id, node, kind, connection: None, hung_up: false, log: Log::default() }
     }
 
     pub fn finish(self) -> Log {
@@ -170,17 +173,20 @@ impl Recorder {
     fn write(&mut self, bytes: &[u8]) -> Option<u64> {
         self.connect();
         let call = self.site.now();
-        if self.connection.as_mut()?.0.write_all(bytes).is_err() {
-            self.connection = None;
+        if let Err(error) = self.connection.as_mut()?.0.write_all(bytes) {
+            self.lose_connection(matches!(error.kind(), BrokenPipe | ConnectionReset));
         }
         Some(call)
     }
 
     fn read(&mut self) -> Option<Value> {
         let (stream, parser) = self.connection.as_mut()?;
-        let value = parser.parse_value(stream).ok();
-        self.connection.take_if(|_| value.is_none());
-        value
+        let value = parser.parse_value(stream);
+        value.inspect_err(|error| self.lose_connection(error.is_connection_dropped())).ok()
+    }
+
+    fn lose_connection(&mut self, hung_up: bool) {
+        (self.connection, self.hung_up) = (None, hung_up);
     }
 
     fn record(
@@ -202,6 +208,9 @@ impl Recorder {
                 self.log.bytes_put += resp::size(value).unwrap_or(value.len()) as u64;
             }
             endings.push((reply.clone(), fate));
+            // Its node can have begun it as late as just before it hung up.
+            let end =
+                if fate == Fate::Unanswered && self.hung_up { end + FINAL_AFTER } else { end };
             let operation = Operation { client: self.id, call, end, action: action.clone(), reply };
             self.log.history.record(key.as_bytes(), operation);
         }
@@ -222,10 +231,11 @@ impl Recorder {
     }
 
     fn interpret(&mut self, key: &str, action: &Action, value: Option<Value>) -> (Reply, Fate) {
-        let Some(value) = value else { return (Reply::Unanswered, Fate::Unanswered) };
+        let silence = if self.hung_up { Reply::Unknown } else { Reply::Unanswered };
+        let Some(value) = value else { return (silence, Fate::Unanswered) };
         resp::reply(action, &value).unwrap_or_else(|| {
             self.complain(format_args!("answered {key} {action} with {value:?}"));
-            (Reply::Unanswered, Fate::Unknown)
+            (Reply::Unknown, Fate::Unknown)
         })
     }
 }

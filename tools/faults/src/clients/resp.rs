@@ -85,7 +85,7 @@ pub fn reply(action: &Action, value: &Value) -> Option<(Reply, Fate)> {
         return match error.code() {
             "TRYAGAIN" => Some((Reply::Refused, Fate::Refused)),
             "DATALOSS" => Some((Reply::Refused, Fate::DataLoss)),
-            "UNKNOWN" if *action != Action::Get => Some((Reply::Unanswered, Fate::Unknown)),
+            "UNKNOWN" if *action != Action::Get => Some((Reply::Unknown, Fate::Unknown)),
             "OOM" if !matches!(action, Action::Get | Action::Delete { .. }) => {
                 Some((Reply::Refused, Fate::OutOfMemory))
             }
