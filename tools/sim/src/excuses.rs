@@ -93,7 +93,7 @@ impl Excuses {
             Error::Unknown => beyond_promise || short && ever_crashed,
             Error::OutOfMemory => any(|trouble| trouble == Trouble::Short(Space::Full)),
             Error::NotAnInteger | Error::Overflow => true,
-            Error::DataLoss | Error::KeyTooLong | Error::ValueTooLong | Error::TooManyKeys => false,
+            _ => false,
         }
     }
 }

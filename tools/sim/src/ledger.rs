@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::time::{LEAST_WRITE_TIME, Now, REQUEST_LIMIT};
+use hotshard_format::time::{Now, REQUEST_LIMIT};
 use hotshard_format::write::{self, Error, Outcome, Write};
 use hotshard_history::{Action, Condition, Expiry, FINAL_AFTER, History, Operation, Reply};
 use hotshard_node::{Answer, Done, Job, Page, Phase, Ticket};
@@ -95,15 +95,6 @@ impl World {
             }
         }
         self.give_node(n, Input::Job(ticket, job, deadline));
-    }
-
-    /// However short its deadline, a write has some time once its node takes it.
-    pub(crate) fn job_taken(&mut self, ticket: Ticket, now: Now) {
-        let open = self.ledger.jobs[ticket.0 as usize].as_mut();
-        if let Some(open) = open.filter(|open| open.write.is_some()) {
-            let least = self.clocks[open.node].when(now.moment + LEAST_WRITE_TIME);
-            open.deadline = open.deadline.max(least);
-        }
     }
 
     pub(crate) fn job_ended(&mut self, ticket: Ticket, done: Done) {
@@ -287,6 +278,8 @@ pub fn action(write: &Write) -> Action {
         Write::Spend(amount) => Action::Spend(*amount),
         Write::Expire { expiry: life, .. } => Action::Expire(expiry(life)),
         Write::Inspect => Action::Get,
+        #[allow(unreachable_patterns)]
+        _ => unreachable!("no client sends {write:?}"),
     }
 }
 

@@ -174,10 +174,7 @@ impl World {
 
     fn feed(&mut self, process: &mut NodeProcess, input: Input, now: Now) {
         let (socket, packet) = match input {
-            Input::Job(ticket, job, by) => {
-                self.job_taken(ticket, now);
-                return process.node.submit(ticket, job, by, now);
-            }
+            Input::Job(ticket, job, by) => return process.node.submit(ticket, job, by, now),
             Input::Leave => return process.node.leave(),
             Input::Packet(socket, packet) => (socket, packet),
         };

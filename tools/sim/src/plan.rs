@@ -72,6 +72,8 @@ pub struct Load {
     /// Jobs a second, apart from bursts.
     pub rate: u64,
     pub write_percent: u64,
+    /// The share of writes with a short deadline, which a short fault can leave unknown.
+    pub hurried_percent: u64,
     pub delete_percent: u64,
     pub expiring_percent: u64,
     /// One job in this many begins a scan of all keys.

@@ -210,7 +210,7 @@ fn load(theme: Theme, setup: &Setup, dice: &mut Dice) -> Load {
         _ => dice.spread(4, 300),
     } as usize;
     Load {
-        span: dice.between(1500 * MILLI, 4 * SECOND),
+        span: dice.between(1500 * MILLI, if theme == Theme::Large { 2 } else { 4 } * SECOND),
         keys,
         hot_keys: dice.spread(1, 4) as usize,
         collision: dice.percent(20),
@@ -221,6 +221,7 @@ fn load(theme: Theme, setup: &Setup, dice: &mut Dice) -> Load {
         },
         rate: if theme == Theme::Large { dice.spread(1000, 3000) } else { dice.spread(100, 600) },
         write_percent: dice.pick(&[10, 30, 50, 70]),
+        hurried_percent: dice.pick(&[1, 1, 10, 50]),
         delete_percent: dice.pick(&[0, 5, 10, 40]),
         expiring_percent: dice.pick(&[0, 0, 10, 50]),
         scan_every: dice.percent(30).then(|| dice.pick(&[10, 150, 150])),

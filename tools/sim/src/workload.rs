@@ -300,8 +300,14 @@ impl World {
     }
 
     fn call_as_client(&mut self, n: usize, job: Job) {
-        let hurried = self.dice.percent(if matches!(job, Job::Write { .. }) { 1 } else { 10 });
-        let within = if hurried { self.dice.spread(100 * MICRO, SECOND) } else { PATIENT };
+        // The library gives a write at least 500 ms, but a node must be safe with any deadline.
+        let within = match job {
+            Job::Write { .. } if self.dice.percent(self.workload.load.hurried_percent) => {
+                self.dice.between(150 * MILLI, 700 * MILLI)
+            }
+            Job::Lookups(_) if self.dice.percent(10) => self.dice.spread(100 * MICRO, SECOND),
+            _ => PATIENT,
+        };
         let stall = if self.dice.percent(1) { self.dice.spread(10 * MICRO, SECOND) } else { 0 };
         self.call(n, job, within, stall);
     }

@@ -1,5 +1,6 @@
 //! With any one safety rule switched off, some run must fail, and pass with the rule in force.
 
+use hotshard_control::Policy;
 use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
@@ -17,8 +18,16 @@ fn assert_caught(rule: Rule, script: impl Fn(u64) -> Plan) {
     assert_eq!(run(&script(seed), false).failure, None, "run {seed} fails with {rule:?} too");
 }
 
+fn print_catch_rate(rule: Rule, script: impl Fn(u64) -> Plan + Sync) {
+    let Findings { seeds, failures, .. } = search(0..300, 8, 30, |seed| {
+        switch_off(Some(rule));
+        run(&script(seed), false)
+    });
+    println!("{rule:?}: {} of {seeds}", failures.len());
+}
+
 /// The random plans of one theme.
-fn themed(theme: Theme) -> impl Fn(u64) -> Plan {
+fn themed(theme: Theme) -> impl Fn(u64) -> Plan + Sync {
     move |seed| Plan::themed(theme, seed)
 }
 
@@ -50,6 +59,38 @@ fn late_replay(seed: u64) -> Plan {
     plan
 }
 
+/// Few keys, and writes whose deadlines pass before a silent host is given up.
+fn hurried(seed: u64, policy: Policy, victim: Who, fault: Fault) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.policy, plan.setup.tuning.no_copies) = (policy, true);
+    (plan.load.keys, plan.load.rate, plan.load.span) = (12, 600, SECOND);
+    (plan.load.write_percent, plan.load.hurried_percent) = (20, 100);
+    plan.scenes = vec![at(300, Who::Owner, &[(0, victim, fault)])];
+    plan
+}
+
+/// One origin's writes reach their steward after their deadlines.
+fn late_writes(seed: u64) -> Plan {
+    let hold = Fault::Hold { others: Hosts::NODES, way: Way::Out, span: 400 * MILLI };
+    hurried(seed, Policy::Static, Who::AnyNode, hold)
+}
+
+/// A steward's appends are held up past the deadlines of their writes, while reads go on.
+fn late_appends(policy: Policy) -> impl Fn(u64) -> Plan + Sync {
+    let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::Out, span: 450 * MILLI };
+    move |seed| hurried(seed, policy, Who::Subject, hold)
+}
+
+/// An origin hears that it is evicted while its writes are still on their way.
+fn evicted_with_writes_out(seed: u64) -> Plan {
+    let mut plan =
+        hurried(seed, Policy::Static, Who::AnyNode, cut(Hosts::COORDINATORS, Way::Out, 900));
+    let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::Out, span: 250 * MILLI };
+    plan.scenes.push(at(650 + seed % 20 * 10, Who::Owner, &[(0, Who::Subject, hold)]));
+    plan.load.hurried_percent = 0;
+    plan
+}
+
 macro_rules! rules {
     ($($test:ident: $rule:ident, $script:expr;)*) => {
         $(#[test]
@@ -57,8 +98,15 @@ macro_rules! rules {
             assert_caught(Rule::$rule, $script);
         })*
 
+        /// A script that fails in under 2% of its runs needs to be made sharper.
+        #[test]
+        #[ignore = "a measurement: prints how many runs fail without each rule"]
+        fn catch_rates() {
+            $(print_catch_rate(Rule::$rule, $script);)*
+        }
+
         /// Stops compiling when a rule has no test.
-        const _: fn(Rule) = |rule| match rule { $(Rule::$rule)|* | Rule::WriteLimit | Rule::AwaitOverdue | Rule::DirectLease | Rule::WithholdLease | Rule::UnknownAtDeadline => {} };
+        const _: fn(Rule) = |rule| match rule { $(Rule::$rule)|* => {} };
     };
 }
 
@@ -86,4 +134,9 @@ rules! {
     keep_log: KeepLog, themed(Theme::Away);
     catch_up_with_tails: CatchUpWithTails, themed(Theme::Away);
     hold_after_catch_up: HoldAfterCatchUp, themed(Theme::Away);
+    write_limit: WriteLimit, late_writes;
+    await_overdue: AwaitOverdue, late_appends(Policy::Static);
+    direct_lease: DirectLease, late_appends(Policy::Pooled);
+    withhold_lease: WithholdLease, late_appends(Policy::Pooled);
+    unknown_at_deadline: UnknownAtDeadline, evicted_with_writes_out;
 }

@@ -40,6 +40,7 @@ pub fn plan(seed: u64) -> Plan {
         most_value_bytes: 200,
         rate: 300,
         write_percent: 50,
+        hurried_percent: 1,
         delete_percent: 0,
         expiring_percent: 0,
         scan_every: None,
