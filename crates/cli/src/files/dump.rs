@@ -18,7 +18,7 @@ use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Expiry;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Row, Rows};
+use super::{Notes, Row, Rows};
 
 pub const MAGIC: &[u8; 14] = b"hotshard dump\n";
 const VERSION: u16 = 1;
@@ -120,7 +120,7 @@ impl<R: Read> Reader<R> {
             let more = self.input.read(&mut [0]).context("cannot read")?;
             ensure!(
                 more == 0,
-                "the dump is damaged: it goes on after its end, at byte {}",
+                "the dump goes on after its end, at byte {}; if dumps were joined, load each by itself",
                 self.offset
             );
         }
@@ -129,7 +129,7 @@ impl<R: Read> Reader<R> {
 }
 
 impl<R: Read> Rows for Reader<R> {
-    fn next_row(&mut self) -> Result<Option<Row<'_>>> {
+    fn next_row(&mut self, _: &mut Notes) -> Result<Option<Row<'_>>> {
         if self.taken == self.block.len() && !self.next_block()? {
             return Ok(None);
         }

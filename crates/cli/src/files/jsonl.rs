@@ -8,7 +8,8 @@ use memchr::memchr;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::{EXPIRES, MAX_ROW_BYTES, Row, Rows, TTL, expiry};
+use super::expiry::{self, EXPIRES, TTL};
+use super::{JOINT, MAX_ROW_BYTES, Notes, Row, Rows, quoted};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with a key and a value")]
@@ -25,16 +26,17 @@ pub struct Reader<R> {
     input: R,
     line: Vec<u8>,
     number: u64,
+    as_written: bool,
 }
 
 impl<R: BufRead> Reader<R> {
-    pub fn new(input: R) -> Self {
-        Self { input, line: Vec::new(), number: 0 }
+    pub fn new(input: R, as_written: bool) -> Self {
+        Self { input, line: Vec::new(), number: 0, as_written }
     }
 }
 
 impl<R: BufRead> Rows for Reader<R> {
-    fn next_row(&mut self) -> Result<Option<Row<'_>>> {
+    fn next_row(&mut self, notes: &mut Notes) -> Result<Option<Row<'_>>> {
         loop {
             self.line.clear();
             self.number += 1;
@@ -42,8 +44,12 @@ impl<R: BufRead> Rows for Reader<R> {
             if input.read_until(b'\n', &mut self.line).context("cannot read")? == 0 {
                 return Ok(None);
             }
+            while self.line.starts_with(JOINT.as_bytes()) {
+                self.line.drain(..JOINT.len());
+            }
             if !self.line.trim_ascii().is_empty() {
                 return parse(&self.line)
+                    .and_then(|row| row.screened(self.number, self.as_written, notes))
                     .map(Some)
                     .with_context(|| format!("line {}", self.number));
             }
@@ -58,18 +64,19 @@ fn parse(line: &[u8]) -> Result<Row<'_>> {
         !line.starts_with('['),
         "this is a JSON array; `jq -c '.[]'` turns one into JSON Lines"
     );
-    ensure!(line.starts_with('{'), "expected one JSON object on each line");
-    let line: Line = serde_json::from_str(line).map_err(|error| match line.contains('\r') {
-        true => anyhow!("lines must end with LF or CRLF, not with CR alone"),
-        false => without_line(error),
-    })?;
+    ensure!(
+        line.starts_with('{'),
+        "expected one JSON object on each line, but found {}",
+        quoted(line.as_bytes())
+    );
+    let line: Line = serde_json::from_str(line).map_err(|error| explain(line, error))?;
     if line.key.get().starts_with(['{', '[']) {
         bail!("the key must be a string or a number");
     }
     let optional =
         |name, json: Option<_>| json.map_or(Ok(Cow::default()), |json| bytes(name, json));
     let expiry =
-        expiry(&optional(TTL, line.ttl_seconds)?, &optional(EXPIRES, line.expires_at_ms)?)?;
+        expiry::parse(&optional(TTL, line.ttl_seconds)?, &optional(EXPIRES, line.expires_at_ms)?)?;
     Row::new(bytes("key", line.key)?, bytes("value", line.value)?, expiry)
 }
 
@@ -84,6 +91,26 @@ fn bytes<'a>(field: &str, json: &'a RawValue) -> Result<Cow<'a, [u8]>> {
             Ok(serde_json::from_str::<String>(string).map_err(without_line)?.into_bytes().into())
         }
         other => Ok(other.as_bytes().into()),
+    }
+}
+
+/// Names the usual reasons why a line that begins an object is not one.
+fn explain(line: &str, error: serde_json::Error) -> anyhow::Error {
+    let is_followed = || {
+        let first = serde_json::Deserializer::from_str(line).into_iter::<&RawValue>().next();
+        error.is_syntax() && matches!(first, Some(Ok(_)))
+    };
+    if line.contains('\r') {
+        anyhow!("lines must end with LF or CRLF, not with CR alone")
+    } else if error.is_eof() {
+        anyhow!(
+            "the object does not end on this line. The file is cut short, or its objects span \
+             lines, which `jq -c .` mends"
+        )
+    } else if is_followed() {
+        anyhow!("there is more after the object, as when a joined file lacks its last line break")
+    } else {
+        without_line(error)
     }
 }
 

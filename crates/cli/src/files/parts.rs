@@ -9,16 +9,15 @@ use std::thread;
 use anyhow::Result;
 use indicatif::ProgressBar;
 
-use super::{BUFFER_BYTES, MAX_ROW_BYTES, Rows, jsonl, text};
+use super::{BUFFER_BYTES, MAX_ROW_BYTES, Notes, Rows, jsonl, text};
 
-/// Whether every line is a valid row in UTF-8 with an ordinary key. If not, reading the file in order
-/// tells why.
-pub fn are_valid_jsonl(path: &Path, parts: u64, bar: &ProgressBar) -> bool {
+/// Whether every line is a valid row in UTF-8. If not, reading the file in order tells why.
+pub fn are_valid_jsonl(path: &Path, parts: u64, as_written: bool, bar: &ProgressBar) -> bool {
     let Ok(cuts) = cuts(path, parts) else { return false };
     thread::scope(|scope| {
         let start = |cut: &[u64]| {
             let (from, to) = (cut[0], cut[1]);
-            scope.spawn(move || check(path, from, to, bar))
+            scope.spawn(move || check(path, from, to, as_written, bar))
         };
         let threads: Vec<_> = cuts.windows(2).map(start).collect();
         threads.into_iter().all(|thread| matches!(thread.join(), Ok(Ok(()))))
@@ -40,7 +39,7 @@ fn cuts(path: &Path, parts: u64) -> Result<Vec<u64>> {
     Ok(cuts)
 }
 
-fn check(path: &Path, from: u64, to: u64, bar: &ProgressBar) -> Result<()> {
+fn check(path: &Path, from: u64, to: u64, as_written: bool, bar: &ProgressBar) -> Result<()> {
     let mut file = File::open(path)?;
     file.seek(SeekFrom::Start(from))?;
     let part = bar.wrap_read(file.take(to.saturating_sub(from)));
@@ -48,9 +47,7 @@ fn check(path: &Path, from: u64, to: u64, bar: &ProgressBar) -> Result<()> {
         0 => Box::new(text(part)),
         _ => Box::new(BufReader::with_capacity(BUFFER_BYTES, part)),
     };
-    let mut rows = jsonl::Reader::new(input);
-    while let Some(row) = rows.next_row()? {
-        anyhow::ensure!(!row.has_odd_key(), "a key calls for a note");
-    }
+    let (mut rows, mut notes) = (jsonl::Reader::new(input, as_written), Notes::default());
+    while rows.next_row(&mut notes)?.is_some() {}
     Ok(())
 }

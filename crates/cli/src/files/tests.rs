@@ -1,4 +1,5 @@
 use clap::Parser;
+use hotshard_format::time::UnixMillis;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -7,20 +8,19 @@ use super::*;
 #[derive(Parser)]
 struct Flags {
     #[command(flatten)]
-    csv: CsvOptions,
+    options: Options,
 }
 
 /// Reads `content` as `load` would, given a file name and flags.
 fn read(line: &str, content: impl AsRef<[u8]>) -> Result<Vec<Row<'static>>, String> {
+    read_noting(line, content.as_ref(), &mut Notes::default()).map_err(|error| format!("{error:#}"))
+}
+
+fn read_noting(line: &str, content: &[u8], notes: &mut Notes) -> Result<Vec<Row<'static>>> {
     let name = Path::new(line.split(' ').next().unwrap());
-    let flags = Flags::parse_from(line.split(' '));
-    let all = || {
-        let mut rows = open(content.as_ref(), name, None, &flags.csv)?;
-        let own = |it: Row| row(&it.key, &it.value, it.expiry);
-        std::iter::from_fn(|| rows.next_row().map(|it| it.map(own)).transpose())
-            .collect::<Result<_>>()
-    };
-    all().map_err(|error| format!("{error:#}"))
+    let mut rows = open(content, name, &Flags::parse_from(line.split(' ')).options, notes)?;
+    let own = |it: Row| row(&it.key, &it.value, it.expiry);
+    std::iter::from_fn(|| rows.next_row(notes).map(|it| it.map(own)).transpose()).collect()
 }
 
 fn row(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, expiry: Expiry) -> Row<'static> {
@@ -62,6 +62,14 @@ fn files_as_people_save_them_read_like_a_clean_one() {
         ("a.csv --no-header", clean.replace("key,value\n", "").into()),
         ("a.jsonl", json.into()),
         ("a.JSONL", format!("\u{feff}{}\r\n", json.replace('\n', "\r\n \r\n")).into()),
+        ("-", json.into()),
+        ("- --no-header", format!("\u{feff}{json}").into()),
+        ("a.jsonl", format!("\u{feff}{}", json.replace('\n', "\n\u{feff}")).into()),
+        ("a.csv", clean.replace("\né", "\nkey,value\né").into()),
+        ("a.csv", clean.replace("\né", "\r\n\u{feff}\"Key\",\"Value\"\r\né").into()),
+        ("a.csv --no-header", clean.replace("\né", "\n\u{feff}é").into()),
+        ("a.csv", clean.replace("value\n", "value\n---,-----\n").into()),
+        ("a.csv", "key,value,ttl_seconds\na,\"1,5\",\\N\né,say \"hi\",-1\n".into()),
         ("any-name", dump_of(&expected)),
     ];
     for (line, content) in files {
@@ -116,6 +124,26 @@ fn a_bad_file_is_reported_with_its_line_and_cause() {
         ("a.jsonl", b"# budgets\n", "line 1: expected one JSON object"),
         ("a.jsonl", b"{\"key\":1,\"value\":1}\r{}", "line 1: lines must end with LF"),
         ("a.jsonl", b"{\"key\":1,\"value\":NaN}", "line 1: it is not valid JSON"),
+        ("a.jsonl", b"{\"key\":1,\"value\":1}{\"key\":2}", "line 1: there is more after"),
+        ("-", b"{\n  \"key\": 1,\n  \"value\": 1\n}", "line 1: the object does not end"),
+        ("-", b"[{\"key\":1,\"value\":1}]", "line 1: this is a JSON array"),
+        ("-", b"{\"key\":4.2e+15,\"value\":1}", "line 1: the key \"4.2e+15\" is a number that"),
+        ("a.csv", b"key,value\n4.20001E+15,a\n", "line 2: the key \"4.20001E+15\" is a number"),
+        ("a.csv", b"key;value\nuser:4,2E+15;a\n", "line 2: the key \"user:4,2E+15\" is a number"),
+        ("a.csv", b"key,value\n#N/A,1\n", "line 2: the key \"#N/A\" is what an export"),
+        ("a.csv", b"key,value\n=\"007\",1\n", "line 2: the key \"=\\\"007\\\"\" is a spreadsheet"),
+        ("a.csv", b"key,value\na,1\nvalue,key\n2,b\n", "line 3: this is a header unlike"),
+        ("a.csv", b"key,value\na,1\nkey, value\nb, 2\n", "line 3: this is a header unlike"),
+        ("a.csv", b"key,value,ttl_seconds\nkey,value,expires_at_ms\n", "line 2: this is a header"),
+        ("a.csv", b"key,value,TTL\na,1,60\n", "line 1: the column \"TTL\" is not read"),
+        ("a.csv", b"key,value,ttl_seconds\na,1,1800000000\n", "line 2: ttl_seconds is 1800000000,"),
+        ("a.csv", b"key,value,ttl_seconds\na,1200,60\nb,12", "line 3: the file seems cut short"),
+        ("-", b"*3\r\n$3\r\nSET\r\n$1\r\na\r\n$1\r\n1\r\n", "these are Redis commands"),
+        ("a.csv --format csv", b"\x1f\x8b\x08\0", "this is a gzip file"),
+        ("a.dump", b"\x28\xb5\x2f\xfd\x04", "this is a zstd file"),
+        ("- --no-header", b"PAR1\x15\x04,\x15", "this is a Parquet file"),
+        ("a.rdb", b"REDIS0011\xfa\tredis-ver", "this is a Redis or Valkey RDB file"),
+        ("a.xlsx", b"PK\x03\x04\x14\0", "this is an xlsx"),
         ("a.dump", b"hotshard dump\n\x02\0", "the dump has version 2"),
     ];
     for (line, content, expected) in files {
@@ -129,7 +157,7 @@ fn a_check_in_parts_finds_a_fault_on_any_line() {
     let valid = |lines: &[String], parts| {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, format!("\u{feff}{}", lines.join("\r\n"))).unwrap();
-        parts::are_valid_jsonl(file.path(), parts, &indicatif::ProgressBar::hidden())
+        parts::are_valid_jsonl(file.path(), parts, false, &indicatif::ProgressBar::hidden())
     };
     let line = |n: usize| format!(r#"{{"key": {n}, "value": "{}"}}"#, "é".repeat(n * n));
     let lines: Vec<String> = (0..12).map(line).collect();
@@ -144,10 +172,55 @@ fn a_check_in_parts_finds_a_fault_on_any_line() {
 }
 
 #[test]
-fn keys_with_something_that_does_not_show_are_picked_out() {
-    let odd = |key: &str| row(key, "", Expiry::Never).has_odd_key();
-    assert!([" a", "a ", "a\0", "\x1b[32ma"].into_iter().all(odd));
-    assert!(!["a b", "é"].into_iter().any(odd));
+fn an_expiry_in_another_unit_is_refused_with_that_unit() {
+    let load = |at: u64| read("a.csv", format!("key,value,expires_at_ms\na,1,{at}\n"));
+    let seconds = 1_800_000_000;
+    for (factor, unit) in [(1, " seconds"), (1_000_000, "microseconds"), (1_000_000_000, "nano")] {
+        let error = load(seconds * factor).unwrap_err();
+        assert!(error.contains(unit), "{error}");
+    }
+    let end_of_9999 = UnixMillis(253_402_300_799_999);
+    assert_eq!(load(end_of_9999.0), Ok(vec![row("a", "1", Expiry::At(end_of_9999))]));
+}
+
+#[test]
+fn keys_that_only_resemble_mistakes_are_stored_without_a_word() {
+    let keys =
+        ["PAR1", "{user}:1", "4e15", "12e45678", "1.5", "v1.2e3", "aX4E+15", "key", "-", "ｋ"];
+    for key in keys {
+        let mut notes = Notes::default();
+        let rows = read_noting("- --no-header", format!("{key},-\n").as_bytes(), &mut notes);
+        assert_eq!((rows.unwrap(), notes.into_all()), (vec![row(key, "-", Expiry::Never)], vec![]));
+    }
+}
+
+#[test]
+fn as_written_stores_what_looks_like_a_mistake() {
+    let rows = read("a.csv --as-written", "key,value,ttl\n4.2E+15,a,1\nkey,value,ttl\n");
+    let expected = [("4.2E+15", "a"), ("key", "value")];
+    assert_eq!(rows.unwrap(), expected.map(|(key, value)| row(key, value, Expiry::Never)));
+}
+
+#[test]
+fn the_first_doubtful_row_of_each_kind_gets_a_note() {
+    let hidden = [" a", "a ", "a\0", "\x1b[32ma", "a\u{a0}", "a\u{200b}b", "e\u{301}"];
+    let others = [
+        ("Total,5", "row of totals"),
+        ("a,\\N", "missing one"),
+        ("a,2.5E+11", "rounded"),
+        ("key,value", "is a header"),
+        ("a,250000.0", "plain digits"),
+        ("a,\"1,250,000\"", "plain digits"),
+        ("a,250\u{a0}000", "plain digits"),
+        ("17.0,a", "an id that was formatted"),
+    ];
+    let hidden = hidden.map(|key| (format!("{key},1"), "hidden character"));
+    for (line, remark) in hidden.into_iter().chain(others.map(|(it, why)| (it.into(), why))) {
+        let (file, mut notes) = (format!("key,value\né b,1\n{line}\n{line}\n"), Notes::default());
+        read_noting("a.csv", file.as_bytes(), &mut notes).unwrap();
+        let [note] = &notes.into_all()[..] else { panic!("{line:?} should get one note") };
+        assert!(note.starts_with("line 3") && note.contains(remark), "{note}");
+    }
 }
 
 #[test]

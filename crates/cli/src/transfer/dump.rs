@@ -1,5 +1,6 @@
 //! `hotshard dump`: copies every key of a live cluster into a file.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, IsTerminal, Read, Write};
 use std::path::{self, Path, PathBuf};
@@ -16,7 +17,9 @@ use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
 use tempfile::NamedTempFile;
 
-use super::{Membership, PAUSE, Totals, allow_retry, flush_and_wait, join_all};
+use super::census::{Census, Counts, Fate};
+use super::summary::Summary;
+use super::{Membership, PAUSE, Progress, allow_retry, flush_and_wait, join_all};
 use super::{pipeline, progress_bar};
 use crate::files::dump::{MAGIC, Writer};
 use crate::output::{Output, note};
@@ -31,6 +34,9 @@ const QUEUED_PAGES: usize = 16;
 pub struct Args {
     /// The file to write; - for standard output. An earlier dump is replaced only by a whole one
     file: PathBuf,
+    /// Save only the keys that begin with this. Can be given several times
+    #[arg(long, value_name = "TEXT")]
+    prefix: Vec<OsString>,
     #[command(flatten)]
     membership: Membership,
     #[command(flatten)]
@@ -38,19 +44,17 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let start = Instant::now();
     if args.file == Path::new("-") {
         ensure!(!io::stdout().is_terminal(), "a dump is binary; name a file or use a pipe");
         ensure!(!args.output.json, "--json needs standard output, so the dump must go to a file");
-        let mut totals = dump(&args.membership, io::stdout().lock())?;
-        totals.set_time(start.elapsed());
-        note(totals.sentence("Dumped"));
+        note(dump(&args, io::stdout().lock())?.of_dump());
         return Ok(());
     }
-    let mut totals = replace(&args.file, |file| dump(&args.membership, file))
-        .with_context(|| format!("{} was not written", args.file.display()))?;
-    totals.set_time(start.elapsed());
-    args.output.report(&totals, totals.sentence("Dumped"))
+    let start = Instant::now();
+    let summary = replace(&args.file, |file| dump(&args, file))
+        .with_context(|| format!("{} was not written", args.file.display()))?
+        .timed(start.elapsed());
+    args.output.report(&summary, summary.of_dump())
 }
 
 /// Puts a new file at `path` once `write` has succeeded and it is on disk.
@@ -72,24 +76,27 @@ fn replace<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> Result<T> 
     Ok(written)
 }
 
-fn dump(membership: &Membership, output: impl Write) -> Result<Totals> {
-    let stop = Stop::on_signal()?;
-    let guests = membership.join()?;
+fn dump(args: &Args, output: impl Write) -> Result<Summary> {
+    let (start, stop) = (Instant::now(), Stop::on_signal()?);
+    let guests = args.membership.join()?;
     let shards = Shards { count: guests.0[0].status().shards, next: AtomicU32::new(0) };
     let bar = progress_bar("dumping", Some(shards.count.into()))?;
     let mut writer = Writer::new(output)?;
-    let totals = thread::scope(|scope| {
+    let (progress, counts) = thread::scope(|scope| {
         let (sender, pages) = mpsc::sync_channel(QUEUED_PAGES);
         let (shards, bar) = (&shards, &bar);
-        let start = |(store, sender)| scope.spawn(move || scan(store, shards, &sender, bar));
+        let start = |(store, sender)| {
+            let sieve = Sieve { prefixes: &args.prefix, census: Census::new(guests.0.len()) };
+            scope.spawn(move || scan(store, shards, sieve, &sender, bar))
+        };
         let senders = std::iter::repeat_n(sender, guests.0.len());
         let streams = guests.0.iter().zip(senders).map(start).collect();
         let written = write_pages(pages, &mut writer, bar, &stop);
         let scanned = join_all(streams);
-        written.and_then(|totals| scanned.map(|()| totals))
+        written.and_then(|progress| Ok((progress, scanned?)))
     })?;
     writer.finish()?;
-    Ok(totals)
+    Ok(Summary::new(progress, counts).timed(start.elapsed()))
 }
 
 fn write_pages(
@@ -97,17 +104,34 @@ fn write_pages(
     writer: &mut Writer<impl Write>,
     bar: &ProgressBar,
     stop: &Stop,
-) -> Result<Totals> {
-    let mut totals = Totals::default();
+) -> Result<Progress> {
+    let mut progress = Progress::default();
     for page in pages {
         ensure!(!stop.is_requested(), "interrupted");
-        for Entry { key, value, expires } in page? {
+        for Entry { key, value, expires, .. } in page? {
             writer.add(&key, &value, expires)?;
-            totals.add(&key, &value);
+            progress.add(&key, &value);
         }
-        totals.show(bar);
+        progress.show(bar);
     }
-    Ok(totals)
+    Ok(progress)
+}
+
+/// Picks the keys that are to be saved, and counts them.
+struct Sieve<'a> {
+    prefixes: &'a [OsString],
+    census: Census,
+}
+
+impl Sieve<'_> {
+    fn pass(&mut self, mut entries: Vec<Entry>) -> Vec<Entry> {
+        if !self.prefixes.is_empty() {
+            let prefixes = self.prefixes.iter().map(|prefix| prefix.as_encoded_bytes());
+            entries.retain(|entry| prefixes.clone().any(|prefix| entry.key.starts_with(prefix)));
+        }
+        entries.iter().for_each(|entry| self.census.add(Census::hash(&entry.key), Fate::Stored));
+        entries
+    }
 }
 
 /// Hands each shard to one stream.
@@ -127,9 +151,10 @@ impl Shards {
 fn scan(
     store: &Store,
     shards: &Shards,
+    mut sieve: Sieve,
     pages: &SyncSender<Result<Vec<Entry>>>,
     bar: &ProgressBar,
-) -> Result<()> {
+) -> Result<Counts> {
     let mut pipeline = pipeline(store);
     // By cursor, which is also the request's token: since when that page has been failing.
     let mut asked = FxHashMap::<u64, Option<Instant>>::default();
@@ -148,7 +173,7 @@ fn scan(
             asked.insert(cursor, failing_since);
         }
         if asked.is_empty() {
-            return Ok(());
+            return Ok(sieve.census.counts());
         }
         flush_and_wait(&mut pipeline);
         pipeline.drain(&mut results);
@@ -173,7 +198,10 @@ fn scan(
                         .with_context(|| format!("cannot read shard {shard}"))
                 }
             };
-            pages.send(entries).ok().context("the dump has stopped")?;
+            pages
+                .send(entries.map(|entries| sieve.pass(entries)))
+                .ok()
+                .context("the dump has stopped")?;
         }
     }
 }

@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use hotshard_client::Expiry;
 use indicatif::ProgressBar;
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::census::{Census, Fate};
+use super::summary::Summary;
 use super::writer::{self, Batch};
-use super::{Membership, Totals, join_all, progress_bar};
-use crate::files::{self, CsvOptions, Format, Row, Rows};
+use super::{Membership, Progress, join_all, progress_bar};
+use crate::files::{self, Format, Notes, Row, Rows, quoted};
 use crate::output::{Output, note};
 use crate::signals::Stop;
 
@@ -25,16 +26,15 @@ const QUEUED_BATCHES: usize = 16;
 const PACE_STEPS: u64 = 1000;
 const ROWS_BETWEEN_UPDATES: u64 = 4096;
 const CHECK_THREADS: usize = 8;
-const PREVIEW_ROWS: usize = 10;
-const PREVIEW_BYTES: usize = 100;
+const PREVIEW_ROWS: u64 = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A CSV file, a JSON Lines file or a dump; - for standard input
     file: PathBuf,
-    /// The file's format [default: dump if it starts like one, jsonl if named so, else csv]
+    /// Leave keys that exist as they are, so that a restore overwrites no live write
     #[arg(long)]
-    format: Option<Format>,
+    if_absent: bool,
     /// Only check the file and show its first rows. Needs no cluster
     #[arg(long)]
     dry_run: bool,
@@ -49,14 +49,15 @@ pub struct Args {
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
-    csv: CsvOptions,
+    reading: files::Options,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let (start, name) = (Instant::now(), args.file.display());
     if args.dry_run {
-        let (totals, preview) = check(&args).with_context(|| name.to_string())?;
-        return args.output.report(&totals, format!("{preview}{} rows, all valid.", totals.keys));
+        let (summary, preview) = dry_run(&args).with_context(|| name.to_string())?;
+        let summary = summary.timed(start.elapsed());
+        return args.output.report(&summary, preview + &summary.of_check(args.if_absent));
     }
     // A missing cluster should not come to light only after a long check.
     args.membership.target.access()?;
@@ -64,9 +65,8 @@ pub fn run(args: Args) -> Result<()> {
     if checked && !passes_quick_check(&args) {
         check(&args).with_context(|| format!("nothing was loaded: {name}"))?;
     }
-    let mut totals = load(&args, checked)?;
-    totals.set_time(start.elapsed());
-    args.output.report(&totals, totals.sentence("Loaded"))
+    let summary = load(&args)?.timed(start.elapsed());
+    args.output.report(&summary, summary.of_load(args.if_absent))
 }
 
 /// A pipe can be read only once.
@@ -75,57 +75,77 @@ fn is_stream(path: &Path) -> bool {
 }
 
 fn passes_quick_check(args: &Args) -> bool {
-    let format = args.format.unwrap_or_else(|| Format::named_by(&args.file));
+    let format = args.reading.format.unwrap_or_else(|| Format::named_by(&args.file));
     let length = args.file.metadata().map_or(0, |metadata| metadata.len());
     let threads = thread::available_parallelism().map_or(1, usize::from).min(CHECK_THREADS);
     format == Format::Jsonl
         && length > 0
-        && progress_bar("checking", Some(length))
-            .is_ok_and(|bar| files::parts::are_valid_jsonl(&args.file, threads as u64, &bar))
+        && progress_bar("checking", Some(length)).is_ok_and(|bar| {
+            files::parts::are_valid_jsonl(&args.file, threads as u64, args.reading.as_written, &bar)
+        })
 }
 
-fn open(args: &Args, verb: &'static str) -> Result<(Box<dyn Rows>, ProgressBar)> {
-    let (input, length): (Box<dyn Read>, _) = if args.file == Path::new("-") {
-        (Box::new(io::stdin()), None)
-    } else {
-        let file = File::open(&args.file)?;
-        let metadata = file.metadata()?;
-        (Box::new(file), metadata.is_file().then_some(metadata.len()))
-    };
-    let bar = progress_bar(verb, length)?;
-    Ok((files::open(bar.wrap_read(input), &args.file, args.format, &args.csv)?, bar))
+/// The file, being read.
+struct Source {
+    rows: Box<dyn Rows>,
+    notes: Notes,
+    bar: ProgressBar,
+    progress: Progress,
+    rows_between_updates: u64,
 }
 
-/// Reads the whole file, and gives its first rows as text.
-fn check(args: &Args) -> Result<(Totals, String)> {
-    let (mut rows, bar) = open(args, "checking")?;
-    bar.suspend(|| rows.notes().iter().for_each(note));
-    let (mut totals, mut preview) = (Totals::default(), String::new());
-    let mut warned = false;
-    while let Some(row) = rows.next_row()? {
-        if !warned && row.has_odd_key() {
-            let key = row.key[..row.key.len().min(PREVIEW_BYTES)].escape_ascii();
-            let odd = "has spaces at an end or a control character; keys are stored as written";
-            bar.suspend(|| note(format!("the key \"{key}\" {odd}")));
-            warned = true;
-        }
-        if totals.keys < PREVIEW_ROWS as u64 {
-            preview += &describe(&row);
-        }
-        totals.add(&row.key, &row.value);
-        if totals.keys % ROWS_BETWEEN_UPDATES == 0 {
-            totals.show(&bar);
+impl Source {
+    fn open(args: &Args, verb: &'static str) -> Result<Self> {
+        let (input, length): (Box<dyn Read>, _) = if args.file == Path::new("-") {
+            (Box::new(io::stdin()), None)
+        } else {
+            let file = File::open(&args.file)?;
+            let metadata = file.metadata()?;
+            (Box::new(file), metadata.is_file().then_some(metadata.len()))
+        };
+        let (bar, mut notes) = (progress_bar(verb, length)?, Notes::default());
+        let rows = files::open(bar.wrap_read(input), &args.file, &args.reading, &mut notes)?;
+        let rows_between_updates = args.rate.map_or(u64::MAX, u64::from).min(ROWS_BETWEEN_UPDATES);
+        Ok(Self { rows, notes, bar, progress: Progress::default(), rows_between_updates })
+    }
+
+    /// Gives each row to `take` with its number, from 1. With `aloud` it prints the notes too.
+    fn read(&mut self, aloud: bool, mut take: impl FnMut(u64, &Row) -> Result<()>) -> Result<()> {
+        loop {
+            let row = self.rows.next_row(&mut self.notes);
+            for text in self.notes.fresh().iter().filter(|_| aloud) {
+                self.bar.suspend(|| note(text));
+            }
+            let Some(row) = row? else { return Ok(()) };
+            take(self.progress.rows + 1, &row)?;
+            self.progress.add(&row.key, &row.value);
+            if self.progress.rows.is_multiple_of(self.rows_between_updates) {
+                self.progress.show(&self.bar);
+            }
         }
     }
-    totals.set_time(bar.elapsed());
-    Ok((totals, preview))
+}
+
+/// Reads the whole file. The load that follows prints the notes.
+fn check(args: &Args) -> Result<()> {
+    Source::open(args, "checking")?.read(false, |_, _| Ok(()))
+}
+
+/// Tells what loading the file into an empty store would do, and gives its first rows as text.
+fn dry_run(args: &Args) -> Result<(Summary, String)> {
+    let mut source = Source::open(args, "checking")?;
+    let (mut census, mut preview) = (Census::new(1), String::new());
+    source.read(true, |number, row| {
+        if number <= PREVIEW_ROWS {
+            preview += &describe(row);
+        }
+        census.add(Census::hash(&row.key), Fate::of_storing(row.expiry));
+        Ok(())
+    })?;
+    Ok((Summary::new(source.progress, census.counts()).with_notes(source.notes), preview))
 }
 
 fn describe(row: &Row) -> String {
-    let quoted = |bytes: &[u8]| {
-        let more = if bytes.len() > PREVIEW_BYTES { "..." } else { "" };
-        format!("{:?}{more}", String::from_utf8_lossy(&bytes[..bytes.len().min(PREVIEW_BYTES)]))
-    };
     let expiry = match row.expiry {
         Expiry::AfterMillis(millis) => format!(", expires {} s after loading", millis / 1000),
         Expiry::At(at) => format!(", expires at {} ms", at.0),
@@ -134,39 +154,41 @@ fn describe(row: &Row) -> String {
     format!("{} = {}{expiry}\n", quoted(&row.key), quoted(&row.value))
 }
 
-fn load(args: &Args, checked: bool) -> Result<Totals> {
+fn load(args: &Args) -> Result<Summary> {
     let name = args.file.display();
-    let (mut rows, bar) = open(args, "loading").with_context(|| name.to_string())?;
-    if !checked {
-        bar.suspend(|| rows.notes().iter().for_each(note));
-    }
+    let mut source = Source::open(args, "loading").with_context(|| name.to_string())?;
     let stop = Stop::on_signal()?;
     let guests = args.membership.join()?;
     thread::scope(|scope| {
-        let (mut dealer, mut streams) = (Dealer::default(), Vec::new());
+        let (mut lanes, mut streams) = (Vec::new(), Vec::new());
         for store in &guests.0 {
             let (sender, batches) = mpsc::sync_channel(QUEUED_BATCHES);
-            dealer.lanes.push(Lane { sender, batch: Batch::default() });
-            streams.push(scope.spawn(|| writer::run(store, batches)));
+            lanes.push(Lane { sender, batch: Batch::default() });
+            let census = Census::new(guests.0.len());
+            streams.push(scope.spawn(|| writer::run(store, batches, args.if_absent, census)));
         }
-        bar.reset_elapsed();
-        let dealt = dealer.deal(&mut *rows, &bar, args.rate, &stop);
+        source.bar.reset_elapsed();
+        let mut dealer = Dealer { lanes, rate: args.rate, start: Instant::now() };
+        let dealt = source.read(true, |number, row| {
+            ensure!(!stop.is_requested(), "interrupted");
+            dealer.deal(number, row)
+        });
         let flushed = dealer.flush();
-        drop(dealer.lanes);
-        join_all(streams).context("the file is only partly loaded")?;
-        let count = dealer.totals.keys;
+        drop(dealer);
+        let counts = join_all(streams).context("the file is only partly loaded")?;
+        let count = source.progress.rows;
         dealt
             .and(flushed)
             .with_context(|| format!("only the first {count} rows were loaded: {name}"))?;
-        Ok(dealer.totals)
+        Ok(Summary::new(source.progress, counts).with_notes(source.notes))
     })
 }
 
 /// Gives each row to the stream that its key belongs to, which keeps a key's rows in order.
-#[derive(Default)]
 struct Dealer {
     lanes: Vec<Lane>,
-    totals: Totals,
+    rate: Option<NonZeroU64>,
+    start: Instant,
 }
 
 struct Lane {
@@ -184,32 +206,19 @@ impl Lane {
 }
 
 impl Dealer {
-    fn deal(
-        &mut self,
-        rows: &mut dyn Rows,
-        bar: &ProgressBar,
-        rate: Option<NonZeroU64>,
-        stop: &Stop,
-    ) -> Result<()> {
-        while let Some(row) = rows.next_row()? {
-            ensure!(!stop.is_requested(), "interrupted");
-            self.totals.add(&row.key, &row.value);
-            let hash = xxh3_64(&row.key);
-            let count = self.lanes.len();
-            let lane = &mut self.lanes[(hash >> 32) as usize % count];
-            lane.batch.push(hash, &row);
-            if lane.batch.weight() >= BATCH_BYTES {
-                lane.flush()?;
-                self.totals.show(bar);
-            }
-            if let Some(rate) = rate.map(NonZeroU64::get)
-                && self.totals.keys.is_multiple_of(rate.div_ceil(PACE_STEPS))
-            {
-                self.flush()?;
-                self.totals.show(bar);
-                let due = Duration::from_secs_f64(self.totals.keys as f64 / rate as f64);
-                thread::sleep(due.saturating_sub(bar.elapsed()));
-            }
+    fn deal(&mut self, number: u64, row: &Row) -> Result<()> {
+        let (hash, count) = (Census::hash(&row.key), self.lanes.len());
+        let lane = &mut self.lanes[(hash >> 32) as usize % count];
+        lane.batch.push(hash, row);
+        if lane.batch.weight() >= BATCH_BYTES {
+            lane.flush()?;
+        }
+        if let Some(rate) = self.rate.map(NonZeroU64::get)
+            && number.is_multiple_of(rate.div_ceil(PACE_STEPS))
+        {
+            self.flush()?;
+            let due = Duration::from_secs_f64(number as f64 / rate as f64);
+            thread::sleep(due.saturating_sub(self.start.elapsed()));
         }
         Ok(())
     }

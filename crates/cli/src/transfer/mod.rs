@@ -1,8 +1,10 @@
 //! Bulk transfer. `load` and `dump` join the cluster as nodes that hold no shards, so each key goes
 //! straight to or from its steward.
 
+mod census;
 pub mod dump;
 pub mod load;
+mod summary;
 mod writer;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
@@ -11,11 +13,10 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
-use bytesize::ByteSize;
 use hotshard_client::{Config, Error, Pipeline, Store};
 use indicatif::{ProgressBar, ProgressStyle};
-use serde::Serialize;
 
+use self::census::Counts;
 use crate::admin::Target;
 use crate::output::short;
 
@@ -112,9 +113,11 @@ fn flush_and_wait(pipeline: &mut Pipeline) {
     }
 }
 
-/// The first error of any stream.
-fn join_all(streams: Vec<ScopedJoinHandle<'_, Result<()>>>) -> Result<()> {
-    streams.into_iter().try_for_each(|it| it.join().map_err(|_| anyhow!("a stream panicked"))?)
+/// What the streams have counted, or the first error of any.
+fn join_all(streams: Vec<ScopedJoinHandle<'_, Result<Counts>>>) -> Result<Counts> {
+    streams.into_iter().try_fold(Counts::default(), |sum, stream| {
+        Ok(sum + stream.join().map_err(|_| anyhow!("a stream panicked"))??)
+    })
 }
 
 /// Shown only on a terminal.
@@ -129,34 +132,22 @@ fn progress_bar(verb: &'static str, length: Option<u64>) -> Result<ProgressBar> 
     Ok(bar.with_finish(indicatif::ProgressFinish::AndClear))
 }
 
-/// What has been transferred.
-#[derive(Default, Serialize)]
-struct Totals {
-    keys: u64,
+/// The rows that have been read so far.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    rows: u64,
     /// Of keys and values.
     bytes: u64,
-    seconds: f64,
-    keys_per_s: f64,
 }
 
-impl Totals {
+impl Progress {
     fn add(&mut self, key: &[u8], value: &[u8]) {
-        self.keys += 1;
+        self.rows += 1;
         self.bytes += (key.len() + value.len()) as u64;
     }
 
-    fn set_time(&mut self, time: Duration) {
-        self.seconds = time.as_secs_f64();
-        self.keys_per_s = self.keys as f64 / self.seconds;
-    }
-
-    fn show(&mut self, bar: &ProgressBar) {
-        self.set_time(bar.elapsed());
-        bar.set_message(format!("{} keys, {}/s", short(self.keys as f64), short(self.keys_per_s)));
-    }
-
-    fn sentence(&self, verb: &str) -> String {
-        let (size, rate) = (ByteSize(self.bytes), short(self.keys_per_s));
-        format!("{verb} {} keys ({size}) in {:.1} s, {rate} keys/s.", self.keys, self.seconds)
+    fn show(self, bar: &ProgressBar) {
+        let (rows, seconds) = (self.rows as f64, bar.elapsed().as_secs_f64());
+        bar.set_message(format!("{} keys, {}/s", short(rows), short(rows / seconds)));
     }
 }

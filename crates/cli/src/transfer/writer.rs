@@ -7,11 +7,14 @@ use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use hotshard_client::{Condition, Done, Expiry, Job, Pipeline, REQUEST_LIMIT, Store, Write};
+use hotshard_client::{
+    Condition, Done, Error, Expiry, Job, Outcome, Pipeline, REQUEST_LIMIT, Store, Write,
+};
 use rustc_hash::FxHashMap;
 
+use super::census::{Census, Counts, Fate};
 use super::{PAUSE, allow_retry, flush_and_wait, pipeline};
-use crate::files::Row;
+use crate::files::{Row, quoted};
 
 /// No more rows are taken while this much is held.
 const WINDOW_BYTES: usize = 2 << 20;
@@ -64,7 +67,9 @@ impl Batch {
 struct Flight {
     row: Row<'static>,
     failing_since: Option<Instant>,
-    /// Later rows with the same hash. They wait, so that a key's last row wins.
+    /// An earlier try may have applied.
+    is_in_doubt: bool,
+    /// Later rows with the same hash. They wait, so that a key's rows apply in order.
     behind: VecDeque<Row<'static>>,
 }
 
@@ -74,16 +79,24 @@ struct Writer {
     flights: FxHashMap<u64, Flight>,
     retries: VecDeque<(Instant, u64)>,
     held_bytes: usize,
+    if_absent: bool,
+    census: Census,
 }
 
 /// Stores every row that `batches` brings, and returns once all are acknowledged.
-pub fn run(store: &Store, batches: Receiver<Batch>) -> Result<()> {
-    let (flights, retries) = Default::default();
-    let mut writer = Writer { pipeline: pipeline(store), flights, retries, held_bytes: 0 };
+pub fn run(
+    store: &Store,
+    batches: Receiver<Batch>,
+    if_absent: bool,
+    census: Census,
+) -> Result<Counts> {
+    let (flights, retries, held_bytes) = Default::default();
+    let pipeline = pipeline(store);
+    let mut writer = Writer { pipeline, flights, retries, held_bytes, if_absent, census };
     let mut results = Vec::new();
     loop {
         if writer.flights.is_empty() {
-            let Ok(batch) = batches.recv() else { return Ok(()) };
+            let Ok(batch) = batches.recv() else { return Ok(writer.census.counts()) };
             writer.take(batch);
         }
         while writer.held_bytes < WINDOW_BYTES
@@ -104,13 +117,18 @@ impl Writer {
             self.held_bytes += weight(&row);
             match self.flights.entry(hash) {
                 Entry::Vacant(vacant) => {
-                    submit(&mut self.pipeline, hash, &row);
-                    vacant.insert(Flight { row, failing_since: None, behind: VecDeque::new() });
+                    let flight = Flight {
+                        row,
+                        failing_since: None,
+                        is_in_doubt: false,
+                        behind: VecDeque::new(),
+                    };
+                    vacant.insert(flight).submit(&mut self.pipeline, hash, self.if_absent);
                 }
                 Entry::Occupied(occupied) => {
                     let behind = &mut occupied.into_mut().behind;
-                    let overtaken = behind.pop_back_if(|last| last.key == row.key);
-                    self.held_bytes -= overtaken.as_ref().map_or(0, weight);
+                    let is_moot = |last: &mut Row| last.key == row.key && !self.if_absent;
+                    self.held_bytes -= behind.pop_back_if(is_moot).as_ref().map_or(0, weight);
                     behind.push_back(row);
                 }
             }
@@ -120,7 +138,7 @@ impl Writer {
     fn retry_due(&mut self) {
         let now = Instant::now();
         while let Some((_, hash)) = self.retries.pop_front_if(|(due, _)| *due <= now) {
-            submit(&mut self.pipeline, hash, &self.flights[&hash].row);
+            self.flights[&hash].submit(&mut self.pipeline, hash, self.if_absent);
         }
     }
 
@@ -130,17 +148,21 @@ impl Writer {
             unreachable!("only the rows in flight are submitted");
         };
         let flight = entry.get_mut();
-        if let Err(error) = result {
-            allow_retry(error, &mut flight.failing_since)
-                .with_context(|| format!("cannot store \"{}\"", flight.row.key.escape_ascii()))?;
-            self.retries.push_back((Instant::now() + PAUSE, hash));
-            return Ok(());
+        match result {
+            Ok(outcome) => self.census.add(hash, flight.fate(&outcome)),
+            Err(error) => {
+                allow_retry(error, &mut flight.failing_since)
+                    .with_context(|| format!("cannot store {}", quoted(&flight.row.key)))?;
+                flight.is_in_doubt |= error == Error::Unknown;
+                self.retries.push_back((Instant::now() + PAUSE, hash));
+                return Ok(());
+            }
         }
         self.held_bytes -= weight(&flight.row);
         match flight.behind.pop_front() {
             Some(next) => {
-                submit(&mut self.pipeline, hash, &next);
-                (flight.row, flight.failing_since) = (next, None);
+                (flight.row, flight.failing_since, flight.is_in_doubt) = (next, None, false);
+                flight.submit(&mut self.pipeline, hash, self.if_absent);
             }
             None => drop(entry.remove()),
         }
@@ -148,8 +170,21 @@ impl Writer {
     }
 }
 
-fn submit(pipeline: &mut Pipeline, hash: u64, row: &Row) {
-    let (key, value, expiry) = (row.key.to_vec(), row.value.to_vec(), row.expiry);
-    let write = Write::Put { value, condition: Condition::Always, expiry, return_old: false };
-    pipeline.submit(hash, Job::Write { key, write }, REQUEST_LIMIT);
+impl Flight {
+    fn submit(&self, pipeline: &mut Pipeline, hash: u64, if_absent: bool) {
+        let Row { key, value, expiry } = &self.row;
+        let write = Write::Put {
+            value: value.to_vec(),
+            condition: if if_absent { Condition::Absent } else { Condition::Always },
+            expiry: *expiry,
+            return_old: if_absent && self.is_in_doubt,
+        };
+        pipeline.submit(hash, Job::Write { key: key.to_vec(), write }, REQUEST_LIMIT);
+    }
+
+    /// A key that is found with the row's value after a try in doubt was stored by that try.
+    fn fate(&self, outcome: &Outcome) -> Fate {
+        let stored = outcome.applied || outcome.old.as_deref() == Some(&self.row.value);
+        if stored { Fate::of_storing(self.row.expiry) } else { Fate::Existed }
+    }
 }

@@ -52,7 +52,8 @@ fn the_last_row_for_a_key_wins_and_the_loader_leaves_cleanly() {
         content.insert(format!("k{key}").into(), row.to_string().into());
     }
     fs::write(local.path("rows.csv"), file).unwrap();
-    assert_eq!(local.json("load rows.csv --parallel 2")["keys"], 200_000);
+    let report = local.json("load rows.csv --parallel 2");
+    assert_eq!((&report["rows"], &report["keys"]), (&200_000.into(), &content.len().into()));
     local.assert_holds(2, &content);
     let status = local.json("status");
     assert_eq!((&status["nodes"], &status["evictions"]), (&3.into(), &0.into()));
@@ -71,16 +72,14 @@ fn a_dump_taken_with_a_server_down_restores_every_key_into_a_new_cluster() {
     let () =
         redis::cmd("SET").arg(("key:1", "1", "PXAT", FAR_MILLIS)).query(&mut old.redis(0)).unwrap();
     old.cluster.kill(Role::MemoryServer, 0).unwrap();
-    // The repair replaces tables, and a shard whose table is replaced is read again from its start.
-    let rows = old.json("dump all.dump")["keys"].as_u64().unwrap();
-    assert!(rows >= content.len() as u64, "{rows}");
+    assert_eq!(old.json("dump all.dump")["keys"], content.len());
     let Local { cluster, dir } = old;
     drop(cluster);
 
     let new = Local::with(|spec| (spec.nodes, spec.shards) = (2, 17));
     let file = File::open(dir.path().join("all.dump")).unwrap();
     let report = succeeds(new.command("load - --json").stdin(file));
-    assert_eq!(serde_json::from_str::<serde_json::Value>(&report).unwrap()["keys"], rows);
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&report).unwrap()["keys"], content.len());
     new.assert_holds(1, &content);
     assert!(expires_in_2100(&new, "key:1"));
     assert_eq!(new.redis(0).ttl("key:2"), Ok(-1));
@@ -114,6 +113,50 @@ fn a_load_takes_no_shards_and_survives_the_death_of_a_node_and_a_server() {
     drop(input);
     assert!(loader.0.wait().unwrap().success());
     local.assert_holds(1, &content);
+}
+
+#[test]
+fn the_summary_says_what_was_stored() {
+    let local = Local::start();
+    let first = "key,value,expires_at_ms\na,1,\ngone,1,\n";
+    let second = "\u{feff}key,value,expires_at_ms\na,2,\nb,3,\ngone,2,1500000000000\n";
+    fs::write(local.path("joined.csv"), [first, second].concat()).unwrap();
+    let piped = File::open(local.path("joined.csv")).unwrap();
+    let text = succeeds(local.command("load -").stdin(piped));
+    for part in ["Loaded 2 keys from 5 rows", "2 rows repeated a key", "1 key had expired"] {
+        assert!(text.contains(part), "{text}");
+    }
+    local.assert_holds(1, &[("a".into(), "2".into()), ("b".into(), "3".into())].into());
+    for line in ["load joined.csv", "load joined.csv --dry-run"] {
+        let report = local.json(line);
+        let counts = ["rows", "keys", "repeated", "expired"].map(|name| report[name].as_u64());
+        assert_eq!(counts, [5, 2, 2, 1].map(Some));
+        assert!(report["notes"][0].as_str().unwrap().starts_with("line 4 is a header"));
+    }
+}
+
+#[test]
+fn budgets_are_saved_by_prefix_and_restored_around_live_writes() {
+    let local = Local::start();
+    let mut content = local.fill(2000);
+    let saved = [("budget:1", "100"), ("budget:2", "200"), ("cap:1", "3"), ("budget", "none")];
+    let mut redis = local.redis(0);
+    let () = redis.mset(&saved).unwrap();
+    assert_eq!(local.json("dump some.dump --prefix budget: --prefix cap:")["keys"], 3);
+
+    assert_eq!(redis.del(&["budget:1", "cap:1", "budget", "key:7"]), Ok(4));
+    let () = redis.set("budget:2", "150").unwrap();
+    let report = local.json("load some.dump --if-absent");
+    assert_eq!((&report["keys"], &report["existed"]), (&2.into(), &1.into()));
+    content.remove(b"key:7".as_slice());
+    let restored = [("budget:1", "100"), ("budget:2", "150"), ("cap:1", "3")];
+    content.extend(restored.map(|(key, value)| (key.into(), value.into())));
+    local.assert_holds(1, &content);
+
+    fs::write(local.path("thrice.csv"), "key,value\nnew,1\nnew,2\nnew,3\n").unwrap();
+    let report = local.json("load thrice.csv --if-absent");
+    assert_eq!((&report["keys"], &report["repeated"]), (&1.into(), &2.into()));
+    assert_eq!(redis.get("new"), Ok(1));
 }
 
 #[test]

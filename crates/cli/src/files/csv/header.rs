@@ -1,10 +1,13 @@
 //! Finds a CSV file's separator and columns.
 
+use std::io::BufRead;
+
 use anyhow::{Result, bail, ensure};
 
 use super::CsvOptions;
 use super::records::Records;
-use crate::files::{EXPIRES, TTL};
+use crate::files::expiry::{EXPIRES, TTL};
+use crate::files::{Notes, quoted};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// How many records, such as a title, may come before the header.
@@ -26,7 +29,10 @@ pub struct Shape {
     pub value: usize,
     pub ttl: Option<usize>,
     pub expires: Option<usize>,
-    pub notes: Vec<String>,
+    /// The header's names, or without a header the usual ones.
+    names: Vec<String>,
+    /// Whether anything is above the header.
+    has_preamble: bool,
 }
 
 impl Shape {
@@ -42,21 +48,85 @@ impl Shape {
                 if !records.advance().unwrap_or(false) {
                     break;
                 }
-                if let Some(mut shape) = Self::of_header(&records, delimiter, options)? {
-                    let line = shape.header_line;
-                    let note = format!("the header is on line {line}; what is above it is ignored");
-                    shape.notes.extend((skipped > 0).then_some(note));
-                    return Ok(shape);
+                if let Some(shape) = Self::of_header(&records, delimiter, options)? {
+                    return Ok(Self { has_preamble: skipped > 0, ..shape });
                 }
             }
         }
+        let first_line = head.trim_ascii_start().split(|byte| b"\r\n".contains(byte)).next();
         bail!(
-            "line 1: no header with the columns {:?} and {:?}. Name other columns with --key-column \
-             and --value-column, or pass --no-header if every line is a key and a value. For another \
-             kind of file, pass --format",
+            "line 1: no header with the columns {:?} and {:?}; the file begins with {}. Name other \
+             columns with --key-column and --value-column, or pass --no-header if every line is a \
+             key and a value",
             options.key_column,
-            options.value_column
+            options.value_column,
+            quoted(first_line.unwrap_or_default())
         )
+    }
+
+    /// Notes how the file is read.
+    pub fn explain(&self, notes: &mut Notes) {
+        if self.has_preamble {
+            let header = || format!("the header is on line {};", self.header_line);
+            notes.add(header, "what is above it is ignored");
+        }
+        let ignored: Vec<_> = self.ignored().map(|name| quoted(name.as_bytes())).collect();
+        match &ignored[..] {
+            [] => {}
+            [name] => notes.add(|| format!("the column {name}"), "is ignored"),
+            names => notes.add(|| format!("the columns {}", names.join(", ")), "are ignored"),
+        }
+        if self.spaced {
+            notes.add(|| "as in the header,".into(), "spaces after a separator are dropped");
+        }
+    }
+
+    /// Refuses a file whose keys were meant to expire and would not.
+    pub fn refuse_unread_expiry(&self) -> Result<()> {
+        let means_expiry = |name: &&String| {
+            let name = plain(name);
+            ["ttl", "pttl", "expir", "pexpir", "timetolive"].iter().any(|it| name.starts_with(it))
+        };
+        match self.ignored().find(means_expiry) {
+            Some(name) if self.ttl.or(self.expires).is_none() => bail!(
+                "line {}: the column {name:?} is not read, so the keys would never expire. Name it \
+                 {TTL} or {EXPIRES} and give it that unit, or pass --as-written to ignore it",
+                self.header_line
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the record is the header over again. One with other columns is an error, since the
+    /// rows below it would be misread.
+    pub fn is_repeated_by(&self, record: &Records<impl BufRead>) -> Result<bool> {
+        let has = |at: usize| {
+            let name = self.names[at].as_bytes();
+            record.fields().any(|field| letters(field).eq(letters(name)))
+        };
+        if self.key == self.value || !has(self.value) || !has(self.key) {
+            return Ok(false);
+        }
+        let same = |(field, name): (&[u8], &String)| {
+            let name = if self.spaced { name.trim_start() } else { name };
+            field.eq_ignore_ascii_case(name.as_bytes())
+        };
+        let width = record.fields().filter(|field| !field.is_empty()).count();
+        ensure!(
+            record.fields().zip(&self.names).all(same)
+                && width == self.names.iter().filter(|name| !name.is_empty()).count(),
+            "this is a header unlike the file's first line. Load files with different columns one \
+             at a time, or pass --as-written if it is a row"
+        );
+        Ok(true)
+    }
+
+    fn ignored(&self) -> impl Iterator<Item = &String> {
+        let used = [Some(self.key), Some(self.value), self.ttl, self.expires];
+        let names = self.names.iter().enumerate();
+        names
+            .filter(move |(at, name)| !used.contains(&Some(*at)) && !name.is_empty())
+            .map(|it| it.1)
     }
 
     /// Without a header, the separator is the only one that splits the first row in two.
@@ -69,7 +139,8 @@ impl Shape {
         let [&delimiter] = found[..] else {
             bail!("line 1: cannot tell what separates the key from the value; pass --delimiter");
         };
-        Ok(Self { delimiter, width: 2, value: 1, ..Self::default() })
+        let names = vec!["key".into(), "value".into()];
+        Ok(Self { delimiter, width: 2, value: 1, names, ..Self::default() })
     }
 
     /// `None` if the record is not the header.
@@ -78,7 +149,8 @@ impl Shape {
         delimiter: u8,
         options: &CsvOptions,
     ) -> Result<Option<Self>> {
-        let names: Vec<_> = record.fields().map(String::from_utf8_lossy).collect();
+        let names: Vec<_> =
+            record.fields().map(|name| String::from_utf8_lossy(name).into_owned()).collect();
         let header_line = record.line();
         let column = |wanted: &str| {
             let matches = |&at: &usize| plain(&names[at]) == plain(wanted);
@@ -94,16 +166,8 @@ impl Shape {
         };
         let padded = [key, value].iter().any(|&at| names[at].trim() != names[at]);
         let (ttl, expires) = (column(TTL)?, column(EXPIRES)?);
-        let used = [Some(key), Some(value), ttl, expires];
-        let unused = |&at: &usize| !used.contains(&Some(at)) && !names[at].is_empty();
-        let ignored = (0..names.len()).filter(unused);
-        let mut notes: Vec<_> =
-            ignored.map(|at| format!("the column {:?} is ignored", names[at])).collect();
         let width = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
         let spaced = names[..width].iter().skip(1).all(|name| name.starts_with(' '));
-        notes.extend(
-            spaced.then(|| "as in the header, spaces after a separator are dropped".into()),
-        );
         Ok(Some(Self {
             delimiter,
             header_line,
@@ -114,7 +178,8 @@ impl Shape {
             value,
             ttl,
             expires,
-            notes,
+            names,
+            has_preamble: false,
         }))
     }
 }
@@ -122,4 +187,9 @@ impl Shape {
 /// A column's name without the ways in which people vary it: `TTL Seconds` is `ttl_seconds`.
 fn plain(name: &str) -> String {
     name.to_lowercase().replace(|c: char| c.is_whitespace() || "_-".contains(c), "")
+}
+
+/// Like [`plain`] for ASCII, and cheap enough for every field of every row.
+fn letters(name: &[u8]) -> impl Iterator<Item = u8> {
+    name.iter().filter(|byte| !b" _-".contains(byte)).map(u8::to_ascii_lowercase)
 }

@@ -3,13 +3,13 @@
 mod header;
 mod records;
 
-use std::io::{BufRead, Chain, Cursor, Read};
+use std::io::BufRead;
 
 use anyhow::{Context, Result, bail, ensure};
 
 use self::header::Shape;
 use self::records::Records;
-use super::{MAX_ROW_BYTES, Row, Rows, expiry};
+use super::{MAX_ROW_BYTES, Notes, Options, Peeked, Row, Rows, expiry, head, peek, quoted};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "CSV")]
@@ -37,34 +37,61 @@ fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
 }
 
 pub struct Reader<R> {
-    records: Records<Chain<Cursor<Vec<u8>>, R>>,
+    records: Records<Peeked<R>>,
     shape: Shape,
+    as_written: bool,
+    /// The fewest fields in any row so far.
+    narrowest: Option<usize>,
 }
 
 impl<R: BufRead> Reader<R> {
-    pub fn new(mut input: R, options: &CsvOptions) -> Result<Self> {
-        let mut head = Vec::new();
-        input.by_ref().take(MAX_ROW_BYTES as u64).read_to_end(&mut head).context("cannot read")?;
-        let shape = Shape::find(&head, options)?;
-        let mut records = Records::new(Cursor::new(head).chain(input), shape.delimiter);
+    pub fn new(input: R, options: &Options, notes: &mut Notes) -> Result<Self> {
+        let input = peek(input, MAX_ROW_BYTES as u64)?;
+        let (shape, as_written) = (Shape::find(head(&input), &options.csv)?, options.as_written);
+        if !as_written {
+            shape.refuse_unread_expiry()?;
+        }
+        shape.explain(notes);
+        let mut records = Records::new(input, shape.delimiter);
         if shape.header_line > 0 {
             while records.advance()? && records.line() < shape.header_line {}
         }
         records.skips_spaces = shape.spaced;
-        Ok(Self { records, shape })
+        Ok(Self { records, shape, as_written, narrowest: None })
     }
 
-    fn row(&self) -> Result<Row<'_>> {
+    /// Whether the record is a header or the rule under one, which joined files have among their rows.
+    fn is_heading(&self, notes: &mut Notes) -> Result<bool> {
+        let line = || format!("line {}", self.records.line());
+        let is_rule = |field: &[u8]| field.iter().all(|byte| b"-: ".contains(byte));
+        let key = self.records.field(self.shape.key).unwrap_or_default();
+        if self.shape.is_repeated_by(&self.records).with_context(line)? {
+            notes.add(line, "is a header, and is not stored; nor are others like it");
+        } else if key.len() >= "---".len() && self.records.fields().all(is_rule) {
+            notes.add(line, "is a rule of dashes, and is not stored; nor are others like it");
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    fn row(&self, narrowest_before: Option<usize>) -> Result<Row<'_>> {
         let (record, shape) = (&self.records, &self.shape);
         let (found, width) = (record.fields().len(), shape.width);
         let delimiter = char::from(shape.delimiter);
         ensure!(
             record.fields().skip(width).all(<[u8]>::is_empty),
-            "expected {width} fields but found {found}; put a field with {delimiter:?} in quotes"
+            "expected {width} fields but found {found}; put a field with {delimiter:?} in quotes, \
+             and end each of joined files with a line break"
         );
         let (Some(key), Some(value)) = (record.field(shape.key), record.field(shape.value)) else {
-            bail!("expected {width} fields separated by {delimiter:?} but found {found}");
+            let start = quoted(record.field(0).unwrap_or_default());
+            bail!("expected {width} fields separated by {delimiter:?} but found {found}: {start}");
         };
+        ensure!(
+            !(record.is_unended && found < width && narrowest_before >= Some(width)),
+            "the file seems cut short: this row has {found} of {width} fields and no line break"
+        );
         ensure!(!key.is_empty(), "the key is empty");
         ensure!(
             !shape.padded || [key, value].iter().all(|field| field.trim_ascii() == *field),
@@ -73,19 +100,24 @@ impl<R: BufRead> Reader<R> {
         );
         let optional =
             |column: Option<_>| column.and_then(|at| record.field(at)).unwrap_or_default();
-        Row::new(key.into(), value.into(), expiry(optional(shape.ttl), optional(shape.expires))?)
+        Row::new(
+            key.into(),
+            value.into(),
+            expiry::parse(optional(shape.ttl), optional(shape.expires))?,
+        )
     }
 }
 
 impl<R: BufRead> Rows for Reader<R> {
-    fn next_row(&mut self) -> Result<Option<Row<'_>>> {
-        if !self.records.advance()? {
-            return Ok(None);
+    fn next_row(&mut self, notes: &mut Notes) -> Result<Option<Row<'_>>> {
+        while self.records.advance()? {
+            if self.as_written || !self.is_heading(notes)? {
+                let (line, found) = (self.records.line(), self.records.fields().len());
+                let before = self.narrowest.replace(self.narrowest.unwrap_or(found).min(found));
+                let row = self.row(before).and_then(|it| it.screened(line, self.as_written, notes));
+                return row.map(Some).with_context(|| format!("line {line}"));
+            }
         }
-        self.row().map(Some).with_context(|| format!("line {}", self.records.line()))
-    }
-
-    fn notes(&self) -> &[String] {
-        &self.shape.notes
+        Ok(None)
     }
 }

@@ -9,10 +9,10 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use memchr::{memchr, memchr_iter, memchr3};
 
-use crate::files::MAX_ROW_BYTES;
+use crate::files::{JOINT, MAX_ROW_BYTES};
 
 const MAX_FIELDS: usize = 16_384;
-const QUOTE_HINT: &str = "a quote inside a quoted field is written twice";
+const QUOTE_HINT: &str = "a quote inside a quoted field is written twice, not after a backslash";
 
 pub struct Records<R> {
     input: R,
@@ -25,6 +25,8 @@ pub struct Records<R> {
     /// The lines on which the last record and the next one begin.
     line: u64,
     next_line: u64,
+    /// Whether the file ends in the last record, with no line break.
+    pub is_unended: bool,
 }
 
 impl<R: BufRead> Records<R> {
@@ -37,6 +39,7 @@ impl<R: BufRead> Records<R> {
             fields: Vec::new(),
             line: 1,
             next_line: 1,
+            is_unended: false,
         }
     }
 
@@ -69,6 +72,7 @@ impl<R: BufRead> Records<R> {
     fn read_record(&mut self) -> Result<()> {
         self.text.clear();
         self.fields.clear();
+        self.skip_joint()?;
         let mut end = self.read_field()?;
         while end == Some(self.delimiter) {
             ensure!(self.fields.len() < MAX_FIELDS, "it has over {MAX_FIELDS} fields");
@@ -81,13 +85,27 @@ impl<R: BufRead> Records<R> {
             self.skip(b'\n')?;
         }
         self.next_line += 1;
+        self.is_unended = end.is_none();
         ensure!(str::from_utf8(&self.text).is_ok(), "it is not UTF-8; save the file as UTF-8");
+        Ok(())
+    }
+
+    /// Takes a byte order mark. The start of another character is left in the text.
+    fn skip_joint(&mut self) -> Result<()> {
+        for &byte in JOINT.as_bytes() {
+            if !self.skip(byte)? {
+                return Ok(());
+            }
+            self.text.push(byte);
+        }
+        self.text.clear();
         Ok(())
     }
 
     /// Returns the byte that ended the field, or `None` at the end of the file.
     fn read_field(&mut self) -> Result<Option<u8>> {
-        let (start, delimiter, number) = (self.text.len(), self.delimiter, self.fields.len() + 1);
+        let (delimiter, number) = (self.delimiter, self.fields.len() + 1);
+        let start = if self.fields.is_empty() { 0 } else { self.text.len() };
         let quoted_until = if self.skip(b'"')? { Some(self.read_quoted(start)?) } else { None };
         let end = self.copy_until(|bytes| memchr3(delimiter, b'\r', b'\n', bytes))?;
         ensure!(

@@ -1,0 +1,139 @@
+//! Rows of text that are well formed, but seldom what their author meant.
+//!
+//! A row that cannot be used as it stands stops the load. One that may be meant gets a note.
+
+use anyhow::{Result, ensure};
+
+use super::Row;
+
+/// How much of a key or a value a message shows.
+const SHOWN_BYTES: usize = 100;
+
+/// What databases and spreadsheets export in place of something that they do not have.
+const PLACEHOLDERS: [&[u8]; 8] =
+    [br"\N", b"NULL", b"#N/A", b"#REF!", b"#DIV/0!", b"#VALUE!", b"#NAME?", b"#NUM!"];
+const TOTALS: [&[u8]; 5] = [b"Total", b"TOTAL", b"Totals", b"Grand Total", b"Sum"];
+
+/// What the user should know about how a file is read: the first case of each kind.
+#[derive(Default)]
+pub struct Notes {
+    kinds: Vec<&'static str>,
+    texts: Vec<String>,
+    taken: usize,
+}
+
+impl Notes {
+    /// Keeps the note, unless it has one that ends with the same `remark`.
+    pub fn add(&mut self, subject: impl FnOnce() -> String, remark: &'static str) {
+        if !self.kinds.contains(&remark) {
+            self.kinds.push(remark);
+            self.texts.push(format!("{} {remark}", subject()));
+        }
+    }
+
+    /// The notes that have been added since the last call.
+    pub fn fresh(&mut self) -> &[String] {
+        &self.texts[std::mem::replace(&mut self.taken, self.texts.len())..]
+    }
+
+    pub fn into_all(self) -> Vec<String> {
+        self.texts
+    }
+}
+
+/// The start of a key or a value, in quotes and with nothing hidden.
+pub fn quoted(bytes: &[u8]) -> String {
+    let more = if bytes.len() > SHOWN_BYTES { "..." } else { "" };
+    format!("{:?}{more}", String::from_utf8_lossy(&bytes[..bytes.len().min(SHOWN_BYTES)]))
+}
+
+/// Refuses a key that an export has spoilt, since nobody could ask for it and rows would collapse.
+pub fn refuse_spoilt_key(key: &[u8]) -> Result<()> {
+    const HINT: &str = "or pass --as-written if the key is meant";
+    ensure!(
+        !ends_in_rounded_number(key),
+        "the key {} is a number that a spreadsheet or a data frame has rounded, so different ids \
+         would become one key. Export the column as text, {HINT}",
+        quoted(key)
+    );
+    ensure!(
+        !PLACEHOLDERS.contains(&key),
+        "the key {} is what an export writes for a missing one. Remove the row, {HINT}",
+        quoted(key)
+    );
+    ensure!(
+        !(key.starts_with(b"=\"") && key.ends_with(b"\"")),
+        "the key {} is a spreadsheet formula. Export the id alone, {HINT}",
+        quoted(key)
+    );
+    Ok(())
+}
+
+/// Notes what is doubtful in the row on this line.
+pub fn note_row(row: &Row, line: u64, notes: &mut Notes) {
+    let (key, value) = (&*row.key, &*row.value);
+    let the_key = || format!("line {line}: the key {}", quoted(key));
+    if has_hidden_characters(key) {
+        notes.add(the_key, "has a space at an end or a hidden character, and is stored as written");
+    }
+    if TOTALS.contains(&key) || key.starts_with(b"# ") {
+        notes.add(the_key, "looks like a row of totals or a comment, and is stored as a key");
+    }
+    let the_value = || format!("line {line}: the value {}", quoted(value));
+    if PLACEHOLDERS.contains(&value) {
+        notes.add(the_value, "is what an export writes for a missing one, and is stored as text");
+    }
+    if is_rounded_number(value) {
+        notes.add(the_value, "may have been rounded; it is stored as text, and is no counter");
+    }
+    if is_formatted_number(value) {
+        notes.add(the_value, "is stored as text; a budget or a counter must be in plain digits");
+    }
+    if is_formatted_number(key) {
+        notes.add(the_key, "looks like an id that was formatted, and is stored as written");
+    }
+}
+
+/// A whole number as a data frame or a spreadsheet shows it: `1200.0`, `1,200` or `1 200`.
+fn is_formatted_number(text: &[u8]) -> bool {
+    /// The longest counter, with a separator of three bytes between its groups.
+    const LONGEST: usize = 38;
+    let may_be = matches!(text, [b'1'..=b'9', .., b'0'..=b'9']) && text.len() <= LONGEST;
+    let Some(text) = may_be.then(|| str::from_utf8(text).ok()).flatten() else { return false };
+    let Some(separator) = text.chars().find(|c| !c.is_ascii_digit()) else { return false };
+    let mut groups = text.split(separator);
+    let first = groups.next().unwrap_or_default();
+    let is_group = |group: &str| group.len() == 3 && group.bytes().all(|it| it.is_ascii_digit());
+    matches!(&text[first.len()..], ".0" | ".00")
+        || ",.' \u{a0}\u{202f}".contains(separator) && first.len() <= 3 && groups.all(is_group)
+}
+
+fn ends_in_rounded_number(key: &[u8]) -> bool {
+    is_rounded_number(&key[memchr::memrchr(b':', key).map_or(0, |colon| colon + 1)..])
+}
+
+/// `4.20001E+15`, `4,2E+15`, `4e+15` or `4.2E15`, but not `4e15`, which may be hexadecimal.
+fn is_rounded_number(text: &[u8]) -> bool {
+    let digits = |text: &[u8]| text.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    let exponent = match text.strip_prefix(b"-").unwrap_or(text) {
+        [b'1'..=b'9', b'e' | b'E', b'+', exponent @ ..] => exponent,
+        [b'1'..=b'9', b'.' | b',', rest @ ..] => match &rest[digits(rest)..] {
+            [b'e' | b'E', b'+', exponent @ ..] | [b'e' | b'E', exponent @ ..] => exponent,
+            _ => return false,
+        },
+        _ => return false,
+    };
+    matches!(exponent.len(), 1..=3) && digits(exponent) == exponent.len()
+}
+
+/// Whether the key differs from what someone who saw it would type.
+fn has_hidden_characters(key: &[u8]) -> bool {
+    // A space that does not break, marks of no width, and accents that stand apart from their letter.
+    let is_hidden = |c: char| {
+        c.is_control()
+            || matches!(c, '\u{a0}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{feff}')
+            || matches!(c, '\u{300}'..='\u{36f}')
+    };
+    !key.iter().all(u8::is_ascii_graphic)
+        && str::from_utf8(key).is_ok_and(|key| key.trim() != key || key.contains(is_hidden))
+}

@@ -1,0 +1,79 @@
+//! Tells what kind of file a load was given.
+
+use std::path::Path;
+
+use anyhow::{Result, bail};
+
+use super::dump;
+
+/// How much of a file's start tells its kind.
+pub const HEAD_BYTES: u64 = 512;
+
+const REDIS_EXPORT: &str = "a Redis or Valkey RDB file. Start a server on it, and export its keys \
+                            with SCAN and GET as CSV or JSON Lines";
+
+/// The binary files that people have their data in: where the mark is, the mark, and what to do.
+const FOREIGN: [(usize, &[u8], &str); 16] = [
+    (0, b"\x1f\x8b", "a gzip file. Pipe it in: gzip -dc FILE | hotshard load -"),
+    (0, b"\x28\xb5\x2f\xfd", "a zstd file. Pipe it in: zstd -dc FILE | hotshard load -"),
+    (0, b"\xfd7zXZ\0", "an xz file. Pipe it in: xz -dc FILE | hotshard load -"),
+    (0, b"BZh", "a bzip2 file. Pipe it in: bzip2 -dc FILE | hotshard load -"),
+    (0, b"\x04\x22\x4d\x18", "an lz4 file. Pipe it in: lz4 -dc FILE | hotshard load -"),
+    (0, b"PK\x03\x04", "an xlsx or ods workbook, or a zip file. Save the sheet as CSV, or unzip"),
+    (0, b"\xd0\xcf\x11\xe0", "an xls workbook. Save the sheet as CSV"),
+    (0, b"PAR1", "a Parquet file. Export it as CSV or JSON Lines, with DuckDB for example"),
+    (0, b"ARROW1", "an Arrow file. Export it as CSV or JSON Lines"),
+    (0, b"ORC", "an ORC file. Export it as CSV or JSON Lines"),
+    (0, b"Obj\x01", "an Avro file. Export it as CSV or JSON Lines"),
+    (0, b"SQLite format 3\0", "an SQLite database. Export a table with sqlite3 -csv -header"),
+    (0, b"PGDMP", "a PostgreSQL dump. Export a table with COPY ... TO STDOUT CSV HEADER"),
+    (0, b"REDIS0", REDIS_EXPORT),
+    (0, b"VALKEY0", REDIS_EXPORT),
+    (257, b"ustar", "a tar archive. Unpack it, and load each file"),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Format {
+    Csv,
+    Jsonl,
+    Dump,
+}
+
+impl Format {
+    /// The format that a binary file's first bytes show, or an error if it is not one of ours.
+    pub fn of_binary(head: &[u8]) -> Result<Option<Self>> {
+        if head.starts_with(dump::MAGIC) {
+            return Ok(Some(Self::Dump));
+        }
+        // Some marks are letters, which a key may begin with too.
+        let is_text = head.iter().all(|&byte| matches!(byte, b'\t' | b'\n' | b'\r' | 32..0xf5));
+        let has = |at: usize, mark| head.get(at..).is_some_and(|rest| rest.starts_with(mark));
+        match FOREIGN.iter().find(|&&(at, mark, _)| !is_text && has(at, mark)) {
+            Some((.., kind)) => bail!("this is {kind}"),
+            None => Ok(None),
+        }
+    }
+
+    /// The format that the start of a text shows, or else the one that its file's name does.
+    pub fn of_text(head: &[u8], path: &Path) -> Result<Self> {
+        let marks: Vec<u8> =
+            head.iter().copied().filter(|byte| !byte.is_ascii_whitespace()).take(4).collect();
+        Ok(match marks[..] {
+            // A key may begin with a brace too, but not with a quote after it.
+            [b'{', b'"', ..] | [b'[', b'{', b'"', ..] => Self::Jsonl,
+            [b'*', b'1'..=b'9', b'$', b'1'..=b'9'] => {
+                bail!("these are Redis commands. Send them to a node with redis-cli --pipe")
+            }
+            _ => Self::named_by(path),
+        })
+    }
+
+    pub fn named_by(path: &Path) -> Self {
+        let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
+        match extension.as_encoded_bytes() {
+            b"jsonl" | b"ndjson" | b"json" => Self::Jsonl,
+            b"dump" => Self::Dump,
+            _ => Self::Csv,
+        }
+    }
+}
