@@ -7,16 +7,27 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::args::{Access, Load, Via};
 use crate::generator::{Dataset, Plan, Route, TICKS_PER_SECOND};
+use crate::limits::{Limits, duration};
 use crate::rig::{sizes, valkey};
 use crate::target::{Endpoints, NodeSetup};
 use crate::traffic::Workload;
 
-const RESP_GATHER_MICROS: u64 = 50;
+/// The shares of their limits for which lookups and writes gather before they go to Valkey. Each send
+/// costs its servers a system call, and each `WAIT` a round trip to the replica.
+const VALKEY_GATHER: [f64; 2] = [0.15, 0.3];
 
 impl Load {
     pub fn dataset(&self, seed: u64, generators: u32) -> Result<Dataset> {
         let workload = Workload::find(self.workload.as_deref().context("name a workload")?)?;
-        Ok(Dataset { workload, keys: self.keys, seed, generators })
+        Ok(Dataset { workload, keys: self.keys, seed, generators, threads: self.generator_threads })
+    }
+
+    pub fn warm_up(&self) -> u32 {
+        self.warm_up.unwrap_or((self.duration / 4).clamp(1, 3))
+    }
+
+    pub fn cadence(&self, limits: &Limits) -> Duration {
+        self.cadence_us.map_or(limits.cadence(), Duration::from_micros)
     }
 
     pub fn all_rates(&self) -> Vec<f64> {
@@ -27,12 +38,14 @@ impl Load {
     pub fn plan(
         &self,
         data: &Dataset,
+        limits: Limits,
         ordinal: usize,
         rate: f64,
         seconds: u32,
         at: Duration,
     ) -> Plan {
-        let measured = self.warm_up * TICKS_PER_SECOND..(self.warm_up + seconds) * TICKS_PER_SECOND;
+        let measured =
+            self.warm_up() * TICKS_PER_SECOND..(self.warm_up() + seconds) * TICKS_PER_SECOND;
         Plan {
             unix_start: at,
             lookups_per_s: rate,
@@ -40,6 +53,8 @@ impl Load {
             shifts: Plan::shifts(&data.workload, &measured),
             measured,
             deadline: self.deadline,
+            cadence: self.cadence(&limits),
+            limits,
         }
     }
 }
@@ -57,6 +72,7 @@ impl Access {
             return Ok(());
         }
         ensure!(self.coordinators.is_empty(), "--coordinators is for the library; use --addresses");
+        ensure!(self.caller.is_none(), "--caller is for the library");
         ensure!(
             !self.no_copies && !self.unbatched_invalidations,
             "the comparison switches work only through the library"
@@ -67,8 +83,12 @@ impl Access {
         Ok(())
     }
 
-    pub fn gather_micros(&self) -> u64 {
-        self.gather_us.unwrap_or(if self.via == Via::Library { 0 } else { RESP_GATHER_MICROS })
+    /// The time between two sends on a connection for lookups, and on one for writes.
+    pub fn gather(&self, limits: &Limits) -> [Duration; 2] {
+        let shares = if self.via == Via::Valkey { VALKEY_GATHER } else { [0.0; 2] };
+        let lookups = duration(shares[0] * limits.auction_ms);
+        let lookups = self.gather_us.map_or(lookups, Duration::from_micros);
+        [lookups, duration(shares[1] * limits.update_ms).max(lookups)]
     }
 
     pub fn node_memory(&self, dataset: &Dataset, share: f64) -> u64 {
@@ -88,14 +108,20 @@ impl Access {
             no_copies: self.no_copies,
             unbatched_invalidations: self.unbatched_invalidations,
             bulk_bytes_per_second: dataset.workload.cluster.bulk_bytes_per_second,
-            gather: Duration::from_micros(self.gather_micros()),
+            gather: Duration::from_micros(self.gather_us.unwrap_or(0)),
+            caller: self.caller,
         }
     }
 
     /// Each generator's way to the servers at `addresses`, or to the running cluster.
-    pub fn routes(&self, dataset: &Dataset, addresses: &[String]) -> Result<Vec<Route>> {
+    pub fn routes(
+        &self,
+        dataset: &Dataset,
+        limits: &Limits,
+        addresses: &[String],
+    ) -> Result<Vec<Route>> {
         let endpoints = |addresses, slots| {
-            let gather = Duration::from_micros(self.gather_micros());
+            let gather = self.gather(limits);
             let password_file = self.password_file.clone();
             Route::Resp(Endpoints { addresses, slots, password_file, gather })
         };

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use clap::{Subcommand, ValueEnum, value_parser};
 
+use crate::target::Caller;
 use crate::{hosts, operations, plot, units};
 
 /// The arguments of `hotshard bench`.
@@ -44,8 +45,9 @@ pub struct Bench {
     #[arg(long, default_value_t = 6, value_parser = value_parser!(u32).range(1..=3600))]
     pub probe_duration: u32,
     /// Most seconds to go on overwriting keys before the first run, once the cleaner is at work
-    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
-    pub ageing: u32,
+    /// [default: a quarter of --duration, and at most 10]
+    #[arg(long, value_name = "SECONDS")]
+    pub ageing: Option<u32>,
     /// Kill a node and a memory server together, this many seconds into the run
     #[arg(long, value_name = "SECONDS", conflicts_with_all = ["search", "rates", "via", "coordinators"])]
     pub kill_at: Option<u32>,
@@ -55,6 +57,9 @@ pub struct Bench {
     /// Print the report as one JSON object
     #[arg(long)]
     pub json: bool,
+    /// Print only one line for each run
+    #[arg(long, conflicts_with = "json")]
+    pub brief: bool,
     /// Judge without the limit on the updates' latency
     #[arg(long)]
     pub waive_update_limit: bool,
@@ -86,9 +91,17 @@ pub struct Load {
     /// Measured seconds of each run
     #[arg(long, default_value_t = 40, value_parser = value_parser!(u32).range(1..=86_400))]
     pub duration: u32,
-    /// Seconds of traffic before each run's measured ones
-    #[arg(long, default_value_t = 3, value_parser = value_parser!(u32).range(0..=3600))]
-    pub warm_up: u32,
+    /// Seconds of traffic before each run's measured ones [default: a quarter of --duration, from
+    /// 1 to 3]
+    #[arg(long, value_parser = value_parser!(u32).range(0..=3600))]
+    pub warm_up: Option<u32>,
+    /// Threads that share each generator's load
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=32))]
+    pub generator_threads: u32,
+    /// Least microseconds between two wakes of a generator. With 0 it wakes for every request and
+    /// every answer [default: a twentieth of the auctions' limit]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(..=10_000))]
+    pub cadence_us: Option<u64>,
     /// Deadline of each auction, through the library
     #[arg(long = "deadline-ms", value_name = "MS", default_value = "1800", value_parser = units::millis)]
     pub deadline: Duration,
@@ -129,8 +142,12 @@ pub struct Access {
     /// Memory budget of each node [default: its share of 20% of the data]
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]
     pub node_memory: Option<u64>,
-    /// Least microseconds between two sends on a connection [default: 0 through the library, else 50]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(..=5000))]
+    /// How to call the library [default: drive on a single core, else pipeline]
+    #[arg(long, value_enum)]
+    pub caller: Option<Caller>,
+    /// Microseconds between two sends on a connection [default: 15% of the auctions' limit for
+    /// Valkey, else 0]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(..=10_000))]
     pub gather_us: Option<u64>,
     /// For comparison: make no copies of hot keys
     #[arg(long)]
@@ -178,9 +195,9 @@ pub struct Shape {
     /// Generator processes for --via redis or valkey [default: as many as --nodes]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     pub generators: Option<u32>,
-    /// Valkey primaries, each with one replica
-    #[arg(long, default_value_t = 3, value_parser = value_parser!(u32).range(1..=64))]
-    pub primaries: u32,
+    /// Valkey primaries, each with one replica [default: as many as --memory-servers]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=64))]
+    pub primaries: Option<u32>,
     /// Valkey's io-threads, for each primary
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
     pub io_threads: u32,

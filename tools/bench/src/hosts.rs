@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::args::{Access, Load, Via};
 use crate::check::{Offset, best_reference};
 use crate::generator::{Dataset, Generator, Part, Plan, Route, Setup, TICK, unix_now};
+use crate::limits::Limits;
 use crate::observer::Observer;
 use crate::report::{Conditions, FORMAT, Purpose, Raw, Report, Rules, Run};
 use crate::rig::valkey;
@@ -123,9 +124,10 @@ pub fn generate(args: &GeneratorArgs) -> Result<()> {
     let patience = first.checked_sub(unix_now()).context("--start-at has passed")?;
     let dataset = load.dataset(args.seed, args.count)?;
     access.check(&dataset.workload)?;
-    let length = Duration::from_secs((load.warm_up + load.duration).into()) + DRAIN + AUDIT;
-    let plan =
-        |(at, rate)| load.plan(&dataset, at, rate, load.duration, first + length * at as u32);
+    let length = Duration::from_secs((load.warm_up() + load.duration).into()) + DRAIN + AUDIT;
+    let plan = |(at, rate)| {
+        load.plan(&dataset, Limits::STANDARD, at, rate, load.duration, first + length * at as u32)
+    };
     let mut results = Results {
         format: FORMAT,
         dataset: dataset.clone(),
@@ -138,7 +140,8 @@ pub fn generate(args: &GeneratorArgs) -> Result<()> {
     };
     results.write(&args.out)?;
 
-    let mut route = access.routes(&dataset, &access.addresses)?.swap_remove(*index as usize);
+    let mut route =
+        access.routes(&dataset, &Limits::STANDARD, &access.addresses)?.swap_remove(*index as usize);
     if let Route::Library(node) = &mut route {
         node.advertise.clone_from(&args.advertise);
     }

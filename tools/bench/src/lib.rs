@@ -10,6 +10,7 @@ mod check;
 mod demo;
 mod generator;
 mod hosts;
+mod limits;
 mod local;
 mod machine;
 mod observer;

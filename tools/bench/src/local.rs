@@ -1,5 +1,6 @@
 //! A benchmark on one machine, from start to report.
 
+use std::io::{Write, stdout};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -27,7 +28,10 @@ pub fn bench(args: &Bench) -> Result<()> {
     let mut sitting = Sitting::begin(args)?;
     let mut attempt = |rate, purpose| {
         let run = sitting.run(rate, purpose, None)?;
-        eprintln!("{}", run.summary());
+        match args.brief {
+            true => writeln!(stdout(), "{}", run.summary())?,
+            false => eprintln!("{}", run.summary()),
+        }
         anyhow::Ok((run.wrong_answers == 0).then_some(run.pass))
     };
     let ended = match args.search {
@@ -36,6 +40,7 @@ pub fn bench(args: &Bench) -> Result<()> {
             .try_for_each(|rate| attempt(rate, Purpose::Full).map(drop)),
     };
     match ended {
+        Ok(()) if args.brief => sitting.report()?.deliver_faults(),
         Ok(()) => sitting.report()?.deliver(args.json),
         Err(error) if sitting.runs.is_empty() => Err(error),
         // The runs that did end are still worth their report.
@@ -49,13 +54,16 @@ pub fn bench(args: &Bench) -> Result<()> {
 impl<'a> Sitting<'a> {
     /// Starts the store and the generators, loads the keys and sets the cleaner going.
     pub fn begin(args: &'a Bench) -> Result<Self> {
+        let start = Instant::now();
         let mut rig = Rig::start(args)?;
+        eprintln!("Started in {:.1} s.", start.elapsed().as_secs_f64());
         let (keys, start) = (f64::from(rig.dataset.keys), Instant::now());
         eprintln!("Loading {} keys into {}.", Count(keys), rig.conditions.target);
         rig.guarded(Rig::load)?;
         let (seconds, start) = (start.elapsed().as_secs_f64(), Instant::now());
         eprintln!("Loaded in {seconds:.1} s, {} keys/s.", Count(keys / seconds));
-        let share = rig.guarded(|rig| rig.wake_cleaner(Duration::from_secs(args.ageing.into())))?;
+        let ageing = args.ageing.unwrap_or((args.load.duration / 4).min(10));
+        let share = rig.guarded(|rig| rig.wake_cleaner(Duration::from_secs(ageing.into())))?;
         if share > 0.0 {
             let (puts, seconds) = (Count(share * keys), start.elapsed().as_secs_f64());
             eprintln!("Overwrote {puts} keys in {seconds:.1} s, to set the cleaner going.");
@@ -73,7 +81,8 @@ impl<'a> Sitting<'a> {
         let Bench { load, probe_duration, kill_at, waive_update_limit, .. } = self.args;
         let seconds = if purpose == Purpose::Probe { *probe_duration } else { load.duration };
         let start = unix_now() + self.rig.lead();
-        let plan = load.plan(&self.rig.dataset, self.runs.len(), rate, seconds, start);
+        let plan =
+            load.plan(&self.rig.dataset, self.rig.limits, self.runs.len(), rate, seconds, start);
         let kill_tick = kill_at.map(|at| plan.measured.start + at * TICKS_PER_SECOND);
         let raw = self.rig.guarded(|rig| rig.run(plan, kill_tick, progress))?;
         let rules = Rules { waive_update_limit: *waive_update_limit, separate_machines: false };

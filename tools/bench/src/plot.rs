@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use plotters::coord::Shift;
 use plotters::prelude::*;
 
-use crate::report::{AUCTION_LIMIT_MS, FORMAT, Point, Purpose, Report, Run};
+use crate::report::{FORMAT, Point, Purpose, Report, Run};
 use crate::units::Count;
 
 const FONT: &str = "sans-serif";
@@ -60,8 +60,8 @@ struct Panel<'a> {
     x: Range<f64>,
     x_label: &'a str,
     y_label: &'a str,
-    /// The y axis is in powers of ten, and shows the auctions' limit.
-    latency: bool,
+    /// The auctions' limit, if the y axis is latency. That axis is in powers of ten.
+    limit_ms: Option<f64>,
     lines: Vec<Line>,
     /// Places on the x axis to mark.
     marks: &'a [f64],
@@ -123,8 +123,8 @@ fn timeline(report: &Report, svg: &mut String) -> Result<()> {
     let last = panels.len().saturating_sub(1);
     for (at, (area, (y_label, lines))) in areas.iter().zip(panels).enumerate() {
         let x_label = if at == last { "seconds (dashes mark shifts and kills)" } else { "" };
-        let panel =
-            Panel { x: 0.0..run.seconds, x_label, y_label, latency: at == 0, lines, marks: &marks };
+        let limit_ms = (at == 0).then_some(run.limits.auction_ms);
+        let panel = Panel { x: 0.0..run.seconds, x_label, y_label, limit_ms, lines, marks: &marks };
         draw(area, panel)?;
     }
     Ok(root.present()?)
@@ -153,34 +153,34 @@ fn rates(reports: &[Report], svg: &mut String) -> Result<()> {
     let root = SVGBackend::with_string(svg, (960, 520)).into_drawing_area();
     root.fill(&WHITE)?;
     let (x_label, y_label) = ("lookups/s offered", "auction p99 (thick) and p50 (thin), ms");
-    draw(&root, Panel { x: 0.0..most * 1.03, x_label, y_label, latency: true, lines, marks: &[] })?;
+    let limit_ms = reports.first().map(|report| report.headline.limits.auction_ms);
+    draw(&root, Panel { x: 0.0..most * 1.03, x_label, y_label, limit_ms, lines, marks: &[] })?;
     Ok(root.present()?)
 }
 
 fn draw(area: &DrawingArea<SVGBackend<'_>, Shift>, mut panel: Panel<'_>) -> Result<()> {
-    for line in panel.lines.iter_mut().filter(|_| panel.latency) {
+    let latency = panel.limit_ms.is_some();
+    for line in panel.lines.iter_mut().filter(|_| latency) {
         line.points.retain(|point| point.1 > 0.0);
         line.points.iter_mut().for_each(|point| point.1 = point.1.log10());
     }
     let ys = panel.lines.iter().flat_map(|line| &line.points).map(|point| point.1);
     let (least, most) = (ys.clone().fold(0.0, f64::min), ys.fold(1.0, f64::max));
-    let y = if panel.latency { least.floor()..most.ceil() } else { 0.0..most * 1.05 };
-    let y_labels = if panel.latency { (y.end - y.start) as usize + 1 } else { 5 };
+    let y = if latency { least.floor()..most.ceil() } else { 0.0..most * 1.05 };
+    let y_labels = if latency { (y.end - y.start) as usize + 1 } else { 5 };
     let mut chart = ChartBuilder::on(area)
         .margin(10)
         .x_label_area_size(36)
         .y_label_area_size(64)
         .build_cartesian_2d(panel.x.clone(), y.clone())?;
-    let y_text =
-        |y: &f64| if panel.latency { 10f32.powf(*y as f32) } else { *y as f32 }.to_string();
+    let y_text = |y: &f64| if latency { 10f32.powf(*y as f32) } else { *y as f32 }.to_string();
     let x_text = |x: &f64| if *x < 1e3 { (*x as f32).to_string() } else { Count(*x).to_string() };
     let mut mesh = chart.configure_mesh();
     mesh.max_light_lines(0).bold_line_style(GRID).label_style((FONT, 15)).y_labels(y_labels);
     mesh.x_desc(panel.x_label).y_desc(panel.y_label);
     mesh.x_label_formatter(&x_text).y_label_formatter(&y_text).draw()?;
 
-    let limit = AUCTION_LIMIT_MS.log10();
-    let limit = panel.latency.then_some([(panel.x.start, limit), (panel.x.end, limit)]);
+    let limit = panel.limit_ms.map(|ms| [panel.x.start, panel.x.end].map(|x| (x, ms.log10())));
     for ends in panel.marks.iter().map(|&x| [(x, y.start), (x, y.end)]).chain(limit) {
         chart.draw_series(DashedLineSeries::new(ends, 6, 5, MARK.into()))?;
     }
@@ -193,7 +193,7 @@ fn draw(area: &DrawingArea<SVGBackend<'_>, Shift>, mut panel: Panel<'_>) -> Resu
                 .legend(move |(x, y)| PathElement::new([(x, y), (x + 18, y)], style));
         }
     }
-    if panel.latency {
+    if latency {
         let mut legend = chart.configure_series_labels();
         legend.position(SeriesLabelPosition::UpperLeft).label_font((FONT, 15));
         legend.background_style(WHITE.mix(0.85)).draw()?;

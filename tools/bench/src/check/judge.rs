@@ -1,5 +1,6 @@
 //! Makes one generator's writes, and judges its answers against the ledger.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use hotshard_client::{Answer, Condition, Error, Expiry, Job, Outcome, Write};
@@ -60,14 +61,14 @@ pub struct Ticket {
 }
 
 pub struct Judge {
-    ledger: Ledger,
+    ledger: Arc<Ledger>,
     values: Values,
     writer: u32,
     puts: u32,
 }
 
 impl Judge {
-    pub fn new(ledger: Ledger, values: Values, writer: u32) -> Self {
+    pub fn new(ledger: Arc<Ledger>, values: Values, writer: u32) -> Self {
         Self { ledger, values, writer, puts: 0 }
     }
 

@@ -7,6 +7,7 @@
 //! the read's start, for then a later put both began after that one and ended before the read.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::AtomicU32;
 
@@ -34,28 +35,23 @@ pub struct Ledger {
     stride_bits: u32,
     features_at: usize,
     logs_at: usize,
-    /// The generators that write here.
-    writers: std::ops::Range<u32>,
+    /// The threads that write here.
+    writers: Range<u32>,
     complete: bool,
 }
 
 impl Ledger {
-    /// The ledger that all `generators` share.
-    pub fn shared(path: &Path, space: Keyspace, generators: u32) -> io::Result<Self> {
-        Self::open(path, space, 0..generators, true)
+    /// The ledger that all `writers` share. Each thread of a generator is one.
+    pub fn shared(path: &Path, space: Keyspace, writers: u32) -> io::Result<Self> {
+        Self::open(path, space, 0..writers, true)
     }
 
     /// The ledger of a generator that has its machine to itself.
-    pub fn alone(path: &Path, space: Keyspace, index: u32) -> io::Result<Self> {
-        Self::open(path, space, index..index + 1, false)
+    pub fn alone(path: &Path, space: Keyspace, writers: Range<u32>) -> io::Result<Self> {
+        Self::open(path, space, writers, false)
     }
 
-    fn open(
-        path: &Path,
-        space: Keyspace,
-        writers: std::ops::Range<u32>,
-        complete: bool,
-    ) -> io::Result<Self> {
+    fn open(path: &Path, space: Keyspace, writers: Range<u32>, complete: bool) -> io::Result<Self> {
         let stride = if complete { 1 } else { space.features.div_ceil(MOST_TRACKED_ALONE) };
         let stride_bits = stride.next_power_of_two().ilog2();
         let features_at = space.budgets as usize * 4;
@@ -72,7 +68,7 @@ impl Ledger {
         self.complete
     }
 
-    /// The lowest generator that shares it.
+    /// The lowest writer that shares it.
     pub fn id(&self) -> u32 {
         self.writers.start
     }

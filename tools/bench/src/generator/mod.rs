@@ -7,7 +7,7 @@ mod sampler;
 mod ticks;
 
 use std::path::PathBuf;
-use std::sync::{OnceLock, mpsc};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -17,15 +17,18 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use crate::check::{Judge, Ledger, Offset, SharedFile, Total, Wrongs};
-use crate::target::{Embedded, Endpoints, NodeSetup, Resp};
+use crate::target::{
+    Caller, Callers, Embedded, Endpoints, NodeSetup, Resp, Target, Tasks, Threads,
+};
 use crate::traffic::{Arrivals, Key, Keyspace, Kind, Values, Workload};
 pub use open_loop::Offered;
 pub use plan::{Plan, TICK, TICKS_PER_SECOND, unix_now};
 pub use sampler::{MapSample, Sample, Watched};
+use ticks::Merger;
 pub use ticks::Tick;
 
 /// The name of the thread that makes the load.
-const THREAD: &str = "generator";
+pub const THREAD: &str = "generator";
 /// So many rounds of overwriting make as many puts as there are features.
 pub const CHURN_ROUNDS: u32 = 50;
 /// What a generator without a node needs for its connections and a backlog.
@@ -39,11 +42,26 @@ pub struct Dataset {
     pub keys: u32,
     pub seed: u64,
     pub generators: u32,
+    /// The threads of each generator.
+    pub threads: u32,
 }
 
 impl Dataset {
+    /// The threads of all generators together.
+    pub fn writers(&self) -> u32 {
+        self.generators * self.threads
+    }
+
     pub fn space(&self) -> Keyspace {
         Keyspace::new(&self.workload, self.keys)
+    }
+
+    /// The requests of one thread of one generator.
+    fn arrivals(&self, plan: &Plan, generator: u32, thread: u32) -> Arrivals {
+        let writer = generator * self.threads + thread;
+        let seed = plan.seed.wrapping_add(u64::from(writer) + 1).rotate_left(17);
+        let rate = plan.lookups_per_s / f64::from(self.writers());
+        Arrivals::new(&self.workload, self.space(), rate, seed)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -87,16 +105,40 @@ pub struct Audit {
 }
 
 enum Reach {
-    Library(Store),
+    Library(Store, Caller),
     Resp(Endpoints),
+}
+
+impl Reach {
+    /// The life of a generator's thread number `nth`. It and its callers stay until `sampled` is
+    /// set, since the CPU time of a thread that has ended cannot be read.
+    fn offer(&self, run: open_loop::Run<'_>, nth: u32, sampled: &OnceLock<()>) -> Result<Offered> {
+        fn with(mut to: impl Target, run: open_loop::Run<'_>, sampled: &OnceLock<()>) -> Offered {
+            let offered = run.offer(&mut to);
+            sampled.wait();
+            offered
+        }
+        Ok(match self {
+            Self::Library(store, Caller::Threads) => {
+                with(Callers::new(store, Threads::new()), run, sampled)
+            }
+            Self::Library(store, Caller::Tokio) => {
+                with(Callers::new(store, Tasks::new()?), run, sampled)
+            }
+            Self::Library(store, caller) => {
+                with(Embedded::new(store, *caller == Caller::Drive && nth == 0), run, sampled)
+            }
+            Self::Resp(endpoints) => with(Resp::connect(endpoints)?, run, sampled),
+        })
+    }
 }
 
 /// Runs `$body` with a new target, so that nothing left over from one stage ends in the next.
 macro_rules! with_target {
     ($reach:expr, |$target:ident| $body:expr) => {
         match $reach {
-            Reach::Library(store) => {
-                let $target = &mut Embedded::new(store);
+            Reach::Library(store, caller) => {
+                let $target = &mut Embedded::new(store, *caller == Caller::Drive);
                 $body
             }
             Reach::Resp(endpoints) => {
@@ -110,7 +152,8 @@ macro_rules! with_target {
 pub struct Generator {
     dataset: Dataset,
     index: u32,
-    judge: Judge,
+    /// One for each thread. The unmeasured stages use the first.
+    judges: Vec<Judge>,
     reach: Reach,
 }
 
@@ -118,26 +161,28 @@ impl Generator {
     /// Reaches the store, waiting up to `patience` for it to serve.
     pub fn new(setup: Setup, patience: Duration) -> Result<Self> {
         let Setup { dataset, index, ledger, route } = setup;
+        let writers = index * dataset.threads..(index + 1) * dataset.threads;
         let ledger = match ledger {
-            Some(path) => Ledger::shared(&path, dataset.space(), dataset.generators),
-            None => Ledger::alone(&SharedFile::new()?.path(), dataset.space(), index),
+            Some(path) => Ledger::shared(&path, dataset.space(), dataset.writers()),
+            None => Ledger::alone(&SharedFile::new()?.path(), dataset.space(), writers.clone()),
         };
-        let ledger = ledger.context("map the ledger")?;
-        let judge = Judge::new(ledger, Values::new(&dataset.workload, dataset.seed), index);
+        let ledger = Arc::new(ledger.context("map the ledger")?);
+        let values = || Values::new(&dataset.workload, dataset.seed);
+        let judges = writers.map(|writer| Judge::new(ledger.clone(), values(), writer)).collect();
         let reach = match route {
-            Route::Library(node) => Reach::Library(node.join(patience)?),
+            Route::Library(node) => Reach::Library(node.join(patience)?, node.caller()),
             Route::Resp(endpoints) => {
                 // Page faults would slow a generator most just when it has fallen behind.
                 hotshard_link::prefault_heap(RESP_HEAP);
                 Reach::Resp(endpoints)
             }
         };
-        Ok(Self { dataset, index, judge, reach })
+        Ok(Self { dataset, index, judges, reach })
     }
 
     pub fn store(&self) -> Option<&Store> {
         match &self.reach {
-            Reach::Library(store) => Some(store),
+            Reach::Library(store, _) => Some(store),
             Reach::Resp(_) => None,
         }
     }
@@ -152,7 +197,7 @@ impl Generator {
     /// Stores this generator's share of the keys.
     pub fn load(&mut self) -> Result<()> {
         let keys = self.dataset.space().share(self.index, self.dataset.generators);
-        with_target!(&self.reach, |target| bulk::load(target, &self.judge, keys))
+        with_target!(&self.reach, |target| bulk::load(target, &self.judges[0], keys))
     }
 
     /// Does one round of overwriting its share of the features, as fast as the store takes it.
@@ -162,7 +207,7 @@ impl Generator {
         let mut rng = rand::rng();
         let key = |_| Key { kind: Kind::Feature, id: index + step * rng.random_range(0..share) };
         let keys = (0..share.div_ceil(CHURN_ROUNDS)).map(key);
-        with_target!(&self.reach, |target| bulk::overwrite(target, &mut self.judge, keys))
+        with_target!(&self.reach, |target| bulk::overwrite(target, &mut self.judges[0], keys))
     }
 
     /// Offers this generator's share of the load, and tells `progress` of each tick as it ends.
@@ -178,34 +223,31 @@ impl Generator {
         mut progress: impl FnMut(u32, &Tick),
     ) -> Result<Part> {
         let store = self.store().cloned();
-        let Self { dataset, index, judge, reach } = self;
-        let rate = plan.lookups_per_s / f64::from(dataset.generators);
-        let seed = plan.seed.wrapping_add(u64::from(*index) + 1).rotate_left(17);
-        let arrivals = Arrivals::new(&dataset.workload, dataset.space(), rate, seed);
+        let Self { dataset, index, judges, reach } = self;
         let heats: Vec<_> = (0..=plan.shifts.len()).map(|_| OnceLock::new()).collect();
         let sampler = sampler::Sampler::new(dataset, plan, store, *index == 0, &heats)?;
-        let (sender, ended) = mpsc::channel();
-        let run = open_loop::Run { plan, start, heats: &heats, arrivals, judge, ended: sender };
-        let offer = || anyhow::Ok(with_target!(&*reach, |target| run.offer(target)));
+        let (mut merger, sampled) = (Merger::default(), OnceLock::new());
         thread::scope(|scope| {
-            let thread =
-                thread::Builder::new().name(THREAD.to_owned()).spawn_scoped(scope, offer)?;
-            let mut ticks = Vec::new();
-            let mut collect = || {
-                for tick in ended.try_iter() {
-                    progress(ticks.len() as u32, &tick);
-                    ticks.push(tick);
-                }
+            let spawn = |(nth, judge): (u32, _)| {
+                let (arrivals, ended) = (dataset.arrivals(plan, *index, nth), merger.source());
+                let run = open_loop::Run { plan, start, heats: &heats, arrivals, judge, ended };
+                let (reach, sampled) = (&*reach, &sampled);
+                let offer = move || reach.offer(run, nth, sampled);
+                thread::Builder::new().name(THREAD.to_owned()).spawn_scoped(scope, offer)
             };
-            let watched = sampler.watch(start, &mut collect);
-            let offered = thread.join().map_err(|_| anyhow!("the generator panicked"))??;
-            collect();
-            Ok(Part { offered, ticks, watched, ..Part::default() })
+            let threads: Vec<_> = (0..).zip(judges).map(spawn).collect();
+            let watched = sampler.watch(start, || merger.collect(&mut progress));
+            sampled.get_or_init(|| ());
+            let mut offered = Offered::default();
+            for thread in threads {
+                offered.merge(thread?.join().map_err(|_| anyhow!("the generator panicked"))??);
+            }
+            Ok(Part { offered, ticks: merger.finish(&mut progress), watched, ..Part::default() })
         })
     }
 
     /// Reads every budget that was incremented. Call it when no generator has an update under way.
     pub fn audit(&mut self) -> Result<Audit> {
-        with_target!(&self.reach, |target| bulk::audit(target, &self.judge))
+        with_target!(&self.reach, |target| bulk::audit(target, &self.judges[0]))
     }
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::Limits;
 use crate::traffic::Workload;
 
 /// The step of the timeline. Shifts and all windows begin on a tick.
@@ -25,6 +26,9 @@ pub struct Plan {
     pub shifts: Vec<u32>,
     /// The deadline of each auction.
     pub deadline: Duration,
+    /// The least time between two wakes of a generator.
+    pub cadence: Duration,
+    pub limits: Limits,
 }
 
 pub fn unix_now() -> Duration {

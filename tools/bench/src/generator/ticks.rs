@@ -1,7 +1,7 @@
 //! Latencies and counts for each tick. A request belongs to the tick of its intended start.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::mpsc::Sender;
+use std::sync::mpsc::{self, Receiver, Sender};
 
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,10 @@ impl Latencies {
 
     pub fn count(&self) -> u64 {
         self.count_over(-1.0)
+    }
+
+    pub fn count_within(&self, ms: f64) -> u64 {
+        self.count() - self.count_over(ms)
     }
 
     pub fn count_over(&self, ms: f64) -> u64 {
@@ -150,6 +154,48 @@ impl Ticks {
             // The receiver outlives the run.
             let _ = self.ended.send(self.open.pop_front().map(close).unwrap_or_default());
             self.first += 1;
+        }
+    }
+}
+
+/// Puts together the ticks of a generator's threads.
+#[derive(Default)]
+pub struct Merger {
+    sources: Vec<(Receiver<Tick>, VecDeque<Tick>)>,
+    merged: Vec<Tick>,
+}
+
+impl Merger {
+    /// Where one more thread sends its ticks.
+    pub fn source(&mut self) -> Sender<Tick> {
+        let (sender, ticks) = mpsc::channel();
+        self.sources.push((ticks, VecDeque::new()));
+        sender
+    }
+
+    /// Tells `progress` of each further tick that every thread has sent.
+    pub fn collect(&mut self, progress: &mut impl FnMut(u32, &Tick)) {
+        self.merge(Iterator::min, progress);
+    }
+
+    /// All ticks, once the threads have ended. Some may have run for longer than others.
+    pub fn finish(mut self, progress: &mut impl FnMut(u32, &Tick)) -> Vec<Tick> {
+        self.merge(Iterator::max, progress);
+        self.merged
+    }
+
+    fn merge(
+        &mut self,
+        count: fn(std::vec::IntoIter<usize>) -> Option<usize>,
+        progress: &mut impl FnMut(u32, &Tick),
+    ) {
+        self.sources.iter_mut().for_each(|(ticks, waiting)| waiting.extend(ticks.try_iter()));
+        let waiting: Vec<_> = self.sources.iter().map(|(_, waiting)| waiting.len()).collect();
+        for _ in 0..count(waiting.into_iter()).unwrap_or(0) {
+            let parts: Vec<_> = self.sources.iter_mut().filter_map(|it| it.1.pop_front()).collect();
+            let tick = Tick::merged(parts.iter());
+            progress(self.merged.len() as u32, &tick);
+            self.merged.push(tick);
         }
     }
 }

@@ -8,26 +8,30 @@ use serde::{Deserialize, Serialize};
 
 use super::timeline::{self, Timeline};
 use super::{Raw, ratio, share};
-use crate::generator::{Dataset, Tick};
+use crate::generator::{Dataset, THREAD, Tick};
 use crate::rig::sizes;
 
 /// In cores: CPU seconds for each second.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cpu {
-    /// Every process that the benchmark could see, generators and their spinning included.
+    /// Every process that the benchmark could see, generators included.
     pub cores_used: f64,
     pub lookups_per_core: f64,
     pub by_kind: BTreeMap<String, f64>,
     /// The generators' processes again, by thread.
     pub by_thread: BTreeMap<String, f64>,
-    /// The generators' time at work, with updates, checks and the client's code, for each lookup.
+    /// The CPU time of all those processes, with that for updates, for each lookup.
+    pub ns_per_lookup: f64,
+    /// The cores that nodes used, without the generators' own threads, for each generator.
+    pub cores_per_bidder: f64,
+    /// The CPU time of the generators' own threads, with updates, checks and the client's code.
     pub generator_ns_per_lookup: f64,
-    /// The share of its time that the busiest generator was at work. Near 1 it was the limit.
+    /// The share of a core that each thread of the busiest generator used. Near 1 it was the limit.
     pub busiest_generator: f64,
 }
 
 impl Cpu {
-    pub fn new(raw: &Raw, all: &Tick) -> Self {
+    pub fn new(raw: &Raw, dataset: &Dataset, all: &Tick) -> Self {
         let mut by_thread: BTreeMap<String, f64> = BTreeMap::new();
         for (name, seconds) in raw.parts.iter().flat_map(|part| &part.watched.threads) {
             *by_thread.entry(name.clone()).or_default() += seconds;
@@ -39,14 +43,19 @@ impl Cpu {
         for cores in by_kind.values_mut().chain(by_thread.values_mut()) {
             *cores = ratio(*cores, seconds);
         }
-        let working = raw.parts.iter().map(|part| part.offered.working_nanos as f64);
+        let own = raw.parts.iter().filter_map(|part| part.watched.threads.get(THREAD)).copied();
+        let kinds = ["nodes", "stewards"].iter().filter_map(|kind| by_kind.get(*kind));
+        let embedded = by_thread.get(THREAD).filter(|_| raw.generator_kind == "nodes");
+        let store = kinds.fold(0.0, |sum, cores| sum + cores) - embedded.unwrap_or(&0.0);
         Self {
             cores_used: ratio(used, seconds),
             lookups_per_core: ratio(lookups, used).round(),
+            ns_per_lookup: ratio(used * 1e9, lookups).round(),
+            cores_per_bidder: ratio(store, raw.parts.len() as f64),
             by_kind,
             by_thread,
-            generator_ns_per_lookup: ratio(working.clone().sum(), lookups).round(),
-            busiest_generator: ratio(working.fold(0.0, f64::max), seconds * 1e9),
+            generator_ns_per_lookup: ratio(own.clone().sum::<f64>() * 1e9, lookups).round(),
+            busiest_generator: ratio(own.fold(0.0, f64::max), seconds * f64::from(dataset.threads)),
         }
     }
 }

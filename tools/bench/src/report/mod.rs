@@ -13,13 +13,14 @@ use hotshard_control::Status;
 use serde::{Deserialize, Serialize};
 
 use crate::generator::{Dataset, Part, Plan};
+use crate::limits::CORES_PER_BIDDER;
 use crate::traffic::Workload;
 pub use run::{Purpose, Run};
 pub use timeline::Point;
 
-pub const FORMAT: u32 = 1;
-pub const AUCTION_LIMIT_MS: f64 = 2.0;
-pub const UPDATE_LIMIT_MS: f64 = 10.0;
+/// How the note begins that says where the logs were kept.
+pub const SOMETHING_WRONG: &str = "Something went wrong";
+pub const FORMAT: u32 = 2;
 
 /// All that was gathered in one run.
 pub struct Raw {
@@ -88,7 +89,7 @@ impl Report {
             (headline.pass, headline.wrong_answers) = (false, wrong_answers);
         }
         conditions.notes.extend(shortfalls(&dataset, &headline));
-        let Dataset { workload, keys, seed, generators } = dataset;
+        let Dataset { workload, keys, seed, generators, .. } = dataset;
         Ok(Self { format: FORMAT, workload, keys, seed, generators, conditions, headline, runs })
     }
 
@@ -96,6 +97,15 @@ impl Report {
     pub fn deliver(&self, json: bool) -> Result<()> {
         let text = if json { serde_json::to_string(self)? } else { self.to_string() };
         writeln!(std::io::stdout(), "{text}")?;
+        self.check_answers()
+    }
+
+    /// Prints only the wrong answers, and the notes if something went wrong.
+    pub fn deliver_faults(&self) -> Result<()> {
+        let examples = self.runs.iter().flat_map(|run| &run.wrong_examples);
+        let notes = &self.conditions.notes;
+        let broken = notes.iter().any(|note| note.starts_with(SOMETHING_WRONG));
+        examples.chain(notes.iter().filter(|_| broken)).for_each(|line| eprintln!("{line}"));
         self.check_answers()
     }
 
@@ -112,6 +122,7 @@ fn shortfalls(dataset: &Dataset, run: &Run) -> Option<String> {
     let lacks = [
         (dataset.keys < 20_000_000, "under 20M keys"),
         (run.seconds < 40.0, "under 40 s"),
+        (run.cpu.cores_per_bidder > CORES_PER_BIDDER.into(), "over 2 cores for each bidder"),
         (run.pool.as_ref().is_some_and(|pool| pool.used_share < 0.6), "pool under 60% full"),
         (run.pool.as_ref().is_some_and(|pool| updates && !pool.cleaner_at_work), "cleaner idle"),
     ];

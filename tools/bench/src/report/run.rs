@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::costs::{Cpu, Nodes, Pool};
 use super::timeline::{Point, Timeline, seconds};
-use super::{AUCTION_LIMIT_MS, Raw, Rules, UPDATE_LIMIT_MS, ratio, share};
+use super::{Raw, Rules, ratio, share};
 use crate::check::{Wrongs, check_order, check_totals};
 use crate::generator::{Dataset, TICKS_PER_SECOND, Tick};
+use crate::limits::Limits;
 
 /// Each shift is judged over this many ticks.
 const SHIFT_TICKS: u32 = 2 * TICKS_PER_SECOND;
@@ -24,6 +25,8 @@ pub enum Purpose {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     pub purpose: Purpose,
+    pub limits: Limits,
+    /// Whether it kept those limits.
     pub pass: bool,
     /// Why it did not pass.
     pub failures: Vec<String>,
@@ -41,6 +44,9 @@ pub struct Run {
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub over_10ms_share: f64,
+    /// Whole auctions that were answered within the limits' `on_time_ms`, and their lookups.
+    pub on_time_share: f64,
+    pub on_time_lookups_per_s: f64,
     /// With no shift it is `p99_ms`.
     pub worst_shift_p99_ms: f64,
     pub update_p50_ms: f64,
@@ -99,10 +105,12 @@ impl Run {
         let shifts: Vec<_> = plan.shifts.iter().map(|&at| shift(&timeline, at, settle)).collect();
         let lost_generators = dataset.generators - raw.parts.len() as u32;
         let checks = Checks::new(raw, rules, lost_generators);
-        let offered = all.auctions.count() * u64::from(dataset.workload.batch_keys());
+        let batch = f64::from(dataset.workload.batch_keys());
+        let on_time = all.auctions.count_within(plan.limits.on_time_ms) as f64;
         let p99_ms = judged.auctions.quantile_ms(0.99);
         let mut run = Self {
             purpose,
+            limits: plan.limits,
             pass: false,
             failures: Vec::new(),
             wrong_answers: checks.wrongs.count,
@@ -111,7 +119,10 @@ impl Run {
             seconds: plan.seconds(),
             lookups_per_s: (all.lookups_answered as f64 / plan.seconds()).round(),
             updates_per_s: (all.updates_acknowledged as f64 / plan.seconds()).round(),
-            completed_share: ratio(all.lookups_answered as f64, offered as f64),
+            completed_share: ratio(
+                all.lookups_answered as f64,
+                all.auctions.count() as f64 * batch,
+            ),
             p50_ms: judged.auctions.quantile_ms(0.5),
             p99_ms,
             p999_ms: judged.auctions.quantile_ms(0.999),
@@ -119,6 +130,8 @@ impl Run {
                 all.auctions.count_over(10.0) as f64,
                 all.auctions.count() as f64,
             ),
+            on_time_share: ratio(on_time, all.auctions.count() as f64),
+            on_time_lookups_per_s: (on_time * batch / plan.seconds()).round(),
             worst_shift_p99_ms: shifts
                 .iter()
                 .map(|it| it.p99_ms)
@@ -138,9 +151,9 @@ impl Run {
             kill: raw.kill_tick.map(|at| Kill {
                 at_s: seconds(plan, at),
                 under_10ms_after_ms: timeline.calm_after_ms(at, 10.0),
-                under_2ms_after_ms: timeline.calm_after_ms(at, AUCTION_LIMIT_MS),
+                under_2ms_after_ms: timeline.calm_after_ms(at, 2.0),
             }),
-            cpu: Cpu::new(raw, &all),
+            cpu: Cpu::new(raw, dataset, &all),
             nodes: Nodes::new(raw, &timeline, &all),
             pool: Pool::new(raw, dataset),
             timeline: timeline.points(),
@@ -151,19 +164,19 @@ impl Run {
     }
 
     fn failures(&self, judged: &Tick, rules: Rules) -> Vec<String> {
-        let update_limit = if rules.waive_update_limit { f64::MAX } else { UPDATE_LIMIT_MS };
+        let (Limits { auction_ms, update_ms, .. }, waived) =
+            (self.limits, rules.waive_update_limit);
+        let shift_late = self.shifts.iter().any(|it| it.p99_ms > auction_ms);
+        let updates_failed = judged.failed_updates * 100 > judged.updates.count();
         let tests = [
-            (self.wrong_answers > 0, "wrong answers"),
-            (judged.auctions.count() == 0, "no auction was measured"),
-            (self.p99_ms > AUCTION_LIMIT_MS, "auction p99 over 2 ms"),
-            (self.shifts.iter().any(|it| it.p99_ms > AUCTION_LIMIT_MS), "a shift's p99 over 2 ms"),
-            (self.update_p99_ms > update_limit, "update p99 over 10 ms"),
-            (
-                rules.waive_update_limit && judged.failed_updates * 100 > judged.updates.count(),
-                "over 1% of the updates failed",
-            ),
+            (self.wrong_answers > 0, "wrong answers".to_owned()),
+            (judged.auctions.count() == 0, "no auction was measured".to_owned()),
+            (self.p99_ms > auction_ms, format!("auction p99 over {auction_ms} ms")),
+            (shift_late, format!("a shift's p99 over {auction_ms} ms")),
+            (!waived && self.update_p99_ms > update_ms, format!("update p99 over {update_ms} ms")),
+            (waived && updates_failed, "over 1% of the updates failed".to_owned()),
         ];
-        tests.iter().filter(|test| test.0).map(|test| test.1.to_owned()).collect()
+        tests.into_iter().filter(|test| test.0).map(|test| test.1).collect()
     }
 }
 
@@ -174,7 +187,7 @@ fn shift(timeline: &Timeline<'_>, at: u32, settle: u32) -> Shift {
         at_s: seconds(timeline.plan(), at),
         before_p99_ms: p99(at.saturating_sub(SHIFT_TICKS)..at),
         p99_ms: p99(at + settle..at + SHIFT_TICKS),
-        over_limit_ms: timeline.calm_after_ms(at, AUCTION_LIMIT_MS),
+        over_limit_ms: timeline.calm_after_ms(at, timeline.plan().limits.auction_ms),
         hot_feature_local_share: share(early.hot_features_local, early.hot_features),
         busiest_over_mean: super::costs::busiest_over_mean(&timeline.busy(at + 5..at + 10)),
         moves: timeline.moves(at..at + SHIFT_TICKS),

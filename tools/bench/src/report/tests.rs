@@ -2,6 +2,7 @@ use serde_json::json;
 
 use super::*;
 use crate::generator::Tick;
+use crate::limits::Limits;
 
 /// A run of 40 s with shifts at 5, 15, 25 and 35 s. In the `slow` ticks a tenth of the auctions
 /// take 5 ms.
@@ -18,9 +19,18 @@ fn run(name: &str, rate: f64, slow: std::ops::Range<u32>, purpose: Purpose) -> R
     };
     let measured = 30..430;
     let shifts = Plan::shifts(&dataset.workload, &measured);
-    let (unix_start, deadline) = Default::default();
+    let ((unix_start, deadline, cadence), limits) = (Default::default(), Limits::STANDARD);
     let raw = Raw {
-        plan: Plan { unix_start, lookups_per_s: rate, seed: 0, measured, shifts, deadline },
+        plan: Plan {
+            unix_start,
+            lookups_per_s: rate,
+            seed: 0,
+            measured,
+            shifts,
+            deadline,
+            cadence,
+            limits,
+        },
         parts: vec![Part { ticks: (0..430).map(tick).collect(), ..Part::default() }],
         generator_kind: "generators",
         cpu: BTreeMap::new(),
@@ -31,7 +41,13 @@ fn run(name: &str, rate: f64, slow: std::ops::Range<u32>, purpose: Purpose) -> R
 }
 
 fn dataset(name: &str) -> Dataset {
-    Dataset { workload: Workload::find(name).unwrap(), keys: 1000, seed: 0, generators: 1 }
+    Dataset {
+        workload: Workload::find(name).unwrap(),
+        keys: 1000,
+        seed: 0,
+        generators: 1,
+        threads: 1,
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::fmt::{self, Display, Formatter};
 use bytesize::ByteSize;
 
 use super::{Purpose, Report, Run};
+use crate::limits::Limits;
 use crate::units::Count;
 
 /// A figure with three decimals, or a dash.
@@ -17,27 +18,54 @@ fn millis(value: Option<u32>) -> String {
     value.map_or("never".to_owned(), |ms| format!("after {ms} ms"))
 }
 
+/// Leaves out what would show as zero.
 fn cores(parts: &BTreeMap<String, f64>) -> String {
-    let parts: Vec<_> = parts.iter().map(|(name, cores)| format!("{name} {cores:.2}")).collect();
+    let shown = parts.iter().filter(|(_, cores)| **cores >= 0.05);
+    let parts: Vec<_> = shown.map(|(name, cores)| format!("{name} {cores:.1}")).collect();
     parts.join(", ")
 }
 
 impl Run {
-    pub fn verdict(&self) -> String {
-        if self.pass { "PASS".to_owned() } else { format!("FAIL: {}", self.failures.join(", ")) }
+    /// It names full shape, whose pass is no pass of the standard limits.
+    fn outcome(&self) -> String {
+        let shape = if self.limits.full_shape { " at full shape" } else { "" };
+        format!("{}{shape}", if self.pass { "PASS" } else { "FAIL" })
     }
 
-    /// The run in one line.
+    pub fn verdict(&self) -> String {
+        let Limits { auction_ms, update_ms, .. } = self.limits;
+        match self.pass {
+            true => format!("{}: limits of {auction_ms} ms and {update_ms} ms", self.outcome()),
+            false => format!("{}: {}", self.outcome(), self.failures.join(", ")),
+        }
+    }
+
+    /// The run in one line. Its nanoseconds of CPU time and its frames are for each lookup.
     pub fn summary(&self) -> String {
+        let frames = self.nodes.as_ref().map(|nodes| {
+            let [peer, pool] = [nodes.peer_frames_per_lookup, nodes.pool_frames_per_lookup];
+            format!(", frames {} peer {} pool", figure(peer), figure(pool))
+        });
         format!(
-            "{} at {}/s for {} s: p99 {:.3} ms, worst shift {:.3} ms, updates {:.3} ms. {}",
-            if self.purpose == Purpose::Probe { "probe" } else { "run" },
+            "{}{}/s {} s: done {:.1}% on time {:.2}% | p50 {:.2} p99 {:.2} p99.9 {:.1} shift {:.2} \
+             update {:.1} ms | {:.1} cores ({}) | {} ns, generator {}{} | {}{}",
+            if self.purpose == Purpose::Probe { "probe " } else { "" },
             Count(self.rate),
             self.seconds,
+            self.completed_share * 100.0,
+            self.on_time_share * 100.0,
+            self.p50_ms,
             self.p99_ms,
+            self.p999_ms,
             self.worst_shift_p99_ms,
             self.update_p99_ms,
-            self.verdict(),
+            self.cpu.cores_used,
+            cores(&self.cpu.by_kind),
+            self.cpu.ns_per_lookup,
+            self.cpu.generator_ns_per_lookup,
+            frames.unwrap_or_default(),
+            self.outcome(),
+            if self.wrong_answers > 0 { ", WRONG ANSWERS" } else { "" },
         )
     }
 
@@ -57,6 +85,13 @@ impl Run {
             self.p999_ms,
             self.over_10ms_share * 100.0,
             self.failed_auctions
+        )?;
+        writeln!(
+            f,
+            "on time    {:.3}% of the auctions whole within {} ms, which is {} lookups/s",
+            self.on_time_share * 100.0,
+            self.limits.on_time_ms,
+            Count(self.on_time_lookups_per_s)
         )?;
         writeln!(
             f,
@@ -88,8 +123,10 @@ impl Run {
         writeln!(f, "cores      {used:.2} ({}); {each} lookups/s each", cores(&cpu.by_kind))?;
         writeln!(
             f,
-            "threads    {}; generators work {} ns a lookup, the busiest {:.0}% of its time",
+            "threads    {}; nodes use {:.2} cores for each bidder; generators use {} ns a lookup, \
+             the busiest {:.0}% of a core",
             cores(&cpu.by_thread),
+            cpu.cores_per_bidder,
             cpu.generator_ns_per_lookup,
             cpu.busiest_generator * 100.0
         )?;
@@ -136,7 +173,8 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let (name, keys) = (self.workload.name.escape_debug(), Count(self.keys.into()));
         let conditions = &self.conditions;
-        writeln!(f, "{name} on {}; {keys} keys, seed {}", conditions.target, self.seed)?;
+        let shape = if self.headline.limits.full_shape { " at full shape" } else { "" };
+        writeln!(f, "{name}{shape} on {}; {keys} keys, seed {}", conditions.target, self.seed)?;
         conditions.hardware.iter().try_for_each(|line| writeln!(f, "hardware   {line}"))?;
         self.runs.iter().try_for_each(|run| writeln!(f, "{}", run.summary()))?;
         writeln!(f, "\nAt {}/s:", Count(self.headline.rate))?;

@@ -15,14 +15,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hotshard_cluster::{Cluster, Role};
+use serde_json::json;
 use tempfile::TempDir;
 
 use crate::args::{Bench, Via};
 use crate::check::{Ledger, SharedFile};
 use crate::generator::{Dataset, Route, Setup};
+use crate::limits::{FULL_BIDDERS, Limits};
 use crate::machine;
 use crate::observer::Observer;
-use crate::report::Conditions;
+use crate::report::{Conditions, SOMETHING_WRONG};
 use crate::target::NodeSetup;
 use crate::worker::Order;
 use children::Children;
@@ -30,10 +32,13 @@ use cores::Cores;
 use crew::{Crew, Muster};
 use valkey::Valkey;
 
+/// The memory servers of full shape.
+const FULL_SERVERS: u32 = 12;
 const SERVING_PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Rig {
     pub dataset: Dataset,
+    pub limits: Limits,
     pub conditions: Conditions,
     crew: Crew,
     store: Servers,
@@ -84,11 +89,12 @@ impl Rig {
         args.access.check(&dataset.workload)?;
         let (logs, muster) = (Logs::new(args.dir.as_deref())?, Muster::new()?);
         let mut cores = Cores::new(args.shape.cores, cores_wanted(args, &dataset))?;
-        let mut conditions = conditions(args, &cores)?;
+        let limits = Limits::on_one_machine(generators, cores.all().len() as u32);
+        let mut conditions = conditions(args, &dataset, &cores, &limits)?;
 
         let mut children = Children::default();
         let in_cluster = embedded && !args.access.is_given();
-        let each = if embedded { args.shape.node_cores } else { 1 };
+        let each = if embedded { args.shape.node_cores } else { dataset.threads };
         for index in (0..generators).filter(|_| !in_cluster) {
             let line = [muster.command()?, vec![index.to_string()]].concat();
             let log = logs.path.join(format!("generator-{index}.log"));
@@ -101,9 +107,10 @@ impl Rig {
 
         let (crew, ledger) = (muster.gather(generators)?, SharedFile::new()?);
         let (routes, observer, path) =
-            (store.routes(args, &dataset)?, store.observer(args)?, ledger.path());
+            (store.routes(args, &dataset, &limits)?, store.observer(args)?, ledger.path());
         let mut rig = Self {
             dataset,
+            limits,
             conditions,
             crew,
             store,
@@ -119,7 +126,7 @@ impl Rig {
 
     fn prepare(&mut self, routes: &[Route], ledger: &Path) -> Result<()> {
         // Mapped here first, so that generators do not race to make its pages huge.
-        Ledger::shared(ledger, self.dataset.space(), self.dataset.generators)?;
+        Ledger::shared(ledger, self.dataset.space(), self.dataset.writers())?;
         let setup = |index: usize| Setup {
             dataset: self.dataset.clone(),
             index: index as u32,
@@ -153,7 +160,7 @@ impl Rig {
         let notes = &mut self.conditions.notes;
         notes.extend(died.iter().map(|(it, end)| format!("{} died ({end}).", it.name())));
         if keep_logs || !died.is_empty() {
-            notes.push(format!("Something went wrong; {}.", self.logs.keep()));
+            notes.push(format!("{SOMETHING_WRONG}; {}.", self.logs.keep()));
         }
     }
 
@@ -207,15 +214,19 @@ impl Servers {
         Ok(Self::Hotshard(Box::new(start(spec)?)))
     }
 
-    fn routes(&self, args: &Bench, dataset: &Dataset) -> Result<Vec<Route>> {
+    fn routes(&self, args: &Bench, dataset: &Dataset, limits: &Limits) -> Result<Vec<Route>> {
         let access = &args.access;
         match self {
-            Self::Given => access.routes(dataset, &access.addresses),
-            Self::Valkey(valkey) => access.routes(dataset, &[valkey.address(0)]),
+            Self::Given => access.routes(dataset, limits, &access.addresses),
+            Self::Valkey(valkey) => access.routes(dataset, limits, &[valkey.address(0)]),
             Self::Hotshard(cluster) if access.via == Via::Redis => {
                 let ports = cluster.manifest().of(Role::Node).filter_map(|node| node.redis);
                 let ports = ports.take(args.shape.nodes as usize);
-                access.routes(dataset, &ports.map(|port| port.to_string()).collect::<Vec<_>>())
+                access.routes(
+                    dataset,
+                    limits,
+                    &ports.map(|port| port.to_string()).collect::<Vec<_>>(),
+                )
             }
             Self::Hotshard(cluster) => {
                 let manifest = cluster.manifest();
@@ -248,22 +259,40 @@ fn cores_wanted(args: &Bench, dataset: &Dataset) -> u32 {
     match (args.access.via, args.access.is_given()) {
         (Via::Library, false) => cluster,
         (Via::Library, true) => dataset.generators * shape.node_cores,
-        (Via::Redis, false) => dataset.generators + cluster,
-        (Via::Valkey, false) => dataset.generators + valkey::server_cores(shape),
-        (_, true) => dataset.generators,
+        (Via::Redis, false) => dataset.writers() + cluster,
+        (Via::Valkey, false) => dataset.writers() + valkey::server_cores(shape),
+        (_, true) => dataset.writers(),
     }
 }
 
-fn conditions(args: &Bench, cores: &Cores) -> Result<Conditions> {
+fn conditions(
+    args: &Bench,
+    dataset: &Dataset,
+    cores: &Cores,
+    limits: &Limits,
+) -> Result<Conditions> {
     let mut conditions = Conditions {
         hardware: vec![machine::describe()?],
         cores: Some(cores.all().len()),
         pinned: cores.pinned,
         ..Conditions::default()
     };
-    conditions.settings.insert("gather_us".to_owned(), args.access.gather_micros().into());
+    let settings = [
+        ("gather_us", json!(args.access.gather(limits)[0].as_micros())),
+        ("cadence_us", json!(args.load.cadence(limits).as_micros())),
+        ("generator_threads", json!(dataset.threads)),
+        ("caller", json!(args.access.caller)),
+    ];
+    conditions.settings.extend(settings.map(|(name, value)| (name.to_owned(), value)));
+    let servers = args.access.via == Via::Valkey || args.shape.memory_servers == FULL_SERVERS;
+    let full_shape = dataset.generators == FULL_BIDDERS && servers;
     let notes = [
         (!cores.pinned, "There were too few cores to pin processes, so all shared them."),
+        (limits.full_shape, "Full shape is a test of scale, and no pass of the 2 ms limit."),
+        (
+            limits.full_shape && !full_shape,
+            "It had the limits of full shape, but not its 40 bidders and 12 memory servers.",
+        ),
         (args.waive_update_limit, "The limit on the updates' latency was waived."),
         (args.kill_at.is_some(), "The killed node's generator is in none of the figures."),
     ];

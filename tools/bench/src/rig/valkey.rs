@@ -1,13 +1,14 @@
 //! A Valkey Cluster of the benchmark's own, and the slots of any.
 
-use std::net::TcpStream;
 use std::path::Path;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_cluster::PortRange;
 use procfs::process::{FDTarget, Process};
 use redis::{Connection, Value, cmd};
+use rustix::net::sockopt::{set_tcp_congestion, set_tcp_nodelay};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use serde_json::json;
 
@@ -30,7 +31,7 @@ const SETTINGS: [(&str, &str); 11] = [
     ("cluster-replica-no-failover", "yes"),
     ("cluster-allow-replica-migration", "no"),
     ("latency-tracking", "no"),
-    // Lets JE_MALLOC_CONF=thp:always give it huge pages, as hotshard has.
+    // Lets its allocator ask for huge pages, as hotshard's does.
     ("disable-thp", "no"),
 ];
 
@@ -43,7 +44,11 @@ pub struct Valkey {
 
 /// The cores that Valkey's processes get.
 pub fn server_cores(shape: &Shape) -> u32 {
-    shape.server_cores.unwrap_or(shape.primaries * (shape.io_threads + 1))
+    shape.server_cores.unwrap_or(primaries(shape) * (shape.io_threads + 1))
+}
+
+fn primaries(shape: &Shape) -> u32 {
+    shape.primaries.unwrap_or(shape.memory_servers)
 }
 
 impl Valkey {
@@ -54,7 +59,9 @@ impl Valkey {
         cores: &mut Cores,
         into: &mut Conditions,
     ) -> Result<Self> {
-        let primaries = shape.primaries as usize;
+        let primaries = primaries(shape) as usize;
+        let found = Command::new("valkey-server").arg("--version").output();
+        found.context("--via valkey needs valkey-server on PATH")?;
         let ports = PortRange::reserve(4 * primaries as u16)?;
         let (mut children, mut pids) = (Children::default(), Vec::new());
         let cpus = cores.take(server_cores(shape));
@@ -64,23 +71,22 @@ impl Valkey {
             let own: Vec<_> = next_cpu.by_ref().take(threads as usize).collect();
             let line = command(dir, ports.first() + 2 * server as u16, threads)?;
             let log = dir.join(format!("valkey-{server}.log"));
-            let started = children.start(&line, if cores.pinned { &own } else { &cpus }, &log);
-            pids.push(started.context("--via valkey needs valkey-server on PATH")?);
+            pids.push(children.start(&line, if cores.pinned { &own } else { &cpus }, &log)?);
         }
         let valkey = Self { pids, ports, _children: children };
         let version = valkey.form()?;
         into.target =
             format!("Valkey Cluster {version}, {primaries} primaries with a replica each");
         let settings = [
-            ("primaries", shape.primaries),
+            ("primaries", primaries as u32),
             ("io_threads", shape.io_threads),
             ("server_cores", server_cores(shape)),
         ];
         into.settings.extend(settings.map(|(name, value)| (name.to_owned(), json!(value))));
-        into.notes.push(match valkey.replicas().iter().try_for_each(|&pid| set_no_delay(pid)) {
-            Ok(()) => "TCP_NODELAY was set on the replicas' sockets to their primaries.".to_owned(),
+        into.notes.push(match valkey.pids.iter().try_for_each(|&pid| tune_sockets(pid)) {
+            Ok(()) => "Valkey's sockets were given TCP_NODELAY and Reno.".to_owned(),
             Err(error) => format!(
-                "TCP_NODELAY could not be set on the replicas' sockets ({error}), so WAIT may \
+                "TCP_NODELAY and Reno could not be set on Valkey's sockets ({error}), so WAIT may \
                  stall for 40 ms. Compare with --waive-update-limit."
             ),
         });
@@ -155,17 +161,25 @@ fn command(dir: &Path, port: u16, threads: u32) -> Result<Vec<String>> {
     ];
     let settings = SETTINGS.map(|(name, value)| (name, value.to_owned())).into_iter().chain(own);
     let flags = settings.flat_map(|(name, value)| [format!("--{name}"), value]);
-    Ok(["valkey-server".to_owned()].into_iter().chain(flags).collect())
+    Ok(["env", "JE_MALLOC_CONF=thp:always", "valkey-server"]
+        .map(String::from)
+        .into_iter()
+        .chain(flags)
+        .collect())
 }
 
 /// Valkey leaves Nagle's algorithm on for a replica's link to its primary, which holds back the
 /// acknowledgements that `WAIT` needs. A parent may borrow its child's sockets and turn it off.
-fn set_no_delay(pid: u32) -> Result<()> {
+/// They also get Reno, as hotshard's sockets do, and a listener passes that on to its connections.
+fn tune_sockets(pid: u32) -> Result<()> {
     let child = pidfd_open(Pid::from_raw(pid as i32).context("no pid")?, PidfdFlags::empty())?;
     for descriptor in Process::new(pid as i32)?.fd()?.flatten() {
         if matches!(descriptor.target, FDTarget::Socket(_)) {
             match pidfd_getfd(&child, descriptor.fd, PidfdGetfdFlags::empty()) {
-                Ok(socket) => TcpStream::from(socket).set_nodelay(true)?,
+                Ok(socket) => {
+                    set_tcp_nodelay(&socket, true)?;
+                    set_tcp_congestion(&socket, "reno")?;
+                }
                 Err(rustix::io::Errno::BADF) => {}
                 Err(error) => return Err(error.into()),
             }

@@ -38,9 +38,9 @@ pub struct Connection {
     input: Vec<u8>,
     filled: usize,
     expected: VecDeque<Expected>,
-    /// The least time between two sends.
+    /// The mean time between two sends, while there is something to send.
     gather: Duration,
-    last_send: Instant,
+    next_send: Instant,
     /// Each send ends with a `WAIT`. The server reads nothing while it waits, so the next send is
     /// held back until then and needs only one more.
     confirms: bool,
@@ -62,7 +62,7 @@ impl Connection {
             filled: 0,
             expected: VecDeque::new(),
             gather,
-            last_send: Instant::now(),
+            next_send: Instant::now(),
             confirms,
             confirming: false,
         })
@@ -92,7 +92,7 @@ impl Connection {
 
     /// When what has been gathered will be sent.
     pub fn due(&self) -> Option<Instant> {
-        (!self.gathered.is_empty() && !self.confirming).then(|| self.last_send + self.gather)
+        (!self.gathered.is_empty() && !self.confirming).then_some(self.next_send)
     }
 
     /// What to wait for, if anything.
@@ -111,7 +111,8 @@ impl Connection {
             }
             self.sending.extend(&self.gathered);
             self.gathered.clear();
-            self.last_send = now;
+            // Counted from when it was due, so that a late turn does not put off the next send.
+            self.next_send = (self.next_send + self.gather).max(now + self.gather / 2);
         }
         while !self.sending.is_empty() {
             let stream = self.stream.as_mut().ok_or(io::ErrorKind::NotConnected)?;

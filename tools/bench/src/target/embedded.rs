@@ -3,13 +3,27 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use hotshard_client::{Config, Done, Job, Lookups, Pipeline, Secret, Store, Tuning};
 use serde::{Deserialize, Serialize};
 
 use super::Target;
+
+/// How a generator calls the library.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Caller {
+    /// A Pipeline, with the node on its own threads
+    Pipeline,
+    /// A Pipeline whose thread does the node's work too
+    Drive,
+    /// Store::look_up and Store::write from ordinary threads, which wait for the answers
+    Threads,
+    /// Store::look_up and Store::write from a tokio task for each request
+    Tokio,
+}
 
 /// How to join the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,9 +40,16 @@ pub struct NodeSetup {
     pub unbatched_invalidations: bool,
     pub bulk_bytes_per_second: Option<u64>,
     pub gather: Duration,
+    /// Without one, a process with a single core drives and any other has a pipeline.
+    pub caller: Option<Caller>,
 }
 
 impl NodeSetup {
+    pub fn caller(&self) -> Caller {
+        let one_core = thread::available_parallelism().is_ok_and(|cores| cores.get() == 1);
+        self.caller.unwrap_or(if one_core { Caller::Drive } else { Caller::Pipeline })
+    }
+
     /// Joins, and waits until the node serves.
     pub fn join(&self, patience: Duration) -> Result<Store> {
         // The node's messages go to standard error, unless the program has chosen a place already.
@@ -58,15 +79,14 @@ impl NodeSetup {
 
 pub struct Embedded {
     pipeline: Pipeline,
-    /// The process has one core, so this thread does the node's work too.
+    /// This thread does the node's work too.
     drives: bool,
 }
 
 impl Embedded {
     /// For use on the calling thread.
-    pub fn new(store: &Store) -> Self {
+    pub fn new(store: &Store, drives: bool) -> Self {
         let caller = thread::current();
-        let drives = thread::available_parallelism().is_ok_and(|cores| cores.get() == 1);
         Self { pipeline: store.pipeline(move || caller.unpark()), drives }
     }
 }
@@ -94,8 +114,15 @@ impl Target for Embedded {
         }
     }
 
-    fn drives(&self) -> bool {
-        self.drives
+    fn nap(&mut self, span: Duration, ended: &mut Vec<(u64, Done)>) {
+        if !self.drives {
+            return thread::sleep(span);
+        }
+        let until = Instant::now() + span;
+        while let Some(left) = until.checked_duration_since(Instant::now()) {
+            self.pipeline.drive(left);
+            self.pipeline.drain(ended);
+        }
     }
 
     fn answer_locally(&mut self, lookups: &mut Lookups) {

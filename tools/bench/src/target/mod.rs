@@ -1,5 +1,6 @@
 //! The ways to reach a store. The generator is the same for all of them.
 
+mod callers;
 mod connection;
 mod embedded;
 mod reply;
@@ -9,10 +10,11 @@ use std::time::Duration;
 
 use hotshard_client::{Done, Job, Lookups};
 
-pub use embedded::{Embedded, NodeSetup};
+pub use callers::{Callers, Tasks, Threads};
+pub use embedded::{Caller, Embedded, NodeSetup};
 pub use resp::{Endpoints, Resp, SLOTS};
 
-/// Takes many requests at a time from one thread. Only `sleep` may block.
+/// Takes many requests at a time from one thread. Only `sleep` and `nap` may block.
 pub trait Target {
     fn submit(&mut self, token: u64, job: Job, within: Duration);
 
@@ -22,9 +24,9 @@ pub trait Target {
     /// Returns when there is something to do, or after about `most`.
     fn sleep(&mut self, most: Duration);
 
-    /// Whether the store works only within `turn` and `sleep`, so that no other sleep will do.
-    fn drives(&self) -> bool {
-        false
+    /// Lets all of `span` pass, whatever ends meanwhile.
+    fn nap(&mut self, span: Duration, _ended: &mut Vec<(u64, Done)>) {
+        std::thread::sleep(span);
     }
 
     /// Answers the keys that have a local copy, so that the caller can see which do.

@@ -14,8 +14,6 @@ use super::connection::{Connection, Expected};
 use super::reply::Reply;
 
 pub const SLOTS: usize = 16_384;
-/// Each `WAIT` costs a round trip to the replica, and updates have 10 ms, so they gather longer.
-const CONFIRMED_GATHER: Duration = Duration::from_millis(3);
 
 /// Where one generator connects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,7 +23,8 @@ pub struct Endpoints {
     /// Without it any address takes any key, and they take turns.
     pub slots: Option<Vec<u16>>,
     pub password_file: Option<PathBuf>,
-    pub gather: Duration,
+    /// The time between two sends on a connection for lookups, and on one for writes.
+    pub gather: [Duration; 2],
 }
 
 impl Endpoints {
@@ -52,9 +51,9 @@ impl Resp {
         let password = Endpoints::password(endpoints.password_file.as_ref())?;
         let mut connections = Vec::new();
         for address in &endpoints.addresses {
-            for confirms in [false, endpoints.slots.is_some()] {
-                let gather =
-                    if confirms { CONFIRMED_GATHER } else { Duration::ZERO }.max(endpoints.gather);
+            for (confirms, gather) in
+                [false, endpoints.slots.is_some()].into_iter().zip(endpoints.gather)
+            {
                 let mut connection = Connection::open(address, gather, confirms)
                     .with_context(|| format!("connect to {address:?}"))?;
                 if let Some(password) = &password {

@@ -22,14 +22,6 @@ pub struct Pick {
     pub sampled: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub enum Request {
-    /// Looks up the keys that were drawn with it.
-    Auction,
-    /// Increments a budget or puts a feature.
-    Update(Pick),
-}
-
 pub struct Arrivals {
     rng: Xoshiro256PlusPlus,
     space: Keyspace,
@@ -83,19 +75,24 @@ impl Arrivals {
         self.nanos as u64
     }
 
-    /// Draws a request. An auction's keys replace those in `picks`.
+    /// Draws whether the next request is an update, and if so its key.
     #[inline]
-    pub fn next_request(&mut self, heat: &Heat, picks: &mut Vec<Pick>) -> Request {
-        picks.clear();
-        if self.rng.sample(self.update) {
-            return Request::Update(if !self.rng.sample(self.hot) {
+    pub fn next_update(&mut self, heat: &Heat) -> Option<Pick> {
+        self.rng.sample(self.update).then(|| {
+            if !self.rng.sample(self.hot) {
                 self.cold(Kind::Feature, heat)
             } else if self.rng.sample(self.increment) {
                 self.ranked(Kind::Budget, heat)
             } else {
                 self.ranked(Kind::Feature, heat)
-            });
-        }
+            }
+        })
+    }
+
+    /// Draws an auction. Its keys replace those in `picks`.
+    #[inline]
+    pub fn next_auction(&mut self, heat: &Heat, picks: &mut Vec<Pick>) {
+        picks.clear();
         for (kind, count) in self.batch {
             for _ in 0..count {
                 picks.push(if self.rng.sample(self.hot) {
@@ -106,7 +103,6 @@ impl Arrivals {
                 });
             }
         }
-        Request::Auction
     }
 
     #[inline]
@@ -171,9 +167,11 @@ mod tests {
         let mut arrivals = Arrivals::new(&workload, space, 1e6, 2);
         let (mut lookups, mut updates, mut picks) = (Vec::new(), Vec::new(), Vec::new());
         while arrivals.next_time() < 1_000_000_000 {
-            match arrivals.next_request(&heat, &mut picks) {
-                Request::Auction => lookups.extend(&picks),
-                Request::Update(pick) => updates.push(pick),
+            if let Some(pick) = arrivals.next_update(&heat) {
+                updates.push(pick);
+            } else {
+                arrivals.next_auction(&heat, &mut picks);
+                lookups.extend(&picks);
             }
         }
         (lookups, updates, heat)

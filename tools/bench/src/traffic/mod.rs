@@ -7,7 +7,7 @@ mod values;
 mod workload;
 mod zipf;
 
-pub use arrivals::{Arrivals, Pick, Request};
+pub use arrivals::{Arrivals, Pick};
 pub use heat::{Heat, Layout};
 pub use keys::{Key, Keyspace, Kind};
 pub use values::{Stamp, Values};

@@ -9,7 +9,7 @@ const FEATURE: Key = Key { kind: Kind::Feature, id: 7 };
 const BUDGET: Key = Key { kind: Kind::Budget, id: 3 };
 
 fn judge(ledger: Ledger, writer: u32) -> Judge {
-    Judge::new(ledger, Values::new(&Workload::find("auction").unwrap(), 1), writer)
+    Judge::new(ledger.into(), Values::new(&Workload::find("auction").unwrap(), 1), writer)
 }
 
 /// Two generators on one machine.
@@ -116,7 +116,10 @@ fn a_budget_lies_between_its_acknowledged_and_its_begun_increments() {
 #[test]
 fn a_generator_on_its_own_accepts_foreign_writes_but_no_step_back() {
     let [mut here, mut there] = [0, 1].map(|index| {
-        judge(Ledger::alone(&SharedFile::new().unwrap().path(), SPACE, index).unwrap(), index)
+        judge(
+            Ledger::alone(&SharedFile::new().unwrap().path(), SPACE, index..index + 1).unwrap(),
+            index,
+        )
     });
     for _ in 0..2 {
         let ticket = here.begin(FEATURE).0;

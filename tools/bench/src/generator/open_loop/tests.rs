@@ -1,12 +1,13 @@
 //! The whole loop against a store in a hash map that can be told to misbehave.
 
-use hotshard_client::{Answer, Error, Outcome, Write};
+use hotshard_client::{Error, Outcome, Write};
 use hotshard_format::write::parse_counter;
 use rustc_hash::FxHashMap;
 
 use super::*;
 use crate::check::{Ledger, SharedFile, check_totals};
 use crate::generator::bulk;
+use crate::limits::Limits;
 use crate::traffic::{Keyspace, Layout, Values, Workload};
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -90,7 +91,7 @@ fn run(fault: Fault) -> (Wrongs, Tick) {
     let workload = Workload::find("storm").unwrap();
     let space = Keyspace::new(&workload, 5000);
     let ledger = Ledger::shared(&SharedFile::new().unwrap().path(), space, 1).unwrap();
-    let judge = &mut Judge::new(ledger, Values::new(&workload, 1), 0);
+    let judge = &mut Judge::new(ledger.into(), Values::new(&workload, 1), 0);
     let mut store = Fake::default();
     bulk::load(&mut store, judge, space.share(0, 1)).unwrap();
     store.fault = fault;
@@ -101,6 +102,8 @@ fn run(fault: Fault) -> (Wrongs, Tick) {
         measured: 0..5,
         shifts: vec![2],
         deadline: REQUEST_LIMIT,
+        cadence: Limits::STANDARD.cadence(),
+        limits: Limits::STANDARD,
     };
     let heats =
         &[0, 1].map(|shift| Heat::draw(&workload, space, 2, shift, Layout::default()).into());

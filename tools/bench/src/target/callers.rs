@@ -1,0 +1,158 @@
+//! A node in the generator's own process, called one request at a time from threads or from tasks.
+
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use hotshard_client::{Done, Job, Lookups, Outcome, Pending, Pipeline, Store};
+use tokio::runtime::{Builder, Runtime};
+
+use super::Target;
+
+/// The name of the threads that call the store.
+const THREAD: &str = "caller";
+/// With this many threads busy, calls wait for one of them.
+const MOST_THREADS: usize = 512;
+
+type Call = (u64, Job, Duration);
+type End = (u64, Done);
+
+/// A call that is on its way.
+enum Started {
+    Lookups(Pending<Lookups>),
+    Write(Pending<Outcome>),
+}
+
+impl Started {
+    fn new(store: &Store, job: Job, within: Duration) -> Self {
+        match job {
+            Job::Lookups(lookups) => Self::Lookups(store.look_up(lookups, within)),
+            Job::Write { key, write } => Self::Write(store.write(key, write)),
+            job => unreachable!("the generator made {job:?}"),
+        }
+    }
+
+    fn wait(self) -> Done {
+        match self {
+            Self::Lookups(pending) => Done::Lookups(pending.wait().expect(BATCH_FITS)),
+            Self::Write(pending) => Done::Write(pending.wait()),
+        }
+    }
+
+    async fn end(self) -> Done {
+        match self {
+            Self::Lookups(pending) => Done::Lookups(pending.await.expect(BATCH_FITS)),
+            Self::Write(pending) => Done::Write(pending.await),
+        }
+    }
+}
+
+const BATCH_FITS: &str = "only a batch that is too large fails as a whole";
+
+/// A way to make calls away from the generator's thread.
+pub trait Dispatch {
+    /// Starts the calls that it has room for, and takes those out of `calls`.
+    fn dispatch(&mut self, calls: &mut Vec<Call>, store: &Store, ends: &Sender<End>);
+}
+
+pub struct Callers<D> {
+    dispatch: D,
+    store: Store,
+    /// Only for seeing which keys have a local copy.
+    pipeline: Pipeline,
+    /// Auctions and updates are kept apart, so that no auction waits behind an update.
+    calls: [Vec<Call>; 2],
+    ends: (Sender<End>, Receiver<End>),
+    woken_by: Option<End>,
+}
+
+impl<D> Callers<D> {
+    pub fn new(store: &Store, dispatch: D) -> Self {
+        let (pipeline, calls, ends) = (store.pipeline(|| {}), Default::default(), mpsc::channel());
+        Self { dispatch, store: store.clone(), pipeline, calls, ends, woken_by: None }
+    }
+}
+
+impl<D: Dispatch> Target for Callers<D> {
+    fn submit(&mut self, token: u64, job: Job, within: Duration) {
+        self.calls[usize::from(matches!(job, Job::Write { .. }))].push((token, job, within));
+    }
+
+    fn turn(&mut self, ended: &mut Vec<End>) {
+        for calls in self.calls.iter_mut().filter(|calls| !calls.is_empty()) {
+            self.dispatch.dispatch(calls, &self.store, &self.ends.0);
+        }
+        ended.extend(self.woken_by.take().into_iter().chain(self.ends.1.try_iter()));
+    }
+
+    fn sleep(&mut self, most: Duration) {
+        self.woken_by = self.woken_by.take().or_else(|| self.ends.1.recv_timeout(most).ok());
+    }
+
+    fn answer_locally(&mut self, lookups: &mut Lookups) {
+        self.pipeline.answer_locally(lookups);
+    }
+}
+
+/// Ordinary threads, as many as are needed. One takes the calls that fell due together, makes them
+/// all, and waits for each in turn.
+pub struct Threads {
+    inboxes: Vec<Sender<Vec<Call>>>,
+    idle: (Sender<usize>, Receiver<usize>),
+}
+
+impl Threads {
+    pub fn new() -> Self {
+        Self { inboxes: Vec::new(), idle: mpsc::channel() }
+    }
+
+    fn spawn(&mut self, store: &Store, ends: &Sender<End>) -> Option<usize> {
+        let index = Some(self.inboxes.len()).filter(|&index| index < MOST_THREADS)?;
+        let (inbox, batches) = mpsc::channel::<Vec<Call>>();
+        let (store, ends, idle) = (store.clone(), ends.clone(), self.idle.0.clone());
+        let serve = move || {
+            for calls in batches {
+                let start = |(token, job, within)| (token, Started::new(&store, job, within));
+                let started: Vec<_> = calls.into_iter().map(start).collect();
+                for (token, call) in started {
+                    ends.send((token, call.wait())).ok()?;
+                }
+                idle.send(index).ok()?;
+            }
+            Some(())
+        };
+        thread::Builder::new().name(THREAD.to_owned()).spawn(serve).ok()?;
+        self.inboxes.push(inbox);
+        Some(index)
+    }
+}
+
+impl Dispatch for Threads {
+    fn dispatch(&mut self, calls: &mut Vec<Call>, store: &Store, ends: &Sender<End>) {
+        if let Some(index) = self.idle.1.try_recv().ok().or_else(|| self.spawn(store, ends)) {
+            self.inboxes[index].send(std::mem::take(calls)).expect("an idle thread is alive");
+        }
+    }
+}
+
+/// A tokio task for each call, on a runtime with one worker.
+pub struct Tasks(Runtime);
+
+impl Tasks {
+    pub fn new() -> Result<Self> {
+        Ok(Self(Builder::new_multi_thread().worker_threads(1).thread_name(THREAD).build()?))
+    }
+}
+
+impl Dispatch for Tasks {
+    fn dispatch(&mut self, calls: &mut Vec<Call>, store: &Store, ends: &Sender<End>) {
+        for (token, job, within) in calls.drain(..) {
+            let (store, ends) = (store.clone(), ends.clone());
+            self.0.spawn(async move {
+                // Nobody listens once the run has given the call up.
+                let _ = ends.send((token, Started::new(&store, job, within).end().await));
+            });
+        }
+    }
+}
