@@ -73,8 +73,8 @@ impl Connection {
     ) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         // Where BBR is the default it would pace frames out, which only delays a short exchange.
-        // Every kernel has Reno and lets any process choose it.
-        rustix::net::sockopt::set_tcp_congestion(&stream, "reno")?;
+        // On a host that disallows Reno, the link works with the default.
+        _ = rustix::net::sockopt::set_tcp_congestion(&stream, "reno");
         let mut hello = Vec::new();
         let handshake = start_handshake(side, local, secret, &mut hello);
         Ok(Self {

@@ -151,3 +151,36 @@ fn the_poller_wakes_for_each_new_deadline_and_does_not_spin() {
         assert!(waits <= 2 && events.is_empty());
     }
 }
+
+/// Makes the kernel refuse this thread any choice of congestion control, as it refuses one that is
+/// not in `net.ipv4.tcp_allowed_congestion_control`.
+fn disallow_congestion_controls() {
+    use seccompiler::{
+        BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+        SeccompRule,
+    };
+    let option = [(1, libc::IPPROTO_TCP), (2, libc::TCP_CONGESTION)].map(|(argument, value)| {
+        SeccompCondition::new(argument, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, value as u64)
+            .unwrap()
+    });
+    let filter = SeccompFilter::new(
+        [(libc::SYS_setsockopt, vec![SeccompRule::new(option.into()).unwrap()])].into(),
+        SeccompAction::Allow,
+        SeccompAction::Errno(libc::EPERM as u32),
+        std::env::consts::ARCH.try_into().unwrap(),
+    );
+    seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+}
+
+#[test]
+fn a_host_that_disallows_reno_has_links_all_the_same() {
+    let restricted = || {
+        disallow_congestion_controls();
+        let socket = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        assert!(rustix::net::sockopt::set_tcp_congestion(&socket, "reno").is_err());
+        let mut pair = Pair::established();
+        pair.ends[1].connection.send(&framed(b"hello")).unwrap();
+        pair.run_until(|ends| ends[0].frames == [b"hello"]);
+    };
+    std::thread::spawn(restricted).join().unwrap();
+}
