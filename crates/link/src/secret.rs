@@ -64,7 +64,7 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// Starts a handshake with a fresh nonce, and appends its first frame to `out`.
+/// Starts a handshake with a fresh nonce, and for the acceptor appends its hello to `out`.
 pub fn start_handshake(
     side: Side,
     local: Identity,

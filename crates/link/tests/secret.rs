@@ -22,7 +22,7 @@ fn a_secret_loads_from_a_file_and_is_never_shown() {
 fn every_handshake_has_a_fresh_nonce() {
     let [mut first, mut second] = [Vec::new(), Vec::new()];
     for hello in [&mut first, &mut second] {
-        start_handshake(Side::Dialer, Identity::anonymous(Role::Node), None, hello);
+        start_handshake(Side::Acceptor, Identity::anonymous(Role::Node), None, hello);
     }
     assert_ne!(first, second);
 }

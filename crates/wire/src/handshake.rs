@@ -1,8 +1,9 @@
 //! The first frames of every link, in which each end proves that it knows the cluster's secret.
 //!
-//! Both ends open with a hello. The dialer then sends its proof, and the acceptor answers with its
-//! own, or with an empty frame to refuse. A proof is HMAC-SHA-256 over the prover's side and both
-//! hellos, so it is good for one connection and one direction.
+//! The acceptor opens with a hello, and its role decides the link's version. The dialer sends its
+//! hello and its proof together, and the acceptor answers with its own proof, or with an empty frame
+//! to refuse. A proof is HMAC-SHA-256 over the prover's side and both hellos, so it is good for one
+//! connection and one direction.
 //!
 //! The acceptor finishes first, and the dialer sends nothing else until it has finished too. So a
 //! handshake that arrives late, on a connection that the dialer gave up, carries no verbs.
@@ -10,7 +11,7 @@
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
-use crate::{Identity, Role, WIRE_VERSION, frame};
+use crate::{Identity, Role, frame};
 
 /// The largest body that an end may send before it has proved itself.
 pub const MAX_BODY: usize = 128;
@@ -32,8 +33,8 @@ pub enum Side {
 pub enum Error {
     #[error("the other end does not speak hotshard's cluster protocol")]
     Malformed,
-    #[error("the other end has wire version {0} and this one has {WIRE_VERSION}")]
-    Version(u16),
+    #[error("the other end has wire version {there} and this one has {here}")]
+    Version { there: u16, here: u16 },
     #[error("the other end requires the cluster secret, and none is set here")]
     NoSecretHere,
     #[error("a cluster secret is set here, and the other end has none")]
@@ -52,7 +53,7 @@ pub struct Handshake {
 }
 
 impl Handshake {
-    /// Starts a handshake, and appends its first frame to `out`.
+    /// Starts a handshake, and for the acceptor appends its hello to `out`.
     pub fn start(
         side: Side,
         identity: Identity,
@@ -61,8 +62,11 @@ impl Handshake {
         out: &mut Vec<u8>,
     ) -> Self {
         let mac = Hmac::new_from_slice(secret.unwrap_or_default()).expect("HMAC takes any key");
-        let local = Hello { has_secret: secret.is_some(), identity, nonce };
-        put_frame(&local.encode(), out);
+        let version = identity.role.link_version();
+        let local = Hello { version, has_secret: secret.is_some(), identity, nonce };
+        if side == Side::Acceptor {
+            put_frame(&local.encode(), out);
+        }
         Self { side, mac, local, remote: None }
     }
 
@@ -85,7 +89,18 @@ impl Handshake {
     }
 
     fn receive_hello(&mut self, body: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
-        let remote = Hello::decode(body)?;
+        let (there, rest) = Hello::split_version(body)?;
+        let remote = Hello::decode(there, rest);
+        if self.side == Side::Dialer {
+            if let Ok(acceptor) = remote {
+                self.local.version = acceptor.identity.role.link_version();
+            }
+            put_frame(&self.local.encode(), out);
+        }
+        if there != self.local.version {
+            return Err(Error::Version { there, here: self.local.version });
+        }
+        let remote = remote?;
         match (self.local.has_secret, remote.has_secret) {
             (false, true) => return Err(Error::NoSecretHere),
             (true, false) => return Err(Error::NoSecretThere),
@@ -120,6 +135,7 @@ fn put_frame(body: &[u8], out: &mut Vec<u8>) {
 
 #[derive(Clone, Copy)]
 struct Hello {
+    version: u16,
     has_secret: bool,
     identity: Identity,
     nonce: Nonce,
@@ -132,7 +148,7 @@ impl Hello {
         let Identity { role, cluster, incarnation, region_bytes } = self.identity;
         [
             &MAGIC[..],
-            &WIRE_VERSION.to_le_bytes(),
+            &self.version.to_le_bytes(),
             &[self.has_secret.into(), role as u8],
             &cluster.to_le_bytes(),
             &incarnation.to_le_bytes(),
@@ -143,12 +159,13 @@ impl Hello {
     }
 
     /// Every version keeps the magic and the version first, so that a mismatch can be named.
-    fn decode(body: &[u8]) -> Result<Self, Error> {
+    fn split_version(body: &[u8]) -> Result<(u16, &[u8]), Error> {
         let body = &mut body.strip_prefix(&MAGIC).ok_or(Error::Malformed)?;
-        let version = u16::from_le_bytes(field(body)?);
-        if version != WIRE_VERSION {
-            return Err(Error::Version(version));
-        }
+        Ok((u16::from_le_bytes(field(body)?), body))
+    }
+
+    fn decode(version: u16, mut rest: &[u8]) -> Result<Self, Error> {
+        let body = &mut rest;
         let [has_secret @ (0 | 1), role] = field(body)? else { return Err(Error::Malformed) };
         let identity = Identity {
             role: ROLES.into_iter().find(|known| *known as u8 == role).ok_or(Error::Malformed)?,
@@ -157,7 +174,7 @@ impl Hello {
             region_bytes: u64::from_le_bytes(field(body)?),
         };
         let nonce = (*body).try_into().map_err(|_| Error::Malformed)?;
-        Ok(Self { has_secret: has_secret == 1, identity, nonce })
+        Ok(Self { version, has_secret: has_secret == 1, identity, nonce })
     }
 }
 

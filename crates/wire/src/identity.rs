@@ -11,6 +11,19 @@ pub enum Role {
     Admin,
 }
 
+impl Role {
+    /// The version of the handshake, and of every message after it, on links that this role accepts.
+    ///
+    /// Memory servers have a version of their own, so that their data outlives an upgrade of all
+    /// other processes.
+    pub const fn link_version(self) -> u16 {
+        match self {
+            Self::MemoryServer => 1,
+            Self::Node | Self::Coordinator | Self::Admin => 2,
+        }
+    }
+}
+
 /// What each end shows in the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {

@@ -10,6 +10,3 @@ pub mod region;
 pub mod verb;
 
 pub use identity::{Identity, Role};
-
-/// The version of every wire format. A handshake between different versions fails.
-pub const WIRE_VERSION: u16 = 1;

@@ -1,7 +1,7 @@
 //! Two handshakes talking through buffers.
 
 use hotshard_wire::handshake::{Error, Handshake, MAX_BODY, Side};
-use hotshard_wire::{Identity, Role, WIRE_VERSION, frame};
+use hotshard_wire::{Identity, Role, frame};
 use proptest::prelude::*;
 
 const NODE: Identity = Identity { role: Role::Node, cluster: 3, incarnation: 4, region_bytes: 0 };
@@ -10,6 +10,8 @@ const SERVER: Identity =
 const SECRET: Option<&[u8]> = Some(b"the right secret");
 /// A hello and a proof, with their prefixes.
 const BYTES_EACH_WAY: usize = 4 + 68 + 4 + 32;
+/// Where in that the version begins.
+const VERSION: usize = 12;
 
 struct End {
     handshake: Handshake,
@@ -20,7 +22,10 @@ struct End {
 
 impl End {
     fn new(side: Side, secret: Option<&[u8]>, nonce: u8) -> Self {
-        let identity = if side == Side::Dialer { NODE } else { SERVER };
+        Self::of(if side == Side::Dialer { NODE } else { SERVER }, side, secret, nonce)
+    }
+
+    fn of(identity: Identity, side: Side, secret: Option<&[u8]>, nonce: u8) -> Self {
         let mut sent = Vec::new();
         let handshake = Handshake::start(side, identity, secret, [nonce; 32], &mut sent);
         Self { handshake, sent, read: 0, result: None }
@@ -38,8 +43,12 @@ impl End {
 
 /// Runs a handshake on a path that may change what each side sends.
 fn talk(secrets: [Option<&[u8]>; 2], path: impl Fn(Side, &mut [u8])) -> [End; 2] {
+    talk_to(SERVER, secrets, path)
+}
+
+fn talk_to(to: Identity, secrets: [Option<&[u8]>; 2], path: impl Fn(Side, &mut [u8])) -> [End; 2] {
     let mut dialer = End::new(Side::Dialer, secrets[0], 1);
-    let mut acceptor = End::new(Side::Acceptor, secrets[1], 2);
+    let mut acceptor = End::of(to, Side::Acceptor, secrets[1], 2);
     let carry = |side, sent: &[u8]| {
         let mut bytes = sent.to_vec();
         path(side, &mut bytes);
@@ -71,9 +80,21 @@ fn both_ends_learn_why_secrets_do_not_match() {
 
 #[test]
 fn another_version_is_named() {
-    let newer = WIRE_VERSION + 1;
-    let ends = talk([SECRET; 2], |_, bytes| bytes[12..14].copy_from_slice(&newer.to_le_bytes()));
-    assert_eq!(ends.map(|end| end.result), [Some(Err(Error::Version(newer))); 2]);
+    for (role, there, here) in [(Role::MemoryServer, 2, 1), (Role::Coordinator, 1, 2)] {
+        let acceptor = Identity::anonymous(role);
+        let ends = talk_to(acceptor, [SECRET; 2], |_, bytes| bytes[VERSION] = there as u8);
+        assert_eq!(ends.map(|end| end.result), [Some(Err(Error::Version { there, here })); 2]);
+    }
+}
+
+#[test]
+fn only_links_to_memory_servers_have_the_first_version() {
+    for (role, version) in [(Role::MemoryServer, 1), (Role::Node, 2), (Role::Coordinator, 2)] {
+        for end in talk_to(Identity::anonymous(role), [SECRET; 2], |_, _| {}) {
+            assert_eq!(end.sent[VERSION], version, "{role:?}");
+            assert!(matches!(end.result, Some(Ok(_))), "{role:?}");
+        }
+    }
 }
 
 #[test]
@@ -107,16 +128,17 @@ fn a_recording_is_no_good_on_another_connection() {
 #[test]
 fn an_echo_is_not_taken_for_an_acceptor() {
     let mut dialer = End::new(Side::Dialer, SECRET, 1);
-    for _ in 0..2 {
-        dialer.hear(&dialer.sent.clone());
-    }
+    let hello = End::new(Side::Acceptor, SECRET, 1).sent;
+    dialer.hear(&hello);
+    let own_proof = dialer.sent[hello.len()..].to_vec();
+    dialer.hear(&[hello, own_proof].concat());
     assert_eq!(dialer.result, Some(Err(Error::WrongSecret)));
 }
 
 proptest! {
     #[test]
     fn a_cut_or_padded_hello_is_malformed(length in (0..MAX_BODY).prop_filter("", |n| *n != 68)) {
-        let mut hello = End::new(Side::Dialer, SECRET, 1).sent.split_off(frame::PREFIX);
+        let mut hello = End::new(Side::Acceptor, SECRET, 1).sent.split_off(frame::PREFIX);
         hello.resize(length, 0);
         let mut acceptor = End::new(Side::Acceptor, SECRET, 2);
         prop_assert_eq!(acceptor.handshake.receive(&hello, &mut Vec::new()), Err(Error::Malformed));
