@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use hotshard_format::POOL_FORMAT;
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
 use hotshard_map::{Change, Segment, Server, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
@@ -36,6 +37,12 @@ impl Roster {
 }
 
 impl State {
+    /// Whether the commands so far came from an older release. They must be applied as that release
+    /// applied them, since the pool is laid out as its map said.
+    pub fn is_of_older_release(&self) -> bool {
+        self.created() && self.map.settings.pool_format < POOL_FORMAT
+    }
+
     pub(crate) fn server_at(&self, address: &str) -> Option<ServerId> {
         self.map.servers.iter().find(|(_, row)| row.address == address).map(|(id, _)| *id)
     }

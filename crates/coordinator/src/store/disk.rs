@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
-use hotshard_control::STATE_FORMAT;
+use hotshard_control::{OLDEST_STATE_FORMAT, STATE_FORMAT};
 use redb::{Database, DatabaseError, ReadableTable, Table, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -74,6 +74,11 @@ impl Disk {
         Ok((disk, contents))
     }
 
+    /// Closes the folder to older releases, which could not read what this one is going to store.
+    pub fn upgrade(&self) -> io::Result<()> {
+        self.transact(|_, values| put(values, "format", &(FOLDER_FORMAT, STATE_FORMAT)))
+    }
+
     /// Makes all of the changes or none, and returns when they would survive a power loss.
     pub fn write<'a>(&self, mut changes: impl Iterator<Item = &'a Change>) -> io::Result<()> {
         self.transact(|entries, values| changes.try_for_each(|each| apply(each, entries, values)))
@@ -98,9 +103,10 @@ type Values<'a> = Table<'a, &'static str, &'static [u8]>;
 
 fn check_header(values: &Values, id: u64, voters: u8) -> io::Result<()> {
     let (folder, state): (u16, u16) = get(values, "format")?.unwrap_or_default();
-    if (folder, state) != (FOLDER_FORMAT, STATE_FORMAT) {
+    if folder != FOLDER_FORMAT || !(OLDEST_STATE_FORMAT..=STATE_FORMAT).contains(&state) {
         return Err(io::Error::other(format!(
-            "it has format {folder}.{state}, and this release reads {FOLDER_FORMAT}.{STATE_FORMAT}"
+            "it has format {folder}.{state}, and this release reads \
+             {FOLDER_FORMAT}.{OLDEST_STATE_FORMAT} to {FOLDER_FORMAT}.{STATE_FORMAT}"
         )));
     }
     let (owner, of): (u64, u8) = get(values, "owner")?.unwrap_or_default();

@@ -2,7 +2,6 @@
 //! state, so that taking a snapshot never holds up the desk.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
@@ -31,12 +30,12 @@ pub struct Machine {
 
 impl Machine {
     pub(super) fn load(
-        folder: &Path,
+        file: SnapshotFile,
         log: Log,
         desk: mpsc::Sender<Event>,
         monitor: Monitor,
     ) -> io::Result<Self> {
-        let file = Arc::new(SnapshotFile::open(folder)?);
+        let file = Arc::new(file);
         let (meta, state) = match file.newest() {
             Some(snapshot) => (snapshot.meta, decode(&snapshot.snapshot)?),
             None => Default::default(),

@@ -30,12 +30,13 @@ pub fn open(
 ) -> io::Result<(Log, Machine)> {
     create_private(folder)?;
     let (disk, contents) = disk::Disk::open(folder, id, voters)?;
-    let purged = contents.purged;
-    let log = Log::start(disk, contents, monitor.clone())?;
-    let machine = Machine::load(folder, log.clone(), desk, monitor.clone())?;
-    if machine.applied() < purged {
+    let file = snapshot::SnapshotFile::open(folder)?;
+    if file.newest().and_then(|snapshot| snapshot.meta.last_log_id) < contents.purged {
         return Err(damaged("the snapshot is older than the start of the log"));
     }
+    disk.upgrade()?;
+    let log = Log::start(disk, contents, monitor.clone())?;
+    let machine = Machine::load(file, log.clone(), desk, monitor.clone())?;
     Ok((log, machine))
 }
 
