@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_format::write::{Condition, Error, Write};
+use hotshard_format::write::Error;
 use hotshard_link::clock::boot_nanos;
 use hotshard_node::{Done, Job, Lookups, Ticket};
 use slab::Slab;
@@ -35,11 +35,7 @@ impl Request {
     /// The bytes of its values if it is a large write, or else zero.
     #[inline]
     fn large_bytes(&self) -> usize {
-        let Job::Write { write: Write::Put { value, condition, .. }, .. } = &self.job else {
-            return 0;
-        };
-        let bytes =
-            value.len() + if let Condition::Equals(old) = condition { old.len() } else { 0 };
+        let bytes = if let Job::Write { write, .. } = &self.job { write.payload() } else { 0 };
         if bytes >= LARGE { bytes } else { 0 }
     }
 
@@ -198,7 +194,7 @@ impl Jobs {
 mod tests {
     use std::iter;
 
-    use hotshard_format::write::{Expiry, Outcome};
+    use hotshard_format::write::{Condition, Expiry, Outcome, Write};
 
     use super::*;
 

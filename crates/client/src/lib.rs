@@ -25,6 +25,7 @@
 
 mod config;
 mod engine;
+mod hashes;
 mod helm;
 mod jobs;
 mod links;
@@ -37,11 +38,13 @@ mod shared;
 mod store;
 
 pub use config::{Config, JoinError};
+pub use hotshard_format::fields::{Fields, FieldsBuf};
+pub use hotshard_format::record::{Content, Kind};
 pub use hotshard_format::time::{LEAST_WRITE_TIME, REQUEST_LIMIT, UnixMillis};
 pub use hotshard_format::write::{
-    Condition, Error, Expiry, ExpiryGuard, Outcome, Write, parse_counter,
+    Condition, Error, Expiry, ExpiryGuard, Outcome, Write, WriteId, parse_counter,
 };
-pub use hotshard_format::{MAX_KEY, MAX_KEYS, MAX_VALUE};
+pub use hotshard_format::{MAX_ID, MAX_KEY, MAX_KEYS, MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
 pub use hotshard_link::{Secret, SecretError, ask_for_short_slices};
 pub use hotshard_map::Counters;
 pub use hotshard_node::{Answer, Done, Entry, Job, Lookups, Page, Phase, Status, Tuning};

@@ -12,7 +12,8 @@ use crate::jobs::Request;
 use crate::mailbox::Mailbox;
 use crate::pending::Convert;
 use crate::{
-    Condition, Done, Expiry, Job, Lookups, Outcome, Page, Pending, REQUEST_LIMIT, Store, Write,
+    Condition, Done, Error, Expiry, Job, Lookups, Outcome, Page, Pending, REQUEST_LIMIT, Store,
+    Write, WriteId,
 };
 
 /// The bounds on the time that a batch's answers get to reach the caller.
@@ -38,21 +39,35 @@ macro_rules! unwrap_done {
         }
     };
 }
+pub(crate) use unwrap_done;
 
 impl Store {
-    /// Reads one key. `None` means that it does not exist.
+    /// Reads one key that holds a string. `None` means that it does not exist.
     pub fn get(&self, key: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
+        self.read_one(key.as_ref(), Lookups::take_only, |done| {
+            unwrap_done!(done, Lookups).take_only()
+        })
+    }
+
+    /// Looks up one key. `take` reads the answer of a local copy, and `convert` any other.
+    #[inline]
+    pub(crate) fn read_one<T>(
+        &self,
+        key: &[u8],
+        take: impl FnOnce(&mut Lookups) -> Result<T, Error>,
+        convert: Convert<T>,
+    ) -> Pending<T> {
         SCRATCH.with_borrow_mut(|lookups| {
             lookups.clear();
-            if let Err(error) = lookups.push(key.as_ref()) {
+            if let Err(error) = lookups.push(key) {
                 return Pending::ready(Err(error));
             }
             let now = clock::now();
             if self.shared().answer_locally(lookups, now) {
-                return Pending::ready(lookups.take_only());
+                return Pending::ready(take(lookups));
             }
             let mailbox = self.send(Job::Lookups(mem::take(lookups)), now.moment + REQUEST_LIMIT);
-            Pending::sent(mailbox, |done| unwrap_done!(done, Lookups).take_only(), None)
+            Pending::sent(mailbox, convert, None)
         })
     }
 
@@ -138,6 +153,75 @@ impl Store {
     /// it did, and [`Outcome::number`] what is left.
     pub fn spend(&self, key: impl AsRef<[u8]>, amount: u64) -> Pending<Outcome> {
         self.write(key, Write::Spend(amount))
+    }
+
+    /// [`spend`](Self::spend), made safe to repeat by an id of up to 64 bytes, such as the auction's.
+    ///
+    /// For at least a minute, the same key and id again, through any node, change nothing and give
+    /// the first result. So the answer to [`Error::Unknown`] is to repeat the call.
+    ///
+    /// ```no_run
+    /// # use hotshard_client::{Error, Store};
+    /// # fn example(store: &Store) -> Result<(), Error> {
+    /// let charge = || store.spend_once("budget:7", 120, "auction-81f3").wait();
+    /// let spent = charge().or_else(|_| charge())?;
+    /// println!("charged once: {}, left: {}", spent.applied, spent.number);
+    /// # Ok(()) }
+    /// ```
+    pub fn spend_once(
+        &self,
+        key: impl AsRef<[u8]>,
+        amount: u64,
+        id: impl AsRef<[u8]>,
+    ) -> Pending<Outcome> {
+        self.write_once(key, id, |id| Write::SpendOnce { amount, id })
+    }
+
+    /// [`increment`](Self::increment), as safe to repeat as [`spend_once`](Self::spend_once). The
+    /// expiry is set only if it creates the key, which suits a cap that counts within a window.
+    pub fn increment_once(
+        &self,
+        key: impl AsRef<[u8]>,
+        by: i64,
+        id: impl AsRef<[u8]>,
+        expiry: Expiry,
+    ) -> Pending<Outcome> {
+        self.write_once(key, id, |id| Write::IncrementOnce { by, id, expiry })
+    }
+
+    fn write_once(
+        &self,
+        key: impl AsRef<[u8]>,
+        id: impl AsRef<[u8]>,
+        write: impl FnOnce(WriteId) -> Write,
+    ) -> Pending<Outcome> {
+        match WriteId::new(id) {
+            Ok(id) => self.write(key, write(id)),
+            Err(error) => Pending::ready(Err(error)),
+        }
+    }
+
+    /// Applies several operations to one key with nothing in between, and gives each one's result.
+    /// A step that fails does not stop the rest. If the call itself fails, the error is about all.
+    ///
+    /// ```no_run
+    /// # use hotshard_client::{Error, Expiry, ExpiryGuard, Store, Write};
+    /// # fn example(store: &Store) -> Result<(), Error> {
+    /// let guard = ExpiryGuard { has_none: true, ..ExpiryGuard::default() };
+    /// let window = Write::Expire { expiry: Expiry::AfterMillis(60_000), guard };
+    /// let results = store.atomically("shown:42:7", [Write::Increment(1), window]).wait()?;
+    /// let shown_this_minute = results[0].clone()?.number;
+    /// # Ok(()) }
+    /// ```
+    pub fn atomically(
+        &self,
+        key: impl AsRef<[u8]>,
+        steps: impl IntoIterator<Item = Write>,
+    ) -> Pending<Vec<Result<Outcome, Error>>> {
+        let write = Write::Atomic(steps.into_iter().collect());
+        self.run(Job::Write { key: key.as_ref().to_vec(), write }, |done| {
+            Ok(unwrap_done!(done, Write)?.steps().collect())
+        })
     }
 
     /// Applies any [`Write`] to a key, at most once.

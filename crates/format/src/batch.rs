@@ -47,18 +47,23 @@ pub struct Update {
     pub slot: Slot,
 }
 
+/// An outcome in pool format 1, which had no kinds.
+type FormerOutcome = (bool, bool, i64, Option<Vec<u8>>);
+
 /// An entry of the trailer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry<'a> {
     Update(Update),
+    /// A reply as pool format 1 wrote it. Its origin ran that format too, so nobody waits for it.
+    FormerReply(Incarnation, RequestId, Result<FormerOutcome, Error>),
+    /// A committed change that a stale table did not get. Its slot is placed already, and it is true
+    /// whether or not this batch commits.
+    Missed(Update),
     Reply {
         origin: Incarnation,
         request: RequestId,
         result: Cow<'a, Result<Outcome, Error>>,
     },
-    /// A committed change that a stale table did not get. Its slot is placed already, and it is true
-    /// whether or not this batch commits.
-    Missed(Update),
 }
 
 /// The number of every batch in the copy of a recovered tail. No batch of a log has it.
@@ -219,7 +224,7 @@ mod tests {
         ) {
             let checksums = Checksums::new(seed);
             let mut builder = Builder::default();
-            let records = pairs.iter().map(|(key, value)| Record { key, value, expires: None });
+            let records = pairs.iter().map(|(key, value)| Record { key, value, ..Record::default() });
             for record in records.clone() {
                 let slot = builder.record(7, record, &checksums);
                 let update = Update { shard: ShardId(0), epoch: Epoch(1), position: 3, slot };

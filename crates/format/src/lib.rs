@@ -5,6 +5,7 @@ pub mod batch;
 pub mod checksum;
 pub mod cursor;
 pub mod encoding;
+pub mod fields;
 pub mod ids;
 pub mod peer;
 pub mod record;
@@ -24,6 +25,12 @@ pub const MAX_KEY: usize = 4 << 10;
 pub const MAX_VALUE: usize = 1 << 20;
 /// The most keys in one request.
 pub const MAX_KEYS: usize = 10_000;
+/// The longest id of a write that is safe to repeat.
+pub const MAX_ID: usize = 64;
+/// The most steps in an atomic list.
+pub const MAX_STEPS: usize = 10_000;
+/// The most that the steps of an atomic list carry, and the most that they return.
+pub const MAX_LIST_BYTES: usize = MAX_VALUE + MAX_VALUE / 4;
 /// The size of a bucket: 16 slots of 16 bytes.
 pub const BUCKET_BYTES: u64 = 256;
 /// The most segments that a slot can address.

@@ -8,6 +8,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 pub use crate::cursor::Cursor;
 use crate::ids::{Epoch, RequestId, ShardId};
+use crate::record::Kind;
 use crate::slot::{Fingerprint, Slot};
 use crate::time::{Moment, UnixMillis};
 use crate::write::{Error, Outcome, Write};
@@ -45,6 +46,7 @@ pub enum Message<'a> {
         request: RequestId,
         #[serde(with = "serde_bytes")]
         key: &'a [u8],
+        kind: Kind,
         #[serde(with = "serde_bytes")]
         value: &'a [u8],
         expires: Option<UnixMillis>,

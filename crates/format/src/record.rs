@@ -1,10 +1,13 @@
 //! A record: a 24-byte head, the key, the value, and zeros up to a multiple of 8 bytes.
 
-use zerocopy::little_endian::{U32, U64};
+use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::{Address, Checksums};
+use crate::fields::Fields;
 use crate::time::UnixMillis;
+use crate::write::Error;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -13,14 +16,45 @@ struct Head {
     checksum: U64,
     /// Zero for never.
     expires: U64,
-    key_length: U32,
+    key_length: U16,
+    flags: U16,
     value_length: U32,
 }
 
+const HASH: u16 = 1;
+
+/// What sort of value a key holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// Any bytes, counters included.
+    #[default]
+    String,
+    /// Named [`Fields`].
+    Hash,
+}
+
+/// What a key holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Content<'a> {
+    pub kind: Kind,
+    /// A string's bytes, or a hash's encoded fields.
+    pub value: &'a [u8],
+    pub expires: Option<UnixMillis>,
+}
+
+impl<'a> Content<'a> {
+    /// The fields, if it is a hash.
+    #[inline]
+    pub fn fields(&self) -> Result<Fields<'a>, Error> {
+        (self.kind == Kind::Hash).then_some(Fields::new(self.value)).ok_or(Error::WrongType)
+    }
+}
+
 /// One version of a key. It never changes once written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Record<'a> {
     pub key: &'a [u8],
+    pub kind: Kind,
     pub value: &'a [u8],
     pub expires: Option<UnixMillis>,
 }
@@ -42,7 +76,20 @@ impl<'a> Record<'a> {
     pub fn decode_key(bytes: &'a [u8]) -> Option<Self> {
         let (head, rest) = Head::ref_from_prefix(bytes).ok()?;
         let expires = (head.expires != 0).then_some(UnixMillis(head.expires.get()));
-        Some(Self { key: rest.get(..head.key_length.get() as usize)?, value: &[], expires })
+        let kind = if head.flags.get() & HASH == 0 { Kind::String } else { Kind::Hash };
+        Some(Self { key: rest.get(..head.key_length.get().into())?, kind, value: &[], expires })
+    }
+
+    /// The record of a key that holds `content`.
+    #[inline]
+    pub fn new(key: &'a [u8], Content { kind, value, expires }: Content<'a>) -> Self {
+        Self { key, kind, value, expires }
+    }
+
+    /// What readers see of it.
+    #[inline]
+    pub fn content(&self) -> Content<'a> {
+        Content { kind: self.kind, value: self.value, expires: self.expires }
     }
 
     /// Whether the expiry time has come.
@@ -63,7 +110,8 @@ impl<'a> Record<'a> {
         let head = Head {
             checksum: 0.into(),
             expires: self.expires.unwrap_or_default().0.into(),
-            key_length: (self.key.len() as u32).into(),
+            key_length: (self.key.len() as u16).into(),
+            flags: (if self.kind == Kind::Hash { HASH } else { 0 }).into(),
             value_length: (self.value.len() as u32).into(),
         };
         out.extend_from_slice(head.as_bytes());

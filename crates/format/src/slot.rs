@@ -57,7 +57,7 @@ fn scale(hash: u32, range: u32) -> u32 {
 }
 
 /// From the lowest bit: tag (32), size class (8), expiring (1), offset in 8-byte units (21),
-/// segment (22), version (44). An empty slot has tag zero and keeps a version.
+/// segment (22), version (43), hidden (1). An empty slot has tag zero and keeps a version.
 ///
 /// The version counts the changes of this one slot, so no content recurs at an address.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +72,8 @@ const SIZE: (u32, u32) = (32, 8);
 const EXPIRING: (u32, u32) = (40, 1);
 const OFFSET: (u32, u32) = (41, 21);
 const SEGMENT: (u32, u32) = (62, 22);
-const VERSION: (u32, u32) = (84, 44);
+const VERSION: (u32, u32) = (84, 43);
+const HIDDEN: (u32, u32) = (127, 1);
 
 impl Slot {
     /// A slot that was never used.
@@ -105,6 +106,18 @@ impl Slot {
     #[inline]
     pub fn is_empty(self) -> bool {
         self.tag() == 0
+    }
+
+    /// This slot, for a record that only the steward reads.
+    #[inline]
+    pub fn hidden(self) -> Self {
+        self.with(HIDDEN, 1)
+    }
+
+    /// Whether it is a key's: neither empty nor hidden. Lookups, scans and counts skip the others.
+    #[inline]
+    pub fn is_visible(self) -> bool {
+        !self.is_empty() && self.field(HIDDEN) == 0
     }
 
     #[inline]
@@ -192,7 +205,7 @@ mod tests {
         #[test]
         fn fields_survive(
             tag in 1u32.., at in 0u32..1 << 20, base in 0u32..1 << 20, length in 24u32..2 << 20,
-            expiring: bool, segment in 0..crate::MAX_SEGMENTS, version in 0u64..1 << 43,
+            expiring: bool, segment in 0..crate::MAX_SEGMENTS, version in 0u64..1 << 42,
         ) {
             let slot = Slot::in_batch(tag, at * 8, length, expiring)
                 .after(Slot::UNUSED.with(VERSION, version))

@@ -1,10 +1,17 @@
 //! The operations that a key's steward orders, and how they end.
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
+use crate::fields::FieldsBuf;
+use crate::record::{Content, Kind};
 use crate::time::UnixMillis;
+use crate::{MAX_ID, MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
 
 /// An operation on one key.
+///
+/// A put replaces whatever the key holds, and deleting or expiring takes any key. All else is meant
+/// for strings or for hashes, and on the other kind ends with [`Error::WrongType`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Write {
     /// Stores a value if `condition` holds.
@@ -25,14 +32,136 @@ pub enum Write {
     /// Changes the expiry of a key that exists, if `guard` allows. A past time deletes the key.
     Expire { expiry: Expiry, guard: ExpiryGuard },
     /// Reads the key by the steward's clock, which deletes it if it has expired. The outcome has
-    /// the value in `old` and the expiry time, or zero, in `number`.
+    /// the value of a string or a hash in `old` and the expiry time, or zero, in `number`.
     Inspect,
+    /// [`Inspect`](Self::Inspect) without the value.
+    Describe,
+    /// A spend that is safe to repeat: with an id that the key has seen, it changes nothing and
+    /// ends as the first write with that id did.
+    SpendOnce { amount: u64, id: WriteId },
+    /// An increment that is as safe to repeat. The expiry is set only if it creates the key.
+    IncrementOnce { by: i64, id: WriteId, expiry: Expiry },
+    /// Adds the number in this text to the value, in 80-bit floating point, taking an absent key for
+    /// zero. The expiry stays. The outcome has the sum, as text, in `old`.
+    IncrementFloat(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Removes the key if it holds this value.
+    DeleteIfEquals(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Gives the value in `old`, and changes the expiry. A past time deletes the key.
+    GetAndExpire(Expiry),
+    /// Stores a hash with just these fields if `condition` holds. With none it deletes the key.
+    PutHash { fields: FieldsBuf, condition: Condition, expiry: Expiry },
+    /// Sets fields of a hash, which it creates if need be. Unless `replace` is set, those that exist
+    /// are left alone. The expiry stays, and `number` counts the new fields.
+    SetFields { fields: FieldsBuf, replace: bool },
+    /// Removes the fields with these names, and the key with its last field. `number` counts them.
+    DeleteFields(FieldsBuf),
+    /// Adds to a field's decimal counter, taking an absent field for zero. `number` is the sum.
+    IncrementField {
+        #[serde(with = "serde_bytes")]
+        name: Vec<u8>,
+        by: i64,
+    },
+    /// Gives those of the named fields that exist, encoded as a hash, in `old`.
+    GetFields(FieldsBuf),
+    /// Applies the steps in order, with nothing in between, and stores what they leave as one
+    /// change. A step that fails changes nothing and does not stop the rest. Their results are in
+    /// [`Outcome::steps`]. If the list as a whole fails, no step has taken effect.
+    Atomic(Vec<Write>),
 }
 
 impl Write {
+    /// The steps of a list, or else this write alone.
+    #[inline]
+    pub fn steps(&self) -> &[Self] {
+        if let Self::Atomic(steps) = self { steps } else { std::slice::from_ref(self) }
+    }
+
     /// Whether it may need room for a new record.
+    #[inline]
     pub fn stores(&self) -> bool {
-        !matches!(self, Self::Delete { .. } | Self::Inspect)
+        !self.steps().iter().all(|step| {
+            matches!(
+                step,
+                Self::Delete { .. }
+                    | Self::DeleteIfEquals(_)
+                    | Self::Inspect
+                    | Self::Describe
+                    | Self::GetAndExpire(Expiry::Keep)
+                    | Self::GetFields(_)
+            )
+        })
+    }
+
+    /// The id of a write that is safe to repeat. A list has none of its own.
+    #[inline]
+    pub fn id(&self) -> Option<WriteId> {
+        match self {
+            Self::SpendOnce { id, .. } | Self::IncrementOnce { id, .. } => Some(*id),
+            _ => None,
+        }
+    }
+
+    /// The length of all the values and names that it carries.
+    #[inline]
+    pub fn payload(&self) -> usize {
+        let framing = if let Self::Atomic(steps) = self { size_of_val(&steps[..]) } else { 0 };
+        framing + self.steps().iter().flat_map(Self::lengths).sum::<usize>()
+    }
+
+    /// Whether it keeps to the limits on one request.
+    #[inline]
+    pub fn check(&self) -> Result<(), Error> {
+        let steps = self.steps();
+        if steps.iter().flat_map(Self::lengths).any(|length| length > MAX_VALUE) {
+            return Err(Error::ValueTooLong);
+        }
+        let Self::Atomic(_) = self else { return Ok(()) };
+        if steps.iter().any(|step| matches!(step, Self::Atomic(_))) {
+            return Err(Error::NestedList);
+        }
+        let bytes: usize = steps.iter().flat_map(Self::lengths).sum();
+        let fits = steps.len() <= MAX_STEPS && bytes <= MAX_LIST_BYTES;
+        fits.then_some(()).ok_or(Error::ListTooLong)
+    }
+
+    /// The lengths of what one step stores or names, and of the value that it compares with.
+    #[inline]
+    fn lengths(&self) -> [usize; 2] {
+        let compared = |condition: &Condition| match condition {
+            Condition::Equals(value) => value.len(),
+            _ => 0,
+        };
+        let encoded = |fields: &FieldsBuf| fields.fields().as_bytes().len();
+        match self {
+            Self::Put { value, condition, .. } => [value.len(), compared(condition)],
+            Self::PutHash { fields, condition, .. } => [encoded(fields), compared(condition)],
+            Self::SetFields { fields, .. }
+            | Self::DeleteFields(fields)
+            | Self::GetFields(fields) => [encoded(fields), 0],
+            Self::IncrementFloat(bytes) | Self::IncrementField { name: bytes, .. } => {
+                [bytes.len(), 0]
+            }
+            Self::DeleteIfEquals(value) => [0, value.len()],
+            _ => [0, 0],
+        }
+    }
+}
+
+/// What tells a repeated write from a new one on the same key.
+///
+/// It is the first half of the SHA-256 of the caller's id. Ids may come from outside, as an auction's
+/// does, so nobody must be able to make two that count as one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriteId(pub(crate) [u8; 16]);
+
+impl WriteId {
+    /// Takes any bytes, up to 64.
+    #[inline]
+    pub fn new(id: impl AsRef<[u8]>) -> Result<Self, Error> {
+        if id.as_ref().len() > MAX_ID {
+            return Err(Error::IdTooLong);
+        }
+        Ok(Self(*Sha256::digest(id).first_chunk().expect("a digest has 32 bytes")))
     }
 }
 
@@ -74,6 +203,8 @@ pub struct Outcome {
     pub applied: bool,
     /// Whether the key existed just before.
     pub existed: bool,
+    /// What it held then, if it existed.
+    pub kind: Kind,
     /// The counter after an increment or a spend, applied or not.
     pub number: i64,
     /// The value just before, if there was one and the write asked for it.
@@ -85,6 +216,33 @@ impl Outcome {
     /// The expiry time that a [`Write::Inspect`] found.
     pub fn inspected_expiry(&self) -> Option<UnixMillis> {
         (self.number != 0).then_some(UnixMillis(self.number.cast_unsigned()))
+    }
+
+    /// All that a [`Write::Inspect`] found, if the key exists.
+    pub fn inspected(&self) -> Option<Content<'_>> {
+        Some(Content {
+            kind: self.kind,
+            value: self.old.as_ref()?,
+            expires: self.inspected_expiry(),
+        })
+    }
+
+    /// The result of each step of a [`Write::Atomic`]. They are encoded in `old`, which keeps the
+    /// outcome of every other write small.
+    pub fn steps(&self) -> impl Iterator<Item = Result<Self, Error>> {
+        let mut rest = self.old.as_deref().unwrap_or_default();
+        std::iter::from_fn(move || {
+            let result;
+            (result, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(result)
+        })
+    }
+
+    /// Adds the result of the next step to the outcome of a list.
+    #[doc(hidden)]
+    pub fn push_step(&mut self, result: &Result<Self, Error>) {
+        self.applied |= result.as_ref().is_ok_and(|outcome| outcome.applied);
+        crate::encoding::append(result, self.old.get_or_insert_default());
     }
 }
 
@@ -109,6 +267,25 @@ pub enum Error {
     ValueTooLong,
     #[error("a request has at most 10,000 keys")]
     TooManyKeys,
+    #[error("the key holds the wrong kind of value for this operation")]
+    WrongType,
+    #[error("hash value is not an integer")]
+    FieldNotAnInteger,
+    #[error("value is not a valid float")]
+    NotAFloat,
+    #[error("increment would produce NaN or Infinity")]
+    NotFinite,
+    #[error("an id is at most 64 bytes")]
+    IdTooLong,
+    #[error("no more ids can be remembered just now; nothing was changed, so try again")]
+    TooManyIds,
+    #[error(
+        "an atomic list has at most 10,000 steps, which carry at most 1.25 MiB, return at most as \
+         much, and go through at most 16 MiB of hashes"
+    )]
+    ListTooLong,
+    #[error("an atomic list cannot hold another")]
+    NestedList,
 }
 
 /// Reads a counter: a decimal `i64` in its one shortest spelling.
@@ -130,6 +307,24 @@ pub fn parse_counter(bytes: &[u8]) -> Option<i64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_every_request_carries_stays_small() {
+        assert_eq!((size_of::<Write>(), size_of::<Result<Outcome, Error>>()), (72, 40));
+    }
+
+    #[test]
+    fn a_write_past_a_limit_is_refused() {
+        let delete = |length| Write::DeleteIfEquals(vec![0; length]);
+        let list = |steps: &[Write]| Write::Atomic(steps.to_vec()).check();
+        assert_eq!(list(&[delete(MAX_VALUE), delete(MAX_LIST_BYTES - MAX_VALUE)]), Ok(()));
+        assert_eq!(list(&[delete(MAX_VALUE + 1)]), Err(Error::ValueTooLong));
+        assert_eq!(list(&[delete(MAX_VALUE), delete(MAX_VALUE)]), Err(Error::ListTooLong));
+        assert_eq!(list(&vec![Write::Inspect; MAX_STEPS + 1]), Err(Error::ListTooLong));
+        assert_eq!(list(&[Write::Atomic(Vec::new())]), Err(Error::NestedList));
+        assert!(WriteId::new([0; MAX_ID]).is_ok_and(|id| Ok(id) != WriteId::new([0; MAX_ID - 1])));
+        assert_eq!(WriteId::new([0; MAX_ID + 1]), Err(Error::IdTooLong));
+    }
 
     proptest::proptest! {
         #[test]

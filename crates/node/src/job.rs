@@ -1,5 +1,6 @@
 //! The work that callers give a node, and what they get back.
 
+use hotshard_format::record::Kind;
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::{Error, Outcome, Write};
 
@@ -51,6 +52,8 @@ pub struct Page {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub key: Vec<u8>,
+    pub kind: Kind,
+    /// A string's bytes, or what [`Fields::new`](hotshard_format::fields::Fields::new) reads.
     pub value: Vec<u8>,
     pub expires: Option<UnixMillis>,
 }

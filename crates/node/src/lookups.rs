@@ -1,6 +1,8 @@
 //! A batch of keys to look up, which also carries their answers back.
 
+use hotshard_format::fields::Fields;
 use hotshard_format::ids::{Incarnation, MapVersion};
+use hotshard_format::record::{Content, Kind};
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Error;
 use hotshard_format::{Fingerprint, MAX_KEY, MAX_KEYS};
@@ -20,7 +22,8 @@ pub enum Answer<'a> {
         expires: Option<UnixMillis>,
     },
     Absent,
-    /// No answer: [`Error::TryAgain`] if it came too late, or [`Error::DataLoss`].
+    /// No answer: [`Error::TryAgain`] if it came too late, or [`Error::DataLoss`]. With
+    /// [`Error::WrongType`] the key holds a hash, which [`Lookups::fields`] gives.
     Unavailable(Error),
 }
 
@@ -62,6 +65,7 @@ enum State {
     Value {
         at: usize,
         length: u32,
+        kind: Kind,
         expires: UnixMillis,
     },
     Absent,
@@ -125,20 +129,40 @@ impl Lookups {
         &self.bytes[item.key_at..][..item.key_length.into()]
     }
 
-    /// The answer for the key at `index`.
+    /// The answer for the key at `index`, taken as a string.
     #[inline]
     pub fn answer(&self, index: usize) -> Answer<'_> {
+        match self.content(index) {
+            Ok(Some(Content { kind: Kind::String, value, expires })) => {
+                Answer::Value { value, expires }
+            }
+            Ok(Some(_)) => Answer::Unavailable(Error::WrongType),
+            Ok(None) => Answer::Absent,
+            Err(error) => Answer::Unavailable(error),
+        }
+    }
+
+    /// The answer for the key at `index`, taken as a hash. An absent key has no fields.
+    #[inline]
+    pub fn fields(&self, index: usize) -> Result<Fields<'_>, Error> {
+        self.content(index)?.map_or(Ok(Fields::default()), |content| content.fields())
+    }
+
+    /// What the key at `index` holds, of either kind, or `None` if it is absent.
+    #[inline]
+    pub fn content(&self, index: usize) -> Result<Option<Content<'_>>, Error> {
         match self.items[index].state {
-            State::Open(_) => Answer::Unavailable(Error::TryAgain),
-            State::Failed(error) => Answer::Unavailable(error),
-            State::Absent => Answer::Absent,
-            State::Value { at, length, expires } => Answer::Value {
+            State::Open(_) => Err(Error::TryAgain),
+            State::Failed(error) => Err(error),
+            State::Absent => Ok(None),
+            State::Value { at, length, kind, expires } => Ok(Some(Content {
+                kind,
                 value: match length as usize {
                     LARGE.. => &self.large[at],
                     length => &self.bytes[at..][..length],
                 },
                 expires: (expires.0 != 0).then_some(expires),
-            },
+            })),
         }
     }
 
@@ -166,12 +190,26 @@ impl Lookups {
     #[doc(hidden)]
     #[inline]
     pub fn set(&mut self, index: usize, answer: Answer<'_>) {
+        let found = match answer {
+            Answer::Value { value, expires } => {
+                Ok(Some(Content { kind: Kind::String, value, expires }))
+            }
+            Answer::Absent => Ok(None),
+            Answer::Unavailable(error) => Err(error),
+        };
+        self.set_content(index, found);
+    }
+
+    /// The same, for a key of either kind.
+    #[doc(hidden)]
+    #[inline]
+    pub fn set_content(&mut self, index: usize, found: Result<Option<Content<'_>>, Error>) {
         debug_assert!(self.is_open(index));
         self.open -= 1;
-        self.items[index].state = match answer {
-            Answer::Absent => State::Absent,
-            Answer::Unavailable(error) => State::Failed(error),
-            Answer::Value { value, expires } => {
+        self.items[index].state = match found {
+            Ok(None) => State::Absent,
+            Err(error) => State::Failed(error),
+            Ok(Some(Content { kind, value, expires })) => {
                 let at = if value.len() >= LARGE {
                     self.large.push(value.to_vec());
                     self.large.len() - 1
@@ -182,6 +220,7 @@ impl Lookups {
                 State::Value {
                     at,
                     length: value.len() as u32,
+                    kind,
                     expires: expires.unwrap_or_default(),
                 }
             }

@@ -1,12 +1,13 @@
 //! A record held in a node's own memory.
 
-use hotshard_format::record::Record;
+use hotshard_format::record::{Kind, Record};
 use hotshard_format::time::UnixMillis;
 
 #[derive(Clone, Debug)]
 pub struct OwnedRecord {
     key_then_value: Box<[u8]>,
-    key_length: usize,
+    key_length: u16,
+    kind: Kind,
     /// Zero for never.
     expires: UnixMillis,
 }
@@ -14,8 +15,13 @@ pub struct OwnedRecord {
 impl OwnedRecord {
     #[inline]
     pub fn get(&self) -> Record<'_> {
-        let (key, value) = self.key_then_value.split_at(self.key_length);
-        Record { key, value, expires: (self.expires.0 != 0).then_some(self.expires) }
+        let (key, value) = self.key_then_value.split_at(self.key_length.into());
+        Record {
+            key,
+            kind: self.kind,
+            value,
+            expires: (self.expires.0 != 0).then_some(self.expires),
+        }
     }
 
     /// The memory that it takes outside itself.
@@ -29,7 +35,8 @@ impl From<Record<'_>> for OwnedRecord {
     fn from(record: Record<'_>) -> Self {
         Self {
             key_then_value: [record.key, record.value].concat().into(),
-            key_length: record.key.len(),
+            key_length: record.key.len() as u16,
+            kind: record.kind,
             expires: record.expires.unwrap_or_default(),
         }
     }

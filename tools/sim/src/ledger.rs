@@ -278,7 +278,6 @@ pub fn action(write: &Write) -> Action {
         Write::Spend(amount) => Action::Spend(*amount),
         Write::Expire { expiry: life, .. } => Action::Expire(expiry(life)),
         Write::Inspect => Action::Get,
-        #[allow(unreachable_patterns)]
         _ => unreachable!("no client sends {write:?}"),
     }
 }

@@ -16,9 +16,9 @@ use hotshard_wire::region::FENCE_WORDS;
 use parking_lot::RwLock;
 
 pub use self::sharer::Sharer;
+use crate::Lookups;
 use crate::owned_record::OwnedRecord;
 use crate::session::Peer;
-use crate::{Answer, Lookups};
 
 /// The places that one fingerprint's copy may take.
 const WAYS: usize = 4;
@@ -117,8 +117,7 @@ impl Copies {
                 {
                     // A lost count does no harm, and a plain store is cheaper than an atomic add.
                     copy.hits.store(copy.hits.load(Relaxed).saturating_add(1), Relaxed);
-                    let (value, expires) = (record.value, record.expires);
-                    lookups.set(index, Answer::Value { value, expires });
+                    lookups.set_content(index, Ok(Some(record.content())));
                 }
             }
         }

@@ -195,7 +195,7 @@ mod tests {
                     0 => drop((sharer.drop_copy(of), twin.remove(&key))),
                     1 => sharer.evict(),
                     _ => {
-                        sharer.keep(of, OWNER, Record { key: &[key], value: &value, expires: None }, BUDGET);
+                        sharer.keep(of, OWNER, Record { key: &[key], value: &value, ..Record::default() }, BUDGET);
                         twin.insert(key, value);
                     }
                 }

@@ -1,7 +1,7 @@
 //! Hands each message from a peer to the part that it is for.
 
 use hotshard_format::peer::{Head, Message};
-use hotshard_format::record::Record;
+use hotshard_format::record::{Content, Record};
 use hotshard_format::time::Moment;
 use hotshard_wire::frame;
 use zerocopy::FromBytes;
@@ -57,8 +57,9 @@ impl Node {
                     session.push(&Message::Used(of, lookups), due);
                 }
             }
-            Message::Value { request, key, value, expires, grant: Some(of) } => {
-                self.sharer.keep(of, peer, Record { key, value, expires }, steward.copy_budget);
+            Message::Value { request, key, kind, value, expires, grant: Some(of) } => {
+                let record = Record::new(key, Content { kind, value, expires });
+                self.sharer.keep(of, peer, record, steward.copy_budget);
                 self.origin.replied(ctx, request, message);
             }
             Message::Absent(request)

@@ -155,7 +155,8 @@ impl Origin {
         let same = !shard.placement.owned && shard.epoch == epoch && primary == Some(server);
         let counts = same && ctx.holds_lease() || !upheld(Rule::DirectReadCheck);
         let Some(buckets) = buckets.filter(|_| counts) else { return self.retry(ctx, request) };
-        let mut slots = Slot::all_in(buckets).filter(|slot| slot.tag() == of.tag());
+        let mut slots =
+            Slot::all_in(buckets).filter(|slot| slot.tag() == of.tag() && slot.is_visible());
         match (slots.next(), slots.next()) {
             (None, _) => self.answer(request, Answer::Absent),
             (Some(slot), None) => self.found(ctx, request, slot),
@@ -243,7 +244,7 @@ impl Origin {
             return self.found_among(ctx, request, rest);
         }
         if !record.has_expired(ctx.wall) {
-            lookups.set(part, Answer::Value { value: record.value, expires: record.expires });
+            lookups.set_content(part, Ok(Some(record.content())));
             if lookups.unanswered() == 0 {
                 self.all_answered(request);
             }
@@ -258,13 +259,10 @@ impl Origin {
 
     /// Takes in the steward's view of a key that seemed to have expired.
     pub(super) fn inspected(&mut self, request: RequestId, result: Result<Outcome, Error>) {
-        let answer = match &result {
-            Ok(found @ Outcome { old: Some(value), .. }) => {
-                Answer::Value { value, expires: found.inspected_expiry() }
-            }
-            Ok(_) => Answer::Absent,
-            Err(error) => Answer::Unavailable(*error),
-        };
-        self.answer(request, answer);
+        let Some((lookups, part)) = self.open(request) else { return };
+        lookups.set_content(part, result.as_ref().map(Outcome::inspected).map_err(|error| *error));
+        if lookups.unanswered() == 0 {
+            self.all_answered(request);
+        }
     }
 }

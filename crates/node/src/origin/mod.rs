@@ -11,14 +11,14 @@ mod write;
 
 use std::time::Duration;
 
+use hotshard_format::MAX_KEY;
 use hotshard_format::ids::{Incarnation, RequestId, ShardId};
 use hotshard_format::peer::Message;
-use hotshard_format::record::Record;
+use hotshard_format::record::{Content, Record};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, REQUEST_LIMIT};
-use hotshard_format::write::{Error, Write};
-use hotshard_format::{MAX_KEY, MAX_VALUE};
+use hotshard_format::write::Error;
 use hotshard_map::Space;
 use rustc_hash::FxHashMap;
 
@@ -119,10 +119,9 @@ impl Origin {
             }
             Job::Write { key, write } => {
                 ctx.counters.writes += 1;
-                let (longest, total) = payload(&write);
                 oversized = (key.len() > MAX_KEY).then_some(Error::KeyTooLong);
-                oversized = oversized.or((longest > MAX_VALUE).then_some(Error::ValueTooLong));
-                (4 + (key.len() + total) / 512, Work::Write(Writing::new(key, write)))
+                oversized = oversized.or(write.check().err());
+                (4 + (key.len() + write.payload()) / 512, Work::Write(Writing::new(key, write)))
             }
             Job::Scan { cursor, count } => (256, Work::Scan(Scanning::page(cursor, count))),
             Job::Count => (256, Work::Scan(Scanning::count())),
@@ -301,8 +300,8 @@ impl Origin {
             Message::Value { value, .. } if !self.admits_value(request, value.len()) => {
                 self.retry(ctx, request)
             }
-            Message::Value { key, value, expires, .. } => {
-                self.read(ctx, request, Record { key, value, expires });
+            Message::Value { key, kind, value, expires, .. } => {
+                self.read(ctx, request, Record::new(key, Content { kind, value, expires }));
             }
             Message::Written(_, outcome) => self.written(ctx, request, Ok(outcome.into_owned())),
             Message::Failed(_, error) => self.written(ctx, request, Err(error)),
@@ -395,14 +394,4 @@ fn failed(ctx: &mut Context, work: Work, error: Error) -> Done {
         }
         Work::Scan(scanning) => scanning.failed(error),
     }
-}
-
-/// The longest value in a write, and the length of all of them.
-fn payload(write: &Write) -> (usize, usize) {
-    let Write::Put { value, condition, .. } = write else { return (0, 0) };
-    let compared = match condition {
-        hotshard_format::write::Condition::Equals(compared) => compared.len(),
-        _ => 0,
-    };
-    (value.len().max(compared), value.len() + compared)
 }

@@ -167,7 +167,12 @@ impl Origin {
             scanning.doubted.push(record.key.to_vec());
         } else {
             let (key, value) = (record.key.to_vec(), record.value.to_vec());
-            scanning.page.entries.push(Entry { key, value, expires: record.expires });
+            scanning.page.entries.push(Entry {
+                key,
+                kind: record.kind,
+                value,
+                expires: record.expires,
+            });
         }
         scanning.open -= 1;
         self.finish_page(ctx, request);
@@ -176,9 +181,9 @@ impl Origin {
     /// Takes in the steward's view of the last doubted key.
     pub(super) fn doubt_settled(&mut self, ctx: &mut Context, request: RequestId, found: Outcome) {
         let Some(scanning) = self.scanning(request) else { return };
-        let expires = found.inspected_expiry();
+        let (kind, expires) = (found.kind, found.inspected_expiry());
         let entry = scanning.doubted.pop().zip(found.old);
-        scanning.page.entries.extend(entry.map(|(key, value)| Entry { key, value, expires }));
+        scanning.page.entries.extend(entry.map(|(key, value)| Entry { key, kind, value, expires }));
         self.finish_page(ctx, request);
     }
 

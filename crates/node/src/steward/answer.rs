@@ -64,7 +64,7 @@ impl Steward {
                 ctx.counters.grants += 1;
                 is_load = false;
             }
-            let (Record { key, value, expires }, grant) =
+            let (Record { key, kind, value, expires, .. }, grant) =
                 (cached.record.get(), grant.then_some(of));
             if grant.is_none()
                 && !has_room[0]
@@ -72,14 +72,18 @@ impl Steward {
             {
                 ctx.peers.send(asker.peer, &Message::Found(request, slot));
             } else {
-                ctx.peers.send(asker.peer, &Message::Value { request, key, value, expires, grant });
+                ctx.peers.send(
+                    asker.peer,
+                    &Message::Value { request, key, kind, value, expires, grant },
+                );
                 ctx.counters.cache_hits += 1;
             }
         } else {
-            let Some(found) = held.index.find(of.tag()) else {
+            let Some(mut found) = held.index.find(of.tag()) else {
                 let fetched = held.fetch_buckets(ctx, of, Waiter::Lookup(asker));
                 return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
             };
+            found.retain(|(_, slot)| slot.is_visible());
             let reply = match found[..] {
                 [] => Message::Absent(request),
                 [(_, slot)] => {

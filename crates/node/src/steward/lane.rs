@@ -29,7 +29,7 @@ pub struct Queued {
     pub write: Write,
     /// It is logged before this time or never.
     pub limit: Moment,
-    /// Of its key and the value that it puts.
+    /// Of its key and all that the write carries.
     pub length: usize,
 }
 

@@ -6,9 +6,10 @@ use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Write};
 
+use super::apply::put_length;
 use super::held::Held;
 use super::lane::{Glimpse, Key, Lanes, Queued};
-use super::turn::{Fresh, Pause, Turn};
+use super::turn::{Fresh, Pause, Turn, longest_entry};
 use super::{Asker, Steward};
 use crate::context::Context;
 use crate::pool::Unreadable;
@@ -28,14 +29,15 @@ impl Steward {
     ) {
         let settings = &ctx.map.settings;
         let of = Fingerprint::of(key, settings.seed, settings.shards);
-        let value = if let Write::Put { value, .. } = &write { value.len() } else { 0 };
-        if key.len() + value > settings.segment_bytes as usize / 3 {
+        if key.len() + write.steps().iter().map(put_length).max().unwrap_or(0)
+            > longest_entry(settings)
+        {
             return asker.reply(ctx, Err(Error::ValueTooLong));
         }
         if self.shards.get(of.shard()).is_none() || self.lanes.queued_bytes >= QUEUE_BYTES {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
-        let length = key.len() + value;
+        let length = key.len() + write.payload();
         let queued = Queued { asker, key: Key::from_slice(key), write, limit, length };
         self.lanes.queued_bytes += queued.bytes();
         self.lanes.open(of).queue.push_back(queued);

@@ -7,10 +7,10 @@ use hotshard_format::batch::{Entry, MOST_FRAMING, MOST_REPLY, USUAL_REPLY, Updat
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, UnixMillis};
-use hotshard_format::write::Error;
-use hotshard_map::{SegmentState, Space};
+use hotshard_format::write::{Error, Write};
+use hotshard_map::{SegmentState, Settings, Space};
 
-use super::apply::{State, is_blind, returns_old};
+use super::apply::{MOST_WORK, State, Terms, growth, is_blind, returns_value};
 use super::held::Held;
 use super::index::Candidates;
 use super::lane::{Change, Key, Lane, Logged, Queued, Replies};
@@ -49,6 +49,11 @@ pub struct Turn<'a> {
     pub of: Fingerprint,
 }
 
+/// The most that a key and its value may add up to, so that a batch has room for replies too.
+pub fn longest_entry(settings: &Settings) -> usize {
+    settings.segment_bytes as usize / 3
+}
+
 impl From<Unreadable> for Pause {
     fn from(why: Unreadable) -> Self {
         if why == Unreadable::Lost { Self::TurnAway(why) } else { Self::Stalled }
@@ -77,7 +82,7 @@ impl Turn<'_> {
             && let Some((key, expires)) = self.check_key_only(slot)?
         {
             self.wait_for_window()?;
-            let record = Record { key: &key, value: &[], expires };
+            let record = Record { key: &key, expires, ..Record::default() };
             return self.combine([(position, slot, Some(record))].into_iter());
         }
         self.read_records(&found, fresh)?;
@@ -114,14 +119,23 @@ impl Turn<'_> {
             return stored + MOST_FRAMING;
         }
         let (ample, queue) = (self.ctx.map.globals.space == Space::Ample, &self.lane.queue);
-        let (written, olds) = queue.iter().fold((0, 0), |(written, olds), queued| {
-            (queued.length.max(written), olds + usize::from(returns_old(&queued.write)))
-        });
-        let value = if ample { stored.max(written) } else { stored };
-        let replies = queue.len() * MOST_REPLY + olds * value;
+        let (mut written, mut grown, mut steps, mut olds, mut has_list) = (0, 0, 0, 0, false);
+        for queued in queue {
+            written = queued.length.max(written);
+            has_list |= matches!(queued.write, Write::Atomic(_));
+            for step in queued.write.steps() {
+                (grown, steps) = (grown + growth(step), steps + 1);
+                olds += usize::from(returns_value(step));
+            }
+        }
+        let longest = longest_entry(&self.ctx.map.settings);
+        let value =
+            if ample { (stored.max(written) + grown).min(longest).max(stored) } else { stored };
+        let replies = (steps + usize::from(has_list) * queue.len()) * MOST_REPLY + olds * value;
+        let last = if has_list { longest } else { value };
         // In a shortage nothing is stored, but deletes must leave the cleaner room to move records to.
-        let record = if ample { value } else { self.ctx.map.settings.segment_bytes as usize / 3 };
-        record + MOST_FRAMING + replies.min(self.most_replies() + MOST_REPLY + value)
+        let record = if ample { value } else { longest };
+        record + MOST_FRAMING + replies.min(self.most_replies() + MOST_REPLY + last)
     }
 
     /// Writes are combined until their replies are this long.
@@ -137,7 +151,7 @@ impl Turn<'_> {
         let Some(first) = self.lane.queue.front().filter(|first| is_blind(&first.write)) else {
             return Ok(None);
         };
-        let length = Record { key: &first.key, value: &[], expires: None }.length() as u32;
+        let length = Record { key: &first.key, ..Record::default() }.length() as u32;
         if self.lane.tidy
             || self.ctx.map.globals.space != Space::Ample
             || slot.size() <= length
@@ -224,8 +238,7 @@ impl Turn<'_> {
         let mut state = State::default();
         let place = match own {
             Some((position, slot, record)) => {
-                state.value = record.map(|record| Cow::Borrowed(record.value));
-                state.expires = record.and_then(|record| record.expires);
+                state = record.map(|record| record.content().into()).unwrap_or_default();
                 self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));
                 Some((position, slot))
             }
@@ -240,8 +253,7 @@ impl Turn<'_> {
             replies.into_iter().for_each(|(asker, result)| asker.reply(self.ctx, result));
             return Ok(());
         };
-        let record =
-            state.value.as_deref().map(|value| Record { key: &key, value, expires: state.expires });
+        let record = state.content().map(|content| Record::new(&key, content));
         let hot = replies.len() > 1
             || self.held.cache.get(self.of.tag()).is_some()
             || self.sketch.sees(self.of);
@@ -276,6 +288,8 @@ impl Turn<'_> {
     ) -> Applied {
         let space = self.ctx.map.globals.space;
         let (mut replies, mut bytes, mut limit) = (Replies::new(), 0, Moment::NEVER);
+        let room = longest_entry(&self.ctx.map.settings) - key.len();
+        let terms = Terms { wall: self.ctx.wall, room };
         let may_begin = |next: &mut Queued| {
             &next.key[..] == key
                 && (!next.write.stores()
@@ -283,6 +297,7 @@ impl Turn<'_> {
                     || space == Space::Ample && has_place)
         };
         while bytes < self.most_replies()
+            && state.work < MOST_WORK
             && let Some(queued) = self.lane.queue.pop_front_if(may_begin)
         {
             *self.queued_bytes -= queued.bytes();
@@ -292,7 +307,7 @@ impl Turn<'_> {
             } else if lost && !state.changed && !is_blind(&queued.write) {
                 Err(Error::DataLoss)
             } else {
-                state.apply(queued.write, self.ctx.wall)
+                state.apply(queued.write, terms)
             };
             bytes += MOST_REPLY
                 + result.as_ref().ok().and_then(|outcome| outcome.old.as_ref()).map_or(0, Vec::len);

@@ -153,7 +153,12 @@ impl State {
 
     /// Each key is a shard of its own.
     fn page(&self, shard: usize) -> Page {
-        let entry = |key: &Vec<u8>| Entry { key: key.clone(), value: Vec::new(), expires: None };
+        let entry = |key: &Vec<u8>| Entry {
+            key: key.clone(),
+            kind: Default::default(),
+            value: Vec::new(),
+            expires: None,
+        };
         let next = if shard + 1 < self.keys.len() { shard + 1 } else { 0 };
         Page {
             entries: self.keys.keys().nth(shard).map(entry).into_iter().collect(),
@@ -183,12 +188,13 @@ impl State {
             }
             Write::Spend(_) => (false, counter?, None),
             Write::Expire { .. } | Write::Inspect => (old.is_some(), 0, old.clone()),
+            _ => unreachable!("no test here sends {write:?}"),
         };
         match new {
             Some(value) if applied => self.keys.insert(key, value),
             None if applied => self.keys.remove(&key),
             _ => None,
         };
-        Ok(Outcome { applied, existed: old.is_some(), number, old })
+        Ok(Outcome { applied, existed: old.is_some(), number, old, ..Outcome::default() })
     }
 }

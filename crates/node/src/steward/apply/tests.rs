@@ -1,0 +1,159 @@
+use hotshard_format::write::WriteId;
+
+use super::*;
+
+const TERMS: Terms = Terms { wall: UnixMillis(1), room: 2 * MAX_VALUE };
+
+fn holding(value: &str, expires: Option<u64>) -> State<'_> {
+    Content { kind: Kind::String, value: value.as_bytes(), expires: expires.map(UnixMillis) }.into()
+}
+
+fn put(value: &str, condition: Condition, return_old: bool) -> Write {
+    Write::Put { value: value.into(), condition, expiry: Expiry::Never, return_old }
+}
+
+fn set(fields: &[(&str, &str)], replace: bool) -> Write {
+    Write::SetFields { fields: fields.iter().copied().collect(), replace }
+}
+
+fn profile() -> State<'static> {
+    let mut state = State::default();
+    let fields = FieldsBuf::from_iter([("age", "6"), ("city", "Oslo"), ("age", "7")]);
+    let write =
+        Write::PutHash { fields, condition: Condition::Always, expiry: Expiry::AfterMillis(9) };
+    state.apply(write, TERMS).unwrap();
+    State { changed: false, ..state }
+}
+
+fn shown(state: &State<'_>) -> String {
+    format!("{:?}", state.content().unwrap().fields().unwrap())
+}
+
+#[test]
+fn a_budget_is_never_overdrawn() {
+    let mut state = holding("10", None);
+    let results = [7, 7, u64::MAX, 3].map(|amount| state.apply(Write::Spend(amount), TERMS));
+    let seen = results.map(|result| result.map(|outcome| (outcome.applied, outcome.number)));
+    assert_eq!(seen, [Ok((true, 3)), Ok((false, 3)), Ok((false, 3)), Ok((true, 0))]);
+}
+
+#[test]
+fn a_failed_increment_changes_nothing() {
+    for (value, error) in [("007", Error::NotAnInteger), ("9223372036854775807", Error::Overflow)] {
+        let mut state = holding(value, None);
+        assert_eq!(state.apply(Write::Increment(1), TERMS), Err(error));
+        assert!(!state.changed);
+    }
+}
+
+#[test]
+fn a_deleted_key_leaves_no_expiry_behind() {
+    let mut state = holding("1", Some(50));
+    state.apply(Write::Delete { return_old: false }, TERMS).unwrap();
+    state.apply(Write::Increment(1), TERMS).unwrap();
+    assert_eq!(state.content(), holding("1", None).content());
+}
+
+#[test]
+fn an_increment_with_an_id_sets_the_expiry_only_of_a_new_key() {
+    let mut state = State::default();
+    for (id, millis) in [("a", 10), ("b", 500)] {
+        let (id, expiry) = (WriteId::new(id).unwrap(), Expiry::AfterMillis(millis));
+        state.apply(Write::IncrementOnce { by: 1, id, expiry }, TERMS).unwrap();
+    }
+    assert_eq!(state.content(), holding("2", Some(11)).content());
+}
+
+#[test]
+fn fields_change_one_by_one_and_the_last_takes_the_key_with_it() {
+    let mut state = profile();
+    let increment = |name: &str, by| Write::IncrementField { name: name.into(), by };
+    for (write, expected) in [
+        (set(&[("city", "Lima"), ("pet", "cat")], true), Ok(1)),
+        (set(&[("city", "Rome")], false), Ok(0)),
+        (increment("age", 2), Ok(9)),
+        (increment("age", i64::MAX), Err(Error::Overflow)),
+        (increment("pet", 1), Err(Error::FieldNotAnInteger)),
+        (increment("clicks", -1), Ok(-1)),
+        (Write::DeleteFields(FieldsBuf::names(["pet", "pet", "car"])), Ok(1)),
+    ] {
+        assert_eq!(state.apply(write, TERMS).map(|outcome| outcome.number), expected);
+    }
+    assert_eq!(shown(&state), r#"{"age": "9", "city": "Lima", "clicks": "-1"}"#);
+    assert_eq!(state.expires, Some(UnixMillis(10)));
+    state.apply(Write::DeleteFields(FieldsBuf::names(["age", "city", "clicks"])), TERMS).unwrap();
+    assert_eq!((state.content(), state.expires), (None, None));
+}
+
+#[test]
+fn a_write_for_the_other_kind_changes_nothing() {
+    let for_strings = [
+        put("1", Condition::Always, true),
+        put("1", Condition::Equals("1".into()), false),
+        Write::Delete { return_old: true },
+        Write::DeleteIfEquals("1".into()),
+        Write::Increment(1),
+        Write::Spend(0),
+        Write::IncrementFloat("1".into()),
+        Write::GetAndExpire(Expiry::Never),
+    ];
+    let for_hashes = [
+        set(&[("a", "1")], true),
+        Write::DeleteFields(FieldsBuf::names(["a"])),
+        Write::GetFields(FieldsBuf::names(["a"])),
+        Write::IncrementField { name: "a".into(), by: 1 },
+    ];
+    for (before, writes) in [(profile(), &for_strings[..]), (holding("1", None), &for_hashes[..])] {
+        for write in writes {
+            let mut state = before.clone();
+            assert_eq!(state.apply(write.clone(), TERMS), Err(Error::WrongType), "{write:?}");
+            assert_eq!((state.content(), state.changed), (before.content(), false));
+        }
+    }
+    let mut state = profile();
+    assert_eq!(state.apply(put("1", Condition::Present, false), TERMS).unwrap().kind, Kind::Hash);
+    assert_eq!(state.content(), holding("1", None).content());
+}
+
+#[test]
+fn a_hash_cannot_outgrow_a_value() {
+    let (mut state, half) = (State::default(), "x".repeat(MAX_VALUE / 2));
+    state.apply(set(&[("a", &half)], true), TERMS).unwrap();
+    assert_eq!(state.apply(set(&[("b", &half)], true), TERMS), Err(Error::ValueTooLong));
+    assert_eq!(state.fields().unwrap().len(), 1);
+}
+
+#[test]
+fn each_step_of_a_list_sees_the_last_and_has_its_own_result() {
+    let mut state = State::default();
+    let steps = vec![
+        Write::Increment(5),
+        set(&[("a", "1")], true),
+        Write::GetAndExpire(Expiry::AfterMillis(9)),
+        Write::DeleteIfEquals("4".into()),
+        Write::Describe,
+    ];
+    let outcome = state.apply(Write::Atomic(steps), TERMS).unwrap();
+    let seen: Vec<_> =
+        outcome.steps().map(|step| step.map(|it| (it.applied, it.number, it.old))).collect();
+    let expected = [
+        Ok((true, 5, None)),
+        Err(Error::WrongType),
+        Ok((true, 0, Some("5".into()))),
+        Ok((false, 0, None)),
+        Ok((false, 10, None)),
+    ];
+    assert_eq!(seen, expected);
+    assert_eq!((state.content(), state.changed), (holding("5", Some(10)).content(), true));
+}
+
+#[test]
+fn a_list_that_returns_or_goes_through_too_much_changes_nothing() {
+    let long = "x".repeat(MAX_VALUE / 2);
+    for (step, times) in [(Write::Inspect, 3), (set(&[("b", "1")], true), 40)] {
+        let mut state = profile();
+        let steps = [vec![set(&[("a", &long)], true)], vec![step; times]].concat();
+        assert_eq!(state.apply(Write::Atomic(steps), TERMS), Err(Error::ListTooLong));
+        assert_eq!((state.content(), state.changed), (profile().content(), false));
+    }
+}
