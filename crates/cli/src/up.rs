@@ -4,16 +4,24 @@ use std::env;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use hotshard_cluster::{Cluster, Error, Role, Spec};
+use hotshard_memory_server::{Limits, Room};
 
 use crate::output::{note, say};
+use crate::serve::memory_server::Prefault;
 use crate::settings;
 use crate::signals::Stop;
 
 /// Where `up` keeps a cluster, and where the admin commands look for one.
 pub const DEFAULT_DIR: &str = "hotshard-local";
+
+/// The most and the least that a memory server has by default.
+const REGION: u64 = 1 << 30;
+const LEAST_REGION: u64 = 128 << 20;
+/// The bytes a second at which even a busy VM hands out memory.
+const SLOWEST_TAKING: u64 = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,9 +34,9 @@ pub struct Args {
     /// How many memory servers to start
     #[arg(long, value_name = "M", default_value_t = 3)]
     memory_servers: usize,
-    /// The size of each memory server
-    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = settings::bytes)]
-    memory: u64,
+    /// The size of each memory server [default: 1GiB, or less if the pool would take over half of the available memory]
+    #[arg(long, value_name = "SIZE", value_parser = settings::bytes)]
+    memory: Option<u64>,
     /// Each node's budget for index, cached values and copies
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = settings::bytes)]
     node_memory: u64,
@@ -41,9 +49,8 @@ pub struct Args {
     /// How many keys to size the first tables for. Tables grow when there are more
     #[arg(long, value_name = "N")]
     expected_keys: Option<u64>,
-    /// Take all of the pool's memory at the start, so that no write waits for a page fault
-    #[arg(long)]
-    prefault: bool,
+    #[command(flatten)]
+    prefault: Prefault,
     /// Microseconds that each memory server adds to every round trip
     #[arg(long, value_name = "N")]
     delay_us: Option<u64>,
@@ -51,10 +58,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let stop = Stop::on_signal()?;
+    let memory = region_bytes(&args, Limits::find().room())?;
     let mut spec = Spec {
         nodes: args.nodes,
         memory_servers: args.memory_servers,
-        memory: args.memory,
+        memory,
         node_memory: args.node_memory,
         port: Some(args.port),
         shards: args.shards,
@@ -62,8 +70,8 @@ pub fn run(args: Args) -> Result<()> {
         ..Spec::new(env::current_exe()?, &args.dir)
     };
     spec.add_flags(Role::MemoryServer, args.delay_us.map(|delay| format!("--delay-us={delay}")));
-    spec.add_flags(Role::MemoryServer, args.prefault.then_some("--prefault"));
-    let patience = spec.patience;
+    spec.add_flags(Role::MemoryServer, (!args.prefault.is_on()).then_some("--no-prefault"));
+    let patience = spec.patience + Duration::from_secs(memory / SLOWEST_TAKING);
     let mut cluster = Cluster::launch(spec)?;
     if cluster.reused_folder() {
         note(
@@ -73,7 +81,7 @@ pub fn run(args: Args) -> Result<()> {
     if !wait_serving(&mut cluster, patience, &stop)? {
         return Ok(());
     }
-    announce(&cluster, &args)?;
+    announce(&cluster, &args, memory)?;
     stop.wait_unless(|| {
         for (process, status) in cluster.reap() {
             note(format!("{} ended ({status}); see {}", process.name(), process.log.display()));
@@ -81,6 +89,20 @@ pub fn run(args: Args) -> Result<()> {
         false
     });
     Ok(())
+}
+
+/// The size of each memory server. Each checks only its own region, so the sum is checked here.
+fn region_bytes(args: &Args, room: Option<Room>) -> Result<u64> {
+    let Some(room) = room else { return Ok(args.memory.unwrap_or(REGION)) };
+    let each = room.bytes / (args.memory_servers as u64).max(1);
+    let memory = args.memory.unwrap_or((each / 2).clamp(LEAST_REGION, REGION) >> 20 << 20);
+    ensure!(
+        memory <= each || !args.prefault.is_on(),
+        "{} memory servers of {} do not fit: {room}; give a smaller --memory",
+        args.memory_servers,
+        ByteSize(memory)
+    );
+    Ok(memory)
 }
 
 /// False if asked to stop first.
@@ -99,9 +121,9 @@ fn wait_serving(cluster: &mut Cluster, patience: Duration, stop: &Stop) -> Resul
     Ok(false)
 }
 
-fn announce(cluster: &Cluster, args: &Args) -> Result<()> {
+fn announce(cluster: &Cluster, args: &Args, memory: u64) -> Result<()> {
     let Args { nodes, memory_servers, port, .. } = args;
-    let (memory, dir) = (ByteSize(args.memory), args.dir.display());
+    let (memory, dir) = (ByteSize(memory), args.dir.display());
     say(format!(
         "Serving with {nodes} nodes and {memory_servers} memory servers of {memory}.\n  \
          Redis ports:   127.0.0.1:{port} to {last}\n  \

@@ -37,7 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 fn start(bytes: u64, delay: Duration) -> Result<Running, Box<dyn Error>> {
     let config = Config::new(([127, 0, 0, 1], 0).into(), bytes);
-    Ok(Server::bind(Config { prefault: true, delay, ..config })?.spawn()?)
+    Ok(Server::bind(Config { delay, ..config })?.spawn()?)
 }
 
 fn mix(server: &Running, reads: usize) -> Result<(), Box<dyn Error>> {

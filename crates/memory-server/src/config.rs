@@ -4,8 +4,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use hotshard_link::{ListenError, Secret};
 use hotshard_wire::region::FIRST_EXTENT;
+
+use crate::Room;
 
 /// What a memory server needs.
 #[derive(Clone, Debug)]
@@ -15,7 +18,8 @@ pub struct Config {
     pub bytes: u64,
     /// Required unless `listen` is on loopback.
     pub secret: Option<Secret>,
-    /// Takes all of the region's memory at the start, so that no request waits for a page fault.
+    /// Takes all of the region's memory at the start, or refuses to start. Without it, requests
+    /// wait for page faults, and a region that does not fit is found out only when it fills.
     pub prefault: bool,
     /// Added to every round trip.
     pub delay: Duration,
@@ -32,6 +36,8 @@ pub enum Error {
     TooSmall(u64),
     #[error("cannot get {bytes} bytes of memory: {error}")]
     NoMemory { bytes: u64, error: io::Error },
+    #[error("a region of {} does not fit: {room}, and {} must stay free", ByteSize(*.bytes), ByteSize(*.spare))]
+    DoesNotFit { bytes: u64, spare: u64, room: Room },
     #[error("the bandwidth cap must be above zero")]
     NoBandwidth,
     #[error("delay and jitter must each be at most {:?}", Config::MAX_DELAY)]
@@ -45,10 +51,10 @@ pub enum Error {
 impl Config {
     const MAX_DELAY: Duration = Duration::from_secs(60);
 
-    /// A server with no secret and nothing injected, which takes its memory as it is first used.
+    /// A server with no secret and nothing injected.
     pub fn new(listen: SocketAddr, bytes: u64) -> Self {
         let (delay, jitter) = (Duration::ZERO, Duration::ZERO);
-        Self { listen, bytes, secret: None, prefault: false, delay, jitter, bandwidth: None }
+        Self { listen, bytes, secret: None, prefault: true, delay, jitter, bandwidth: None }
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {

@@ -8,11 +8,13 @@ mod config;
 mod counters;
 mod network;
 mod region;
+mod room;
 mod server;
 
 pub use config::{Config, Error};
 pub use counters::Counters;
 pub use region::{Attached, Place, Refusal, Region, Tally};
+pub use room::{Limits, Room};
 pub use server::{Running, Server};
 
 /// Serves until the process ends.

@@ -7,11 +7,18 @@ use hotshard_wire::verb::{DONE, Malformed, REFUSED, Verb};
 use hotshard_wire::{Identity, Role};
 use memmap2::{Advice, MmapMut};
 
-use crate::Error;
+use crate::{Error, Limits, Room};
 
 /// Memory is asked for this many verbs ahead, and at most this many bytes of each.
 const AHEAD: usize = 8;
 const PREFETCHED: usize = 1024;
+
+const SMALLEST_PAGE: usize = 4 << 10;
+/// A page costs the kernel 8 bytes of page table.
+const PAGE_TABLE_SHARE: u64 = SMALLEST_PAGE as u64 / 8;
+const TAKEN_AT_ONCE: usize = 8 << 20;
+/// What must be left beside the region, for the connections' buffers.
+const SPARE: u64 = 32 << 20;
 
 /// A memory server's bytes, with the header that lists its connections.
 pub struct Region {
@@ -65,14 +72,27 @@ impl Region {
     }
 
     /// Asks for huge pages, and with `prefault` takes all the memory now.
-    pub(crate) fn tune(&self, prefault: bool) -> Result<(), Error> {
+    pub(crate) fn tune(&mut self, prefault: bool) -> Result<(), Error> {
         if let Err(error) = self.bytes.advise(Advice::HugePage) {
             tracing::warn!(%error, "no huge pages; random reads will be slower");
         }
-        if prefault {
-            let bytes = self.bytes.len() as u64;
-            let populated = self.bytes.advise(Advice::PopulateWrite);
-            populated.map_err(|error| Error::NoMemory { bytes, error })?;
+        if prefault { self.take_memory() } else { Ok(()) }
+    }
+
+    /// Touching a page that does not fit gets some process killed. So the room is checked before
+    /// each step, since other processes may be starting too.
+    fn take_memory(&mut self) -> Result<(), Error> {
+        let (limits, bytes) = (Limits::find(), self.bytes.len() as u64);
+        let mut taken = 0;
+        for step in self.bytes.chunks_mut(TAKEN_AT_ONCE) {
+            let spare = SPARE + (bytes - taken) / PAGE_TABLE_SHARE;
+            let too_small = |room: &Room| room.bytes < (bytes - taken).saturating_add(spare);
+            if let Some(mut room) = limits.room().filter(too_small) {
+                room.bytes += taken;
+                return Err(Error::DoesNotFit { bytes, spare, room });
+            }
+            step.iter_mut().step_by(SMALLEST_PAGE).for_each(|byte| *byte = 0);
+            taken += step.len() as u64;
         }
         Ok(())
     }

@@ -50,11 +50,11 @@ pub struct Server {
 }
 
 impl Server {
-    /// Binds the listener and maps the region.
+    /// Binds the listener and takes the region's memory.
     pub fn bind(config: Config) -> Result<Self, Error> {
         config.check()?;
         let mut listener = TcpListener::from_std(listen(config.listen, config.secret.as_ref())?);
-        let region = Region::new(config.bytes)?;
+        let mut region = Region::new(config.bytes)?;
         region.tune(config.prefault)?;
         let poller = Poller::new()?;
         poller.registry().register(&mut listener, LISTENER, Interest::READABLE)?;

@@ -58,7 +58,7 @@ fn assert_closed(stream: &mut TcpStream) {
 
 #[test]
 fn verbs_run_in_order_and_other_connections_see_them() {
-    let server = start(Config { prefault: true, ..config() });
+    let server = start(config());
     let (mut first, mut second) = (connect(&server, 1), connect(&server, 2));
     let verbs = [
         Verb::Write { offset: AT, bytes: b"ab" },

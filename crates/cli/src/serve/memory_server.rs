@@ -22,9 +22,8 @@ pub struct Args {
     /// Where nodes and coordinators connect
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7200")]
     listen: SocketAddr,
-    /// Take all the memory at the start, so that no request waits for a page fault
-    #[arg(long)]
-    prefault: bool,
+    #[command(flatten)]
+    prefault: Prefault,
     /// Whom to ask, on SIGTERM, to move this server's data away before it stops
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', action = ArgAction::Set)]
     coordinators: Vec<String>,
@@ -44,6 +43,24 @@ pub struct Args {
     bandwidth: Option<u64>,
 }
 
+#[derive(clap::Args)]
+pub struct Prefault {
+    /// Take all of a region's memory at the start, or refuse to start. This is the default
+    #[arg(long, overrides_with = "no_prefault")]
+    prefault: bool,
+    // It lets a region be larger than the machine. It is off because such a region fails only when
+    // it fills, so it suits only tests that store little. See journal/server-life.md.
+    /// Take a region's memory only as it is used. Writes then stall, and one that does not fit is killed
+    #[arg(long)]
+    no_prefault: bool,
+}
+
+impl Prefault {
+    pub fn is_on(&self) -> bool {
+        !self.no_prefault
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     ensure!(
         args.coordinators.is_empty()
@@ -55,7 +72,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut process = Process::start(&args.common)?;
     let server = Server::bind(Config {
         secret: process.secret.clone(),
-        prefault: args.prefault,
+        prefault: args.prefault.is_on(),
         delay: Duration::from_micros(args.delay_us),
         jitter: Duration::from_micros(args.jitter_us),
         bandwidth: args.bandwidth,

@@ -4,6 +4,7 @@ mod damage;
 mod maintenance;
 #[path = "../../../memory-server/tests/client/mod.rs"]
 mod memory_client;
+mod regions;
 mod settings;
 mod support;
 mod transfer;

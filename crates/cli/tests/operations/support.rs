@@ -101,6 +101,8 @@ impl Local {
     pub fn with(change: impl FnOnce(&mut Spec)) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let mut spec = Spec { shards: 64, memory: 512 << 20, ..Spec::new(PROGRAM, dir.path()) };
+        // Many tests run at once, and each stores little.
+        spec.add_flags(Role::MemoryServer, ["--no-prefault"]);
         change(&mut spec);
         Self { cluster: Cluster::start(spec).unwrap_or_else(|error| panic!("{error}")), dir }
     }

@@ -32,7 +32,14 @@ impl Place {
 
     fn up_command(&self) -> Command {
         let mut command = self.command("up");
-        command.args(["--nodes", "2", "--port", &self.ports.first().to_string()]);
+        command.args([
+            "--nodes",
+            "2",
+            "--memory",
+            "256MiB",
+            "--port",
+            &self.ports.first().to_string(),
+        ]);
         command
     }
 
@@ -121,6 +128,7 @@ fn up_refuses_what_cannot_work() {
     fails(place.up_command().args(["--memory-servers", "1"]), "at least two memory servers");
     fails(place.up_command().args(["--nodes", "400"]), "do not fit in 1000 ports");
     fails(place.up_command().args(["--memory", "lots"]), "expected a size");
+    fails(place.up_command().args(["--memory", "1PiB"]), "memory servers of 1.0 PiB do not fit");
     fails(place.up_command().args(["--shards", "0"]), "shards must be from 1");
     let taken = TcpListener::bind((Ipv4Addr::LOCALHOST, place.ports.first() + 1)).unwrap();
     fails(&mut place.up_command(), &format!("{} for node-1", taken.local_addr().unwrap()));
