@@ -47,6 +47,9 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         pool_bytes: up().map(|server| server.region_bytes).sum(),
         pool_used_bytes: up().map(|server| server.used_bytes).sum(),
         live_bytes: leader.and_then(|leader| leader.cleaner.live_bytes()),
+        room_after_loss_bytes: leader
+            .filter(|_| state.formed())
+            .and_then(|leader| leader.cleaner.room_after_loss(view)),
         hot_shards: leader
             .map(|leader| leader.planner.heat.hottest(HOTTEST, map))
             .unwrap_or_default(),
@@ -55,8 +58,10 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         server_list,
         healthy: false,
         problems: Vec::new(),
+        warnings: Vec::new(),
     };
     status.problems = problems(&status, view, leader);
+    status.warnings = warnings(&status);
     status.healthy = status.problems.is_empty();
     status
 }
@@ -163,7 +168,7 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         (status.shards_recovering.into(), "shards are being recovered"),
         (status.under_replicated, "segments and tables are short of a copy"),
         (status.unreadable, "segments and tables have no copy that can be read"),
-        (status.shards_stale, "shards have a stale table, so new segments are not cleaned yet"),
+        (status.shards_stale, "shards have a stale table, which has to catch up or be replaced"),
         (damaged, "segments hold a record with no good copy"),
     ];
     problems.extend(counts.iter().filter(|(n, _)| *n > 0).map(|(n, what)| format!("{n} {what}")));
@@ -173,4 +178,16 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         problems.push(format!("puts have waited for space for {} s", span.as_secs()));
     }
     problems
+}
+
+fn warnings(status: &Status) -> Vec<String> {
+    let usable = status.server_list.iter().filter(|server| server.up && !server.draining).count();
+    let loss = status.room_after_loss_bytes.filter(|room| *room < 0).map(|room| match usable {
+        ..3 => "puts need two memory servers, so none can be lost; add one".to_owned(),
+        _ => format!(
+            "the pool holds {} MiB too much to take the loss of a memory server; add one or delete keys",
+            room.unsigned_abs().div_ceil(1 << 20)
+        ),
+    });
+    loss.into_iter().collect()
 }

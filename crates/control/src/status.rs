@@ -13,6 +13,8 @@ pub struct Status {
     pub healthy: bool,
     /// What is wrong, in sentences.
     pub problems: Vec<String>,
+    /// What is not wrong yet but would be after a failure, in sentences.
+    pub warnings: Vec<String>,
     pub formed: bool,
     /// The coordinator that answered, and whether it leads.
     pub coordinator: u64,
@@ -53,6 +55,9 @@ pub struct Status {
     pub pool_used_bytes: u64,
     /// The live records that the last survey found, one copy counted.
     pub live_bytes: Option<u64>,
+    /// How many more bytes of records the pool could take and still do without its largest server,
+    /// one copy counted. It is negative if it holds too many already.
+    pub room_after_loss_bytes: Option<i64>,
     pub node_list: Vec<NodeStatus>,
     pub server_list: Vec<ServerStatus>,
     /// The hottest first.

@@ -35,6 +35,7 @@ pub fn run(args: Args) -> Result<()> {
 fn describe(overview: &Overview, access: &Access) -> String {
     let status = &overview.status;
     let mut lines = vec![verdict(status)];
+    lines.extend(status.warnings.iter().map(|warning| format!("WARNING: {warning}")));
     lines.extend(summary(status));
     let mut section = |title: &str, mut rows: Vec<(&String, &str, String)>| {
         rows.sort_by_key(|(address, ..)| (address.len(), *address));

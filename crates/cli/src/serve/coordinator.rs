@@ -177,6 +177,13 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
             live as f64,
         );
     }
+    if let Some(room) = status.room_after_loss_bytes {
+        samples.gauge(
+            "cluster_room_after_loss_bytes",
+            "How much more it could hold without its largest server; below zero, that loss stops puts",
+            room as f64,
+        );
+    }
     for (name, help, total) in [
         ("moves", "Shards given to another steward", status.moves),
         ("evictions", "Nodes evicted", status.evictions),

@@ -1,7 +1,9 @@
 //! When to begin a cleaning round and with which victims, and what stewards are told about space.
 //! Repair is the cleaning of segments that are short of a copy.
 
+mod loss;
 mod marks;
+mod shortage;
 mod sites;
 mod survey;
 mod victims;
@@ -9,9 +11,9 @@ mod victims;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
 use hotshard_format::time::REQUEST_LIMIT;
-use hotshard_map::{Counters, Proposal, Space, Survey};
+use hotshard_map::{Counters, Proposal, Server, Space, Survey};
 use tracing::warn;
 
 use crate::clock::Awake;
@@ -20,9 +22,10 @@ use crate::leader::{ServerWatch, View};
 use crate::pool::{Supply, usable};
 use crate::state::{Homes, Kind, Round, State, Tally};
 use marks::{Demand, Marks};
+use shortage::Shortage;
 use sites::Clearer;
 use survey::Findings;
-use victims::{Candidate, Selection, candidates};
+use victims::{Selection, candidates};
 
 /// A server that is merely down may come back with its copies, so repair waits this long.
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
@@ -49,17 +52,6 @@ struct Running {
     advanced: ((usize, u64), Awake),
 }
 
-/// A spell in which puts are stopped, so that the free space shows what cleaning really gains.
-#[derive(Debug)]
-struct Shortage {
-    /// Only later rounds count.
-    began: MapVersion,
-    since: Awake,
-    best_free: f64,
-    /// What rounds should have gained since `best_free` was reached.
-    promised: f64,
-}
-
 /// How things stood when the last round was planned.
 #[derive(Debug, Default)]
 struct Plan {
@@ -70,7 +62,17 @@ struct Plan {
     finished: u64,
     /// It had no victim that pays, though it had findings to go by.
     fruitless: bool,
+    /// What its victims should gain. Repair may use more than it frees.
     gain: f64,
+    /// The part of that which a shortage has yet to compare with the free space.
+    promised: Option<f64>,
+}
+
+impl Plan {
+    /// Whether any key has changed since.
+    fn wrote(&self, totals: &Counters) -> bool {
+        totals.writes != self.totals.writes || totals.expirations != self.totals.expirations
+    }
 }
 
 #[derive(Debug)]
@@ -83,10 +85,8 @@ pub(crate) struct Cleaner {
     running: Option<Running>,
     abandoned: u32,
     shortage: Option<Shortage>,
-    /// The findings say that cleaning cannot end the shortage.
-    hopeless: bool,
-    /// Starts at [`DENSE`]. Large or tiny records may never pack that well, and then it falls.
-    dense: f64,
+    /// Only fresh findings can say whether the data would fit without some server.
+    wants_survey: bool,
     planned: Plan,
     /// The births of segments that hold a record with no good copy, and so cannot be emptied.
     damaged: BTreeMap<SegmentId, MapVersion>,
@@ -102,8 +102,7 @@ impl Cleaner {
             running: None,
             abandoned: 0,
             shortage: None,
-            hopeless: view.map.globals.space == Space::Full,
-            dense: DENSE,
+            wants_survey: false,
             planned: Plan::default(),
             damaged: BTreeMap::new(),
         }
@@ -150,10 +149,6 @@ impl Cleaner {
         Some(view.awake - self.shortage.as_ref()?.since).filter(|span| *span > REQUEST_LIMIT)
     }
 
-    pub fn recent_live_bytes(&self, view: View) -> Option<u64> {
-        self.recent_findings(view).map(|findings| findings.live_bytes)
-    }
-
     fn recent_findings(&self, view: View) -> Option<&Findings> {
         self.findings.as_ref().filter(|(at, _)| view.awake - *at < STALE).map(|(_, found)| found)
     }
@@ -176,13 +171,19 @@ impl Cleaner {
             // A short round may have come and gone since the last call.
             if self.planned.finished < view.state.tally.rounds_finished {
                 self.abandoned = 0;
+                if let Some((gain, shortage)) =
+                    self.planned.promised.take().zip(self.shortage.as_mut())
+                {
+                    shortage.learn(gain, supply, view);
+                }
             }
             if let Some(findings) = self.gathering.take_if(|found| found.complete(&view.state)) {
-                self.findings = Some((view.awake, findings));
+                (self.findings, self.wants_survey) = (Some((view.awake, findings)), false);
             }
+            self.wants_survey |= self.doubts_room_after_loss(supply, view, totals);
             steps.extend(self.begin(supply, view, totals, servers));
         }
-        let (from, to) = (view.map.globals.space, self.space(supply, view));
+        let (from, to) = (view.map.globals.space, self.space(supply, view, servers));
         if from != to {
             if to == Space::Full {
                 warn!(
@@ -193,25 +194,27 @@ impl Cleaner {
         }
     }
 
-    fn space(&mut self, supply: Supply, view: View) -> Space {
+    fn space(&mut self, supply: Supply, view: View, servers: &ServerWatch) -> Space {
         // Puts must not take the space that the round in progress still needs.
         let roomy = supply.free > supply.reserve
             && supply.soon_free > (supply.reserve + supply.deep) / 2 + owed(view);
         if roomy && !self.repair_needs_the_rest(supply, view) {
-            (self.shortage, self.hopeless) = (None, false);
+            self.shortage = None;
             return Space::Ample;
         }
-        let (began, best_free) = (view.map.version, supply.soon_free as f64);
         let shortage = self.shortage.get_or_insert_with(|| {
             self.planned.fruitless = false;
-            Shortage { began, since: view.awake, best_free, promised: 0.0 }
+            let mut new = Shortage::new(supply, view);
+            // An earlier leader's verdict stands until this one has its own.
+            new.hopeless = view.map.globals.space == Space::Full;
+            new
         });
-        // The log that a stale table keeps may be all garbage, so only a later round can tell.
-        if is_keeping(view) {
-            (shortage.began, self.hopeless) = (began, false);
-        }
+        // The log that a stale table keeps may be all garbage, and a server that has only just gone
+        // down may come back with its room. Only a later round can tell.
+        let is_away = |(id, row): (&ServerId, &Server)| !row.up && may_return(*id, view, servers);
+        shortage.follow(is_keeping(view) || view.map.servers.iter().any(is_away), supply, view);
         // With fewer than two servers the pool is not full but broken, and a put may be retried.
-        if self.hopeless && supply.capacity > 0 { Space::Full } else { Space::Tight }
+        if shortage.hopeless && supply.capacity > 0 { Space::Full } else { Space::Tight }
     }
 
     /// The segments that the live data needs.
@@ -283,7 +286,9 @@ impl Cleaner {
         marks.low += self.clearer.needs as f64;
 
         let able = supply.capacity > 0 && !view.map.members.is_empty();
-        if !able || !(repair || marks.free < marks.low) || !self.due(view, totals, repair) {
+        let needed = repair || marks.free < marks.low;
+        let surveys = self.wants_survey && view.awake - self.planned.at >= FRUITLESS_PAUSE;
+        if !able || !(surveys || needed && self.due(view, totals, repair)) {
             return None;
         }
         // Every other try after a stuck round frees only what needs no moving.
@@ -296,10 +301,13 @@ impl Cleaner {
         all.retain(|each| !self.damaged.contains_key(&each.id));
         let informed = self.recent_findings(view).is_some();
         let mut selection = Selection::default();
-        if informed || self.shortage.is_some() {
-            selection.pick_for_space(&all, marks, self.dense, repair);
+        if let Some((shortage, findings)) = self.shortage.as_mut().zip(findings) {
+            shortage.judge(&all, findings.round, supply, view);
         }
-        self.judge_shortage(&all, supply, selection.gain, view);
+        if informed && needed || self.shortage.is_some() {
+            let dense = self.shortage.as_ref().map_or(DENSE, |shortage| shortage.dense);
+            selection.pick_for_space(&all, marks, dense, repair);
+        }
         // With nothing to clean and no server to wait for, second copies go before puts.
         if informed && selection.gain < 1.0 && view.map.servers.values().all(usable) {
             marks.floor = supply.deep as f64 + 2.0;
@@ -308,15 +316,18 @@ impl Cleaner {
             .pick_for_repair(all.iter().filter(|each| each.in_site || overdue(each.homes)), marks);
         let (fruitless, gain) = (informed && selection.is_empty(), selection.gain);
         let Tally { segments_sealed: sealed, rounds_finished: finished, .. } = view.state.tally;
-        self.planned = Plan { at: view.awake, totals: *totals, sealed, finished, fruitless, gain };
+        // Puts that were let in during a round would hide what it gains.
+        let promised = self.shortage.is_some().then_some(gain);
+        self.planned =
+            Plan { at: view.awake, totals: *totals, sealed, finished, fruitless, gain, promised };
         Some(selection.into_step(&view.state))
     }
 
     /// Whether another round could be worth its cost. When nobody writes, only a shortage or
     /// missing copies are a reason for one.
     fn due(&self, view: View, totals: &Counters, repair: bool) -> bool {
-        let Plan { at, totals: before, sealed, fruitless, gain, .. } = &self.planned;
-        let wrote = totals.writes != before.writes || totals.expirations != before.expirations;
+        let Plan { at, sealed, fruitless, gain, .. } = &self.planned;
+        let wrote = self.planned.wrote(totals);
         let pause = if !wrote && !repair && self.shortage.is_none() {
             Duration::MAX
         } else if *gain >= 1.0 {
@@ -329,29 +340,6 @@ impl Cleaner {
             IDLE_PAUSE
         };
         view.awake - *at >= pause
-    }
-
-    /// Decides whether cleaning can end a shortage, and learns from rounds that gained nothing.
-    fn judge_shortage(&mut self, all: &[Candidate], supply: Supply, promised: f64, view: View) {
-        let free = supply.soon_free as f64;
-        let Some(shortage) = &mut self.shortage else {
-            if supply.free > 2 * supply.reserve {
-                self.dense = DENSE;
-            }
-            return;
-        };
-        if free > shortage.best_free {
-            (shortage.best_free, shortage.promised) = (free, 0.0);
-        } else if shortage.promised > view.map.members.len() as f64 + 1.0 {
-            (shortage.best_free, shortage.promised) = (free, 0.0);
-            self.dense = (self.dense - 0.1).max(DENSE / 2.0);
-        }
-        shortage.promised += promised;
-        if self.findings.as_ref().is_some_and(|(_, findings)| findings.round > shortage.began) {
-            let paying = all.iter().filter(|each| each.pays(self.dense));
-            let gain: f64 = paying.map(Candidate::gain).sum();
-            self.hopeless = free + gain < supply.reserve as f64 + 1.0;
-        }
     }
 }
 
@@ -368,11 +356,13 @@ fn owed(view: View) -> u64 {
     })
 }
 
+/// Whether a server is usable, or has been down so briefly that repair waits for it.
+fn may_return(id: ServerId, view: View, servers: &ServerWatch) -> bool {
+    let row = &view.map.servers[&id];
+    usable(row) || (!row.draining && servers.unchanged_for(id, view) < REPAIR_DELAY)
+}
+
 /// Whether a segment is short of a copy that is not about to come back.
 fn needs_repair(homes: Homes, view: View, servers: &ServerWatch) -> bool {
-    let counts = |id| {
-        let row = &view.map.servers[&id];
-        usable(row) || (!row.draining && servers.unchanged_for(id, view) < REPAIR_DELAY)
-    };
-    homes.servers().filter(|id| counts(*id)).count() < 2
+    homes.servers().filter(|id| may_return(*id, view, servers)).count() < 2
 }

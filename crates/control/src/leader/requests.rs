@@ -5,7 +5,6 @@ use hotshard_map::{MemberState, Proposal};
 
 use super::{Leader, MAX_ADDRESS, View};
 use crate::command::Step;
-use crate::pool::usable;
 use crate::state::Kind;
 use crate::{Progress, Refusal, Request};
 
@@ -48,14 +47,14 @@ impl Leader {
             return if was_known { Ok(Progress::Done) } else { Err(Refusal::Unknown) };
         };
         if !row.draining {
-            let others = view.map.servers.iter().filter(|(id, row)| **id != server && usable(row));
-            let sizes: Vec<u64> = others.map(|(_, row)| row.region_bytes).collect();
-            let live = self.cleaner.recent_live_bytes(view).unwrap_or(0);
-            if sizes.len() < 2 || sizes.iter().sum::<u64>() < 2 * live {
-                return Err(Refusal::NoRoom);
-            }
             let revision = view.state.roster.revision;
-            self.batcher.push(Step::DrainServer { server, draining: true, revision });
+            match self.cleaner.fits_without(server, view) {
+                Some(true) => {
+                    self.batcher.push(Step::DrainServer { server, draining: true, revision })
+                }
+                Some(false) => return Err(Refusal::NoRoom),
+                None => {}
+            }
         }
         Ok(Progress::Pending(view.state.census.count(|_, homes| homes.include(server))))
     }

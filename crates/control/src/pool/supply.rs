@@ -33,21 +33,41 @@ fn pairs(blocks: impl Iterator<Item = u64>) -> u64 {
     (sum / 2).min(sum - most)
 }
 
+/// The deep reserve and the whole one, for a pool of this capacity.
+fn reserves(capacity: u64, map: &Map) -> (u64, u64) {
+    let recovering = map.recoveries.values().filter(|row| !row.done).count();
+    let members = (map.members.len() + recovering) as u64;
+    // A tail is mostly a segment or two and at most 16, all members may die at once, and losing
+    // a server takes up to a third of what is free.
+    // Cleaning may make every member open a segment before it frees any.
+    // And rounds that fit in a small reserve are too short to gain on the writes.
+    let deep = (4 + members).max(24).min(capacity / 12).max(2);
+    let working = (8 + members + capacity / 100).min(capacity / 5).max(2);
+    (deep, deep + working)
+}
+
 impl Pool {
+    /// The segments above the reserve that the other usable servers would hold, beside all tables.
+    /// It is negative if they could not even hold the tables and the reserve.
+    pub fn room_without(&self, lost: ServerId, map: &Map) -> i64 {
+        let block = u64::from(map.settings.segment_bytes).max(1);
+        let others = self.usable(map).filter(|(id, ..)| *id != lost);
+        let all = pairs(others.map(|(.., size)| size / block));
+        let tables = self.arenas.values().map(|it| it.table_bytes).sum::<u64>().div_ceil(2 * block);
+        all as i64 - (tables + reserves(all.saturating_sub(tables), map).1) as i64
+    }
+
+    /// The usable server whose loss would take the most room.
+    pub fn largest(&self, map: &Map) -> Option<ServerId> {
+        self.usable(map).max_by_key(|(.., size)| *size).map(|(id, ..)| id)
+    }
+
     pub fn supply(&self, map: &Map) -> Supply {
         let block = u64::from(map.settings.segment_bytes).max(1);
         let free = || self.usable(map).map(|(_, arena, _)| arena.holes.blocks());
         let soon = self.usable(map).map(|(_, a, _)| a.holes.blocks() + a.retired_bytes / block);
         let capacity = pairs(self.usable(map).map(|(_, a, size)| (size - a.table_bytes) / block));
-        let recovering = map.recoveries.values().filter(|row| !row.done).count();
-        let members = (map.members.len() + recovering) as u64;
-        // A tail is mostly a segment or two and at most 16, all members may die at once, and losing
-        // a server takes up to a third of what is free.
-        // Cleaning may make every member open a segment before it frees any.
-        // And rounds that fit in a small reserve are too short to gain on the writes.
-        let deep = (4 + members).max(24).min(capacity / 12).max(2);
-        let working = (8 + members + capacity / 100).min(capacity / 5).max(2);
-        let reserve = deep + working;
+        let (deep, reserve) = reserves(capacity, map);
         // A lost server takes free space and the members' open segments at once. If that left no more
         // than `deep`, nobody could get a segment to clean into, and puts would stop for good.
         let deep = if map.servers.values().all(|server| server.up) { deep } else { deep / 2 };
