@@ -63,4 +63,7 @@ pub enum Proposal {
     /// The stale table on this server has every change that the steward's log has finished, and from
     /// now on the rest wait for it. If the epoch and its `left` match, it turns current.
     CaughtUp { shard: ShardId, epoch: Epoch, server: ServerId, left: MapVersion },
+    /// Like [`Self::Seal`], for segments that hold no change that a stale table has missed. They are
+    /// not kept from the cleaner.
+    SealPlain { trim: BatchNumber, segments: Vec<(SegmentId, MapVersion)> },
 }

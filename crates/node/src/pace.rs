@@ -7,6 +7,7 @@ use hotshard_format::time::Moment;
 /// Lets something happen at most once in a period, and at once the first time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Every {
+    last: Moment,
     next: Moment,
 }
 
@@ -14,7 +15,7 @@ impl Every {
     pub fn due(&mut self, now: Moment, period: Duration) -> bool {
         let due = now >= self.next;
         if due {
-            self.next = now + period;
+            (self.last, self.next) = (now, now + period);
         }
         due
     }
@@ -22,6 +23,11 @@ impl Every {
     /// Whether to make, or repeat, a proposal whose effect the map does not show yet.
     pub fn proposal_due(&mut self, now: Moment) -> bool {
         self.due(now, Duration::from_millis(50))
+    }
+
+    /// Makes it due as soon as `gap` has passed since the last time.
+    pub fn hasten(&mut self, gap: Duration) {
+        self.next = self.next.min(self.last + gap);
     }
 
     pub fn reset(&mut self) {

@@ -57,7 +57,7 @@ fn proposal_cue(proposal: &Proposal) -> Option<Cue> {
     match proposal {
         Proposal::Reshape { .. } => Some(Cue::ProposeReshape),
         Proposal::Draft { .. } => Some(Cue::ProposeDraft),
-        Proposal::Seal { .. } => Some(Cue::ProposeSeal),
+        Proposal::Seal { .. } | Proposal::SealPlain { .. } => Some(Cue::ProposeSeal),
         Proposal::Cleaned { .. } => Some(Cue::ProposeCleaned),
         Proposal::Decide { .. } => Some(Cue::ProposeDecide),
         Proposal::Recovered { .. } => Some(Cue::ProposeRecovered),

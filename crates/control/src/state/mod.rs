@@ -185,7 +185,10 @@ impl State {
     fn proposal(&mut self, from: Incarnation, proposal: Proposal, hints: &Hints) {
         match proposal {
             Proposal::Allocate { ordinal, avoid } => self.allocate(from, ordinal, &avoid),
-            Proposal::Seal { trim, segments } => self.seal_log(from, trim, &segments),
+            Proposal::Seal { trim, segments } => self.seal_log(from, trim, &segments, Self::seal),
+            Proposal::SealPlain { trim, segments } => {
+                self.seal_log(from, trim, &segments, Self::seal_plain);
+            }
             Proposal::Draft { shard, epoch, buckets } => self.draft(from, shard, epoch, buckets),
             Proposal::Reshape { shard, epoch, placement, adopt } => {
                 self.reshape(from, shard, epoch, placement, adopt);

@@ -79,6 +79,7 @@ impl State {
         from: Incarnation,
         trim: BatchNumber,
         segments: &[(SegmentId, MapVersion)],
+        seal: fn(&mut Self, SegmentId),
     ) {
         let member = &self.map.members[&from];
         if trim > member.trim {
@@ -86,16 +87,25 @@ impl State {
         }
         for &(id, born) in segments {
             if self.segment_is(id, born, SegmentState::Open(from)) {
-                self.seal(id);
+                seal(self, id);
             }
         }
     }
 
+    /// Seals a segment that stale tables may need.
     pub(super) fn seal(&mut self, id: SegmentId) {
-        self.sealed_at[id.index()] = self.next_version();
-        self.tally.segments_sealed += 1;
         let was = self.map.segment(id).expect("the segment is mapped").state;
         let state = self.keeping.sealed(id, was);
+        self.seal_as(id, state);
+    }
+
+    pub(super) fn seal_plain(&mut self, id: SegmentId) {
+        self.seal_as(id, SegmentState::Sealed);
+    }
+
+    fn seal_as(&mut self, id: SegmentId, state: SegmentState) {
+        self.sealed_at[id.index()] = self.next_version();
+        self.tally.segments_sealed += 1;
         self.set_segment_state(id, state);
     }
 

@@ -52,6 +52,10 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
             Step::DrainServer { server: server?, draining: b < 24, revision: state.roster.revision }
         }
         14 => add_server(a % 4, (b * 64 + c) as u64),
+        15 if c.is_multiple_of(2) => Step::Proposal(
+            member?,
+            Proposal::SealPlain { trim: BatchNumber(c as u64), segments: segments() },
+        ),
         15 => Step::Proposal(
             member?,
             Proposal::Seal { trim: BatchNumber(c as u64), segments: segments() },

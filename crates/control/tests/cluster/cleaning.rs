@@ -213,3 +213,69 @@ fn large_tables_are_repaired_in_an_idle_pool_under_a_new_leader() {
     cluster.run(ms(10_000));
     assert_eq!(cluster.status().rounds, rounds);
 }
+
+/// Puts stop while the server is away, and repair then uses what the rounds free.
+#[test]
+fn a_pool_that_holds_its_data_is_never_full_after_a_short_fault() {
+    for seed in 1..=8 {
+        let mut cluster = filled(&Shape { nodes: 3, segments_per_server: 256, seed, ..tiny() }, 76);
+        cluster.world.records.put_rate = 400.0;
+        cluster.run(ms(3000));
+        cluster.world.servers[0].answers = false;
+        cluster.run(ms(2000));
+        cluster.world.servers[0].incarnation += 100;
+        cluster.world.servers[0].answers = true;
+        cluster.run(ms(1000));
+        cluster.within(ms(30_000), |c| c.status().healthy);
+        cluster.world.records.put_rate = 0.0;
+        cluster.within(ms(2000), |c| c.map().globals.space == Space::Ample);
+        assert_eq!(cluster.world.records.refused, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_full_pool_tries_again_what_gained_nothing_before() {
+    let mut cluster = overfilled(&Shape::default(), 16);
+    cluster.run(ms(5000));
+    cluster.world.records.waste = 0;
+    cluster.world.records.loading = false;
+    cluster.within(ms(10_000), |c| c.map().globals.space == Space::Ample);
+}
+
+/// These seeds leave no gap for some table if whole segments of records are kept for the stale ones.
+#[test]
+fn large_tables_are_repaired_while_their_server_stays_down() {
+    for seed in [2, 15, 19, 51, 62, 74, 96, 99, 124, 198] {
+        let mut cluster = churned_around_large_tables(seed);
+        cluster.world.servers[0].answers = false;
+        cluster.run(ms(1000));
+        cluster.within(ms(39_000), |c| c.status().under_replicated == 0);
+        cluster.world.records.assert_none_freed(cluster.map());
+        assert_eq!((cluster.map().globals.space, cluster.world.records.refused), (Space::Ample, 0));
+    }
+}
+
+#[test]
+fn status_warns_while_the_pool_could_not_take_the_loss_of_a_server() {
+    let warns = |c: &mut Cluster| c.status().warnings.iter().any(|it| it.contains("the loss of"));
+    let mut cluster = filled(&Shape::default(), 35);
+    cluster.world.records.put_rate = 200.0;
+    for _ in 0..300 {
+        cluster.run(ms(100));
+        assert!(!warns(&mut cluster), "garbage is no reason: {:#?}", cluster.status());
+    }
+    cluster.load(90);
+    cluster.within(ms(3000), warns);
+    assert!(cluster.status().healthy && cluster.status().room_after_loss_bytes < Some(0));
+
+    cluster.within(ms(10_000), |c| c.map().globals.round.is_none());
+    cluster.world.records.homes.truncate(64 * 40);
+    cluster.world.records.put_rate = 1.0;
+    cluster.within(ms(35_000), |c| !warns(c));
+    cluster.world.records.put_rate = 200.0;
+    cluster.world.servers[0].answers = false;
+    cluster.run(ms(1000));
+    cluster.within(ms(20_000), |c| c.status().under_replicated == 0);
+    assert_eq!(cluster.world.records.refused, 0);
+    assert!(cluster.status().warnings[0].contains("none can be lost"));
+}

@@ -137,7 +137,7 @@ impl Life {
             }
             // A real node seals a segment some time after it has asked for the next.
             ToCoordinator::Propose(_, proposals) => {
-                if let [.., Proposal::Seal { segments, .. }, Proposal::Allocate { .. }] =
+                if let [.., Proposal::SealPlain { segments, .. }, Proposal::Allocate { .. }] =
                     &proposals[..]
                     && segments.len() == 1
                 {

@@ -15,8 +15,6 @@ use crate::pool::Unreadable;
 /// The default pace of loading and rebuilding tables, in bytes a second.
 const BULK_RATE: u64 = 200 << 20;
 const LOADS_IN_FLIGHT: u32 = 8;
-const REBUILDS: usize = 16;
-const GENTLE_REBUILDS: usize = 4;
 const REVIEW: Duration = Duration::from_millis(10);
 
 pub fn bulk_rate(ctx: &Context) -> u64 {
@@ -24,6 +22,12 @@ pub fn bulk_rate(ctx: &Context) -> u64 {
 }
 
 impl Steward {
+    /// Brings the next review forward. It takes time for each shard, so while many shards change,
+    /// most of the time is still left to requests.
+    pub(super) fn hasten_review(&mut self) {
+        self.review.hasten(Duration::from_micros(3) * self.shards.ids.len() as u32);
+    }
+
     /// Goes over all shards: which to keep in memory, which to rebuild, and what that leaves for
     /// values.
     pub(super) fn review(&mut self, ctx: &mut Context) {
@@ -51,7 +55,7 @@ impl Steward {
                 planned += need;
             } else if held.frozen.is_none() && rebuild::is_due(ctx, held) {
                 let urgent = rebuild::gentle_rate(ctx, held, &self.growth).is_none();
-                let most = if urgent { REBUILDS } else { GENTLE_REBUILDS };
+                let most = rebuild::most_at_once(size, urgent);
                 if self.rebuilding.is_empty()
                     || self.rebuilding.len() < most && planned + need <= budget
                 {
@@ -125,7 +129,8 @@ impl Steward {
                 continue;
             }
             self.loads += 1;
-            self.bulk.spend(ctx.last_lap, PAGE_BYTES, bulk_rate(ctx));
+            let bytes = PAGE_BYTES.min(ctx.shard(id).tables.bytes());
+            self.bulk.spend(ctx.last_lap, bytes, bulk_rate(ctx));
         }
     }
 

@@ -162,7 +162,7 @@ impl Log {
             self.segments.want(needed);
             return None;
         }
-        let (batch, nth) = self.open.open(Stream::New);
+        let (batch, nth) = self.open.open(Stream::Missed);
         batch.builder.entry(&Entry::Missed(update));
         self.close_if_long(ctx);
         Some(BatchNumber(first.0 + nth))

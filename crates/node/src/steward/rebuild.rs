@@ -23,6 +23,12 @@ use crate::context::Context;
 use crate::pace::Every;
 use crate::pool::Purpose;
 
+/// How many tables are rebuilt at once, gently and urgently.
+const GENTLE_AT_ONCE: usize = 4;
+const URGENT_AT_ONCE: usize = 16;
+/// A small table's rebuild is nearly all waiting for two changes of the map, so urgent ones go on
+/// together until they add up to this many bytes, or are this many.
+const SMALL_AT_ONCE: (u64, u64) = (8 << 20, 512);
 const AHEAD: usize = 8;
 /// The most writes to a draft that may be unanswered.
 const IN_FLIGHT: u32 = 16;
@@ -101,12 +107,12 @@ impl Image {
         if self.made < self.index.pages() {
             self.index.install_page(self.made, &[]);
             self.made += 1;
-            return Some(PAGE_BYTES);
+            return Some(PAGE_BYTES.min(self.draft.bytes()));
         }
         if self.copied < old.pages() {
             self.copy(old, self.copied);
             self.copied += 1;
-            return Some(PAGE_BYTES);
+            return Some(PAGE_BYTES.min(self.draft.bytes()));
         }
         if self.sent < self.index.pages() {
             let bytes = (self.in_flight < IN_FLIGHT)
@@ -178,6 +184,12 @@ pub fn gentle_rate(ctx: &Context, held: &Held, growth: &Growth) -> Option<u64> {
     let stays = ctx.map.members.get(&ctx.me).is_some_and(|me| me.state == MemberState::Active);
     let can_wait = stays && !held.full && !lacks_a_copy(ctx, held);
     growth.gentle_rate(bulk_rate(ctx), ctx.now).filter(|_| can_wait)
+}
+
+/// How many rebuilds may be under way when one of a table of this size begins.
+pub fn most_at_once(bytes: u64, urgent: bool) -> usize {
+    let small = (SMALL_AT_ONCE.0 / bytes).min(SMALL_AT_ONCE.1) as usize;
+    if urgent { URGENT_AT_ONCE.max(small) } else { GENTLE_AT_ONCE }
 }
 
 /// Whether the shard's tables are too small or short of a copy, and new ones can be had.

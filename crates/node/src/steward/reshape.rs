@@ -142,7 +142,7 @@ impl Steward {
             self.shards.insert(Held { released, ..Held::new(id, &row) });
         }
         if own || self.shards.ids.is_empty() {
-            self.review.reset();
+            self.hasten_review();
         }
         self.unstall.reset();
     }

@@ -20,6 +20,8 @@ const AHEAD: Duration = Duration::from_millis(300);
 const MOST: usize = 16;
 /// The most segments that a recovery may have to read.
 const UNSEALED: usize = 96;
+/// A segment that has taken no missed change for this long is for any stream again.
+const MISSED_LULL: Duration = Duration::from_secs(1);
 
 struct Open {
     /// Where the next batch goes.
@@ -28,13 +30,20 @@ struct Open {
     /// It may be sealed when the trim mark reaches this.
     needed: BatchNumber,
     closed: bool,
-    /// That of its first batch.
+    /// That of its first batch, unless missed changes have taken it over.
     stream: Option<Stream>,
+    /// When it last took missed changes.
+    missed: Option<Moment>,
 }
 
 impl Open {
     fn room(&self, ctx: &Context) -> usize {
         if self.closed { 0 } else { (ctx.map.settings.segment_bytes - self.next.offset) as usize }
+    }
+
+    /// Whether records should stay out of it, since they would be kept from the cleaner too.
+    fn is_for_missed(&self) -> bool {
+        self.stream == Some(Stream::Missed)
     }
 
     fn is_on(&self, server: ServerId) -> bool {
@@ -72,6 +81,7 @@ impl Segments {
                 needed: BatchNumber(0),
                 closed: false,
                 stream: None,
+                missed: None,
             });
         }
     }
@@ -106,7 +116,9 @@ impl Segments {
                 let fit = self.open.iter().enumerate().filter(|(_, open)| {
                     !open.closed && open.copies.iter().all(|copy| usable(copy.server))
                 });
-                let rank = |open: &Open| (open.stream != Some(stream), open.stream.is_some());
+                let rank = |open: &Open| {
+                    (open.stream != Some(stream), open.stream.is_some(), open.is_for_missed())
+                };
                 fit.min_by_key(|(_, open)| rank(open)).map(|(at, _)| at)
             };
             let prompt = first(&|server| ctx.pool.is_healthy(server));
@@ -115,6 +127,10 @@ impl Segments {
             let address = open.next;
             if length <= ctx.map.settings.segment_bytes - address.offset {
                 (open.next, open.needed) = (address.plus(length), open.needed.max(batch.next()));
+                if stream == Stream::Missed {
+                    self.stale |= !open.is_for_missed();
+                    (open.stream, open.missed) = (Some(stream), Some(ctx.now));
+                }
                 open.stream.get_or_insert(stream);
                 return Some((address, open.copies.clone()));
             }
@@ -137,12 +153,21 @@ impl Segments {
     /// Asks for the closed segments below the trim mark to be sealed.
     pub fn seal(&mut self, ctx: &mut Context, trim: BatchNumber) {
         let sealable = self.open.iter().filter(|open| open.closed && open.needed <= trim);
-        let segments: Vec<_> = sealable.map(|open| (open.next.segment, open.next.born)).collect();
+        let (mut segments, mut kept) = (Vec::new(), Vec::new());
+        for open in sealable {
+            let list = if open.missed.is_some() { &mut kept } else { &mut segments };
+            list.push((open.next.segment, open.next.born));
+        }
         // A recovery needs room for all that lies past the mark, so in a shortage it is kept current.
         let stale = |member: &Member| ctx.map.globals.space != Space::Ample && member.trim < trim;
         let due = !segments.is_empty() || ctx.map.members.get(&ctx.me).is_some_and(stale);
-        if due && self.sealing.proposal_due(ctx.now) {
-            ctx.proposals.push(Proposal::Seal { trim, segments });
+        if (due || !kept.is_empty()) && self.sealing.proposal_due(ctx.now) {
+            ctx.proposals.extend(due.then_some(Proposal::SealPlain { trim, segments }));
+            ctx.proposals
+                .extend((!kept.is_empty()).then_some(Proposal::Seal { trim, segments: kept }));
+        }
+        for open in self.open.iter_mut().filter(|open| open.is_for_missed()) {
+            open.stream.take_if(|_| open.missed.is_some_and(|at| ctx.now - at > MISSED_LULL));
         }
     }
 
@@ -164,7 +189,11 @@ impl Segments {
         let segments = capacity(&ctx.map) / u64::from(ctx.map.settings.segment_bytes);
         let extra = self.filled.len().min(segments as usize / 16 / ctx.map.members.len());
         let wanted = if ample { (2 + extra).clamp(LEAST, MOST) } else { 1 };
-        let spares = || self.open.iter().filter(|open| open.room(ctx) > self.wanted);
+        let spares = || {
+            self.open
+                .iter()
+                .filter(|open| open.room(ctx) > self.wanted && !(ample && open.is_for_missed()))
+        };
         let usable = || ctx.map.servers.keys().copied().filter(|&server| is_usable(ctx, server));
         let mut avoid = Vec::new();
         if ample && usable().count() > 2 && spares().count() > 0 && spares().count() < wanted + 2 {

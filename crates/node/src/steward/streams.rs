@@ -14,6 +14,8 @@ pub enum Stream {
     Hot,
     /// Moved by the cleaner. They have outlived their neighbours, and will probably last.
     Moved,
+    /// The changes that stale tables miss. Their segments are not cleaned while any table is stale.
+    Missed,
 }
 
 #[derive(Default)]
@@ -26,8 +28,8 @@ pub struct OpenBatch {
 /// be closed together.
 #[derive(Default)]
 pub struct Streams {
-    batches: [OpenBatch; 3],
-    used: ArrayVec<Stream, 3>,
+    batches: [OpenBatch; 4],
+    used: ArrayVec<Stream, 4>,
 }
 
 impl Streams {

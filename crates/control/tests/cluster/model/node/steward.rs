@@ -11,6 +11,8 @@ use rand_distr::{Distribution, Poisson};
 use super::super::{STEP, World};
 
 const OPEN: usize = 3;
+/// This many changes that a stale table misses take the room of one record.
+const MISSED_FOR_RECORD: u32 = 16;
 /// The least and the most time that a walk takes, apart from its relocations.
 const WALK_SECONDS: (f64, f64) = (0.01, 0.1);
 /// The least and the most bytes that are relocated in a second. The most is 400,000 records.
@@ -32,6 +34,9 @@ pub struct Steward {
     pub counters: Counters,
     /// With the number of records in each.
     open: BTreeMap<(MapVersion, SegmentId), u32>,
+    /// Those of them that hold missed changes, and how many changes were missed.
+    kept: BTreeSet<(MapVersion, SegmentId)>,
+    missed: u32,
     walk: Option<Walk>,
     cleaned: (MapVersion, BTreeSet<ShardId>),
     pacer: Pacer,
@@ -88,8 +93,13 @@ impl Steward {
         let (usable, closed): (Vec<_>, Vec<_>) =
             self.open.iter().partition(|((_, id), used)| has_room(*id, **used, map, world));
         if !closed.is_empty() {
-            let segments = closed.iter().map(|((born, id), _)| (*id, *born)).collect();
-            proposals.push(Proposal::Seal { trim: BatchNumber(now.0), segments });
+            let those = |kept| {
+                let listed = closed.iter().filter(|(key, _)| self.kept.contains(key) == kept);
+                listed.map(|((born, id), _)| (*id, *born)).collect::<Vec<_>>()
+            };
+            let (trim, segments) = (BatchNumber(now.0), those(true));
+            proposals.extend((!segments.is_empty()).then_some(Proposal::Seal { trim, segments }));
+            proposals.push(Proposal::SealPlain { trim, segments: those(false) });
         }
         if usable.len() < OPEN && (beat || !closed.is_empty()) {
             let avoid = vec![None; OPEN - usable.len()];
@@ -102,11 +112,40 @@ impl Steward {
     }
 
     fn append(&mut self, key: usize, map: &Map, world: &mut World) -> bool {
-        let room = self.open.iter_mut().find(|((_, id), used)| has_room(*id, **used, map, world));
-        let Some((&(born, id), used)) = room else { return false };
-        *used += 1;
+        let Some((born, id)) = self.take_room(false, map, world) else { return false };
         world.records.homes[key] = Some((id, born));
+        if map.shards[key % map.shards.len()].tables.stale.is_empty() {
+            return true;
+        }
+        if self.missed.is_multiple_of(MISSED_FOR_RECORD) {
+            let segment = self.take_room(true, map, world);
+            self.kept.extend(segment);
+        }
+        self.missed += 1;
         true
+    }
+
+    /// Takes the room of one record. Records and missed changes share a segment only if they must.
+    fn take_room(
+        &mut self,
+        missed: bool,
+        map: &Map,
+        world: &World,
+    ) -> Option<(MapVersion, SegmentId)> {
+        let rank = |key, used| match self.kept.contains(key) {
+            true => {
+                if missed {
+                    0
+                } else {
+                    2
+                }
+            }
+            false => 1 + u32::from(missed && used > 0),
+        };
+        let fit = self.open.iter_mut().filter(|((_, id), used)| has_room(*id, **used, map, world));
+        let (key, used) = fit.min_by_key(|(key, used)| rank(*key, **used))?;
+        *used += 1;
+        Some(*key)
     }
 
     fn put(&mut self, map: &Map, world: &mut World) {
