@@ -3,9 +3,10 @@
 //! Each cut only loosens the history, so a violation in the part is a violation in the whole. That
 //! also decides many bad histories whose whole is too large to search.
 
-use crate::model::{self, Life, State, Step};
+use crate::model::{Life, State, Tables};
 use crate::search::search;
-use crate::{Action, Operation, Options, Reply, Verdict, Violation};
+use crate::step::Step;
+use crate::{Operation, Options, Reply, Verdict, Violation, translate};
 
 /// Reads are dropped one by one only from parts up to this size.
 const SHRINK_LIMIT: usize = 400;
@@ -24,15 +25,16 @@ struct Part {
 }
 
 pub fn check_key(key: &[u8], operations: &[Operation], options: &Options) -> Finding {
-    let steps = model::steps(operations, options);
-    let verdict = search(State::default(), &steps, options.effort);
+    let tables = &Tables::default();
+    let steps = translate::steps(operations, options, tables);
+    let search = |start, steps: &[Step]| search(start, steps, tables, options.effort);
+    let verdict = search(State::default(), &steps);
     if verdict == Verdict::Linearizable {
         return Finding::Linearizable;
     }
-    let violated =
-        |part: &Part| search(part.start, &part.steps, options.effort) == Verdict::Violated;
+    let violated = |part: &Part| search(part.start, &part.steps) == Verdict::Violated;
     let whole = |steps| Part { anchor: None, start: State::default(), steps };
-    let prefix = shortest_failing_prefix(&steps, options.effort);
+    let prefix = shortest_failing_prefix(&steps, search);
     let found = endings(&prefix).chain([whole(prefix.clone())]).find(violated);
     let Some(mut part) = found.or_else(|| (verdict == Verdict::Violated).then(|| whole(steps)))
     else {
@@ -51,22 +53,24 @@ pub fn check_key(key: &[u8], operations: &[Operation], options: &Options) -> Fin
     Finding::Violated(describe(key, operations, &part).into())
 }
 
-fn shortest_failing_prefix(steps: &[Step], effort: u64) -> Vec<Step> {
+fn shortest_failing_prefix(
+    steps: &[Step],
+    search: impl Fn(State, &[Step]) -> Verdict,
+) -> Vec<Step> {
     let until = |time: u64| -> Vec<Step> {
         let called = steps.iter().filter(|step| step.call <= time);
         called.filter_map(|step| keep_if(step, step.end.is_some_and(|end| end <= time))).collect()
     };
     let mut ends: Vec<u64> = steps.iter().filter_map(|step| step.end).collect();
     ends.sort_unstable();
-    let passes =
-        |&end: &u64| search(State::default(), &until(end), effort) == Verdict::Linearizable;
+    let passes = |&end: &u64| search(State::default(), &until(end)) == Verdict::Linearizable;
     until(ends.get(ends.partition_point(passes)).copied().unwrap_or(u64::MAX))
 }
 
 /// Ever longer endings of `steps`, each starting at a step that shows what the key holds.
 fn endings(steps: &[Step]) -> impl Iterator<Item = Part> {
     let any_life = Life { earliest: 0, latest: u64::MAX };
-    let life = steps.iter().any(Step::sets_expiry).then_some(any_life);
+    let life = steps.iter().any(Step::may_set_expiry).then_some(any_life);
     let mut anchors: Vec<_> = (steps.iter())
         .filter_map(|step| {
             let value = if step.only_reads() { step.before() } else { step.written() };
@@ -102,7 +106,7 @@ fn describe(key: &[u8], all: &[Operation], part: &Part) -> Violation {
     let from = part.anchor.map_or(0, |anchor| anchor.call);
     let until = part.steps.iter().filter_map(|step| step.end).max().unwrap_or(u64::MAX);
     let refused = all.iter().filter(|operation| {
-        let refused_write = operation.reply == Reply::Refused && operation.action != Action::Get;
+        let refused_write = operation.reply == Reply::Refused && !operation.action.only_reads();
         refused_write && operation.end >= from && operation.call <= until
     });
     let lapsed = all.iter().filter(|it| it.reply == Reply::Unknown && it.end < from);

@@ -29,7 +29,9 @@ mod operation;
 mod optional;
 mod report;
 mod search;
+mod step;
+mod translate;
 
 pub use history::{History, LoadError, Options};
-pub use operation::{Action, Condition, Expiry, FINAL_AFTER, Operation, Reply};
+pub use operation::{Action, Condition, Expiry, FINAL_AFTER, Field, Operation, Reply};
 pub use report::{Report, Verdict, Violation};

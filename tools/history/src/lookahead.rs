@@ -4,7 +4,8 @@
 
 use std::collections::BTreeSet;
 
-use crate::model::{Step, Value, Verb};
+use crate::model::{Value, Verb};
+use crate::step::Step;
 
 type ByValue = BTreeSet<(Option<Value>, u64, usize)>;
 
@@ -17,6 +18,8 @@ pub struct Lookahead {
     makes: ByValue,
     /// When a counter may first change by a step whose result is unknown.
     any_number_from: Option<u64>,
+    /// The steps that may write anything, by their calls.
+    opaque: BTreeSet<(u64, usize)>,
     expires: bool,
 }
 
@@ -30,18 +33,21 @@ impl Lookahead {
             needs: steps.iter().filter_map(need).collect(),
             makes: steps.iter().filter_map(make).collect(),
             any_number_from: steps.iter().filter(unknown_sum).map(|step| step.call).min(),
-            expires: expires || steps.iter().any(Step::sets_expiry),
+            opaque: steps.iter().filter_map(opaque).collect(),
+            expires: expires || steps.iter().any(Step::may_set_expiry),
         }
     }
 
     pub fn add(&mut self, step: &Step) {
         self.needs.extend(need(step));
         self.makes.extend(make(step));
+        self.opaque.extend(opaque(step));
     }
 
     pub fn remove(&mut self, step: &Step) {
         need(step).map(|entry| self.needs.remove(&entry));
         make(step).map(|entry| self.makes.remove(&entry));
+        opaque(step).map(|entry| self.opaque.remove(&entry));
     }
 
     /// The time by which some step must find `value`.
@@ -51,7 +57,9 @@ impl Lookahead {
 
     /// Whether exactly one step can write this text.
     pub fn has_one_maker(&self, value: Option<Value>) -> bool {
-        matches!(value, Some(Value::Text(_))) && times(&self.makes, value).take(2).count() == 1
+        matches!(value, Some(Value::Text(_)))
+            && self.opaque.is_empty()
+            && times(&self.makes, value).take(2).count() == 1
     }
 
     /// Whether a step needs `value` and nothing can bring it back in time.
@@ -62,7 +70,8 @@ impl Lookahead {
             Some(Value::Number(_)) => self.any_number_from,
             Some(_) => None,
         };
-        times(&self.makes, value).take(1).chain(otherwise).all(|made| made > needed)
+        let anything = self.opaque.first().map(|&(call, _)| call);
+        times(&self.makes, value).take(1).chain(otherwise).chain(anything).all(|made| made > needed)
     }
 }
 
@@ -72,6 +81,10 @@ fn need(step: &Step) -> Option<(Option<Value>, u64, usize)> {
 
 fn make(step: &Step) -> Option<(Option<Value>, u64, usize)> {
     Some((step.written()?, step.call, step.origin))
+}
+
+fn opaque(step: &Step) -> Option<(u64, usize)> {
+    step.is_opaque().then_some((step.call, step.origin))
 }
 
 fn times(set: &ByValue, value: Option<Value>) -> impl Iterator<Item = u64> {

@@ -1,14 +1,17 @@
 //! What each operation means when operations run one at a time.
 
-use rustc_hash::FxHashMap;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::hash::Hash;
 
-use crate::{Action, Condition, Expiry, Operation, Options, Reply};
+use indexmap::IndexSet;
 
 /// A value, in a form that is cheap to copy and compare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Value {
     Number(i64),
     Text(u32),
+    Hash(u32),
     /// Any text that no reply shows and no condition names. All of those behave alike.
     Unseen,
 }
@@ -52,9 +55,18 @@ pub enum Verb {
     Delete {
         return_old: bool,
     },
+    DeleteIfEquals(Value),
     Increment(i64),
     Spend(u64),
     Expire(NewLife),
+    GetFields,
+    SetFields {
+        fields: u32,
+        replace: bool,
+    },
+    DeleteField(Value),
+    IncrementField(Value, i64),
+    Atomic(u32),
     /// No client's doing. It marks the time after which some optional steps cannot happen.
     Lapse,
 }
@@ -64,27 +76,52 @@ pub enum Answer {
     Value(Option<Value>),
     Applied(bool),
     Number(i64),
-    Spent { applied: bool, left: i64 },
+    Spent {
+        applied: bool,
+        left: i64,
+    },
     NotAnInteger,
     Overflow,
+    WrongType,
+    Steps(u32),
+    /// What nothing answers.
+    Contradiction,
 }
 
-/// An operation as the search sees it.
-#[derive(Clone, Copy, Debug)]
-pub struct Step {
-    pub verb: Verb,
-    /// With none, any answer will do.
-    pub answer: Option<Answer>,
-    pub call: u64,
-    /// With none, the step is optional: it happens between its call and `lapses`, or never.
-    pub end: Option<u64>,
-    pub lapses: Option<u64>,
-    /// Its place among the key's operations.
-    pub origin: usize,
+/// A hash's values by their names.
+pub type Fields = BTreeMap<Value, Value>;
+
+/// Numbers for what is too large to copy in every try.
+#[derive(Default)]
+pub struct Tables {
+    pub hashes: Table<Fields>,
+    pub lists: Table<Vec<Verb>>,
+    pub answers: Table<Vec<Answer>>,
+}
+
+/// Gives equal things one number.
+#[derive(Default)]
+pub struct Table<T>(RefCell<IndexSet<T>>);
+
+impl<T: Clone + Eq + Hash> Table<T> {
+    pub fn number(&self, thing: T) -> u32 {
+        self.0.borrow_mut().insert_full(thing).0 as u32
+    }
+
+    pub fn get(&self, number: u32) -> T {
+        self.0.borrow()[number as usize].clone()
+    }
+}
+
+impl Tables {
+    /// A hash with no fields is an absent key.
+    pub fn hash(&self, fields: Fields) -> Option<Value> {
+        (!fields.is_empty()).then(|| Value::Hash(self.hashes.number(fields)))
+    }
 }
 
 impl Test {
-    fn holds(self, value: Option<Value>) -> bool {
+    pub fn holds(self, value: Option<Value>) -> bool {
         match self {
             Self::Always => true,
             Self::Absent => value.is_none(),
@@ -104,19 +141,77 @@ impl NewLife {
 }
 
 impl Verb {
-    fn run(self, old: State) -> (State, Answer) {
+    pub fn run(self, old: State, tables: &Tables) -> (State, Answer) {
+        if let Self::Atomic(list) = self {
+            let (mut state, mut answers) = (old, Vec::new());
+            for verb in tables.lists.get(list) {
+                let answer;
+                (state, answer) = verb.run(state, tables);
+                answers.push(answer);
+            }
+            return (state, Answer::Steps(tables.answers.number(answers)));
+        }
+        match (old.value, self.is_for_hashes()) {
+            (None, true) => self.run_on_hash(old, Fields::new(), tables),
+            (Some(Value::Hash(hash)), true) => {
+                self.run_on_hash(old, tables.hashes.get(hash), tables)
+            }
+            (Some(_), true) => (old, Answer::WrongType),
+            (Some(Value::Hash(_)), false) if !self.takes_any_key() => (old, Answer::WrongType),
+            (_, false) => self.run_on_string(old),
+        }
+    }
+
+    pub fn is_for_hashes(self) -> bool {
+        matches!(
+            self,
+            Self::GetFields
+                | Self::SetFields { .. }
+                | Self::DeleteField(_)
+                | Self::IncrementField(..)
+        )
+    }
+
+    /// Whether it neither shows nor compares what the key holds.
+    fn takes_any_key(self) -> bool {
+        match self {
+            Self::Put { test, return_old, .. } => !return_old && !matches!(test, Test::Equals(_)),
+            Self::Delete { return_old } => !return_old,
+            _ => matches!(self, Self::Expire(_) | Self::Lapse),
+        }
+    }
+
+    fn run_on_hash(self, old: State, mut fields: Fields, tables: &Tables) -> (State, Answer) {
+        let before = fields.len();
+        let number = match self {
+            Self::SetFields { fields: given, replace } => {
+                let mut given = tables.hashes.get(given);
+                given.retain(|name, _| replace || !fields.contains_key(name));
+                fields.extend(given);
+                (fields.len() - before) as i64
+            }
+            Self::DeleteField(name) => fields.remove(&name).is_some().into(),
+            Self::IncrementField(name, amount) => {
+                let Some(number) = counter(fields.get(&name).copied()) else {
+                    return (old, Answer::NotAnInteger);
+                };
+                let Some(sum) = number.checked_add(amount) else { return (old, Answer::Overflow) };
+                fields.insert(name, Value::Number(sum));
+                sum
+            }
+            _ => return (old, Answer::Value(old.value)),
+        };
+        let value = tables.hash(fields);
+        (State { value, life: value.and(old.life) }, Answer::Number(number))
+    }
+
+    fn run_on_string(self, old: State) -> (State, Answer) {
         let report = |return_old, applied| match return_old {
             true => Answer::Value(old.value),
             false => Answer::Applied(applied),
         };
         let holding = |number| State { value: Some(Value::Number(number)), ..old };
-        let counter = match old.value {
-            None => Some(0),
-            Some(Value::Number(number)) => Some(number),
-            Some(_) => None,
-        };
-        match (self, counter) {
-            (Self::Get | Self::Lapse, _) => (old, Answer::Value(old.value)),
+        match (self, counter(old.value)) {
             (Self::Put { value, test, life, return_old }, _) if test.holds(old.value) => {
                 (State { value: Some(value), life: life.after(old) }, report(return_old, true))
             }
@@ -124,6 +219,10 @@ impl Verb {
             (Self::Delete { return_old }, _) => {
                 (State::default(), report(return_old, old.value.is_some()))
             }
+            (Self::DeleteIfEquals(value), _) if old.value == Some(value) => {
+                (State::default(), Answer::Applied(true))
+            }
+            (Self::DeleteIfEquals(_), _) => (old, Answer::Applied(false)),
             (Self::Expire(_), _) if old.value.is_none() => (old, Answer::Applied(false)),
             (Self::Expire(life), _) => {
                 (State { life: life.after(old), ..old }, Answer::Applied(true))
@@ -140,154 +239,16 @@ impl Verb {
                 ),
                 _ => (old, Answer::Spent { applied: false, left: number }),
             },
+            _ => (old, Answer::Value(old.value)),
         }
     }
 }
 
-impl Step {
-    pub fn lapse(time: u64) -> Self {
-        let (call, end) = (time, Some(time));
-        Self { verb: Verb::Lapse, answer: None, call, end, lapses: None, origin: usize::MAX }
-    }
-
-    /// The state after this step, if it can happen in `state`.
-    pub fn apply(&self, state: State) -> Option<State> {
-        if self.verb != Verb::Lapse && state.life.is_some_and(|life| self.call > life.latest) {
-            return None;
-        }
-        let (next, answer) = self.verb.run(state);
-        self.answer.is_none_or(|seen| seen == answer).then_some(next)
-    }
-
-    /// Whether it changes nothing, wherever it can happen.
-    pub fn only_reads(&self) -> bool {
-        match (self.verb, self.answer) {
-            (Verb::Put { test, .. }, Some(Answer::Value(old))) => !test.holds(old),
-            (Verb::Get, _) | (Verb::Delete { .. }, Some(Answer::Value(None))) => true,
-            (_, Some(Answer::Applied(applied) | Answer::Spent { applied, .. })) => !applied,
-            (_, answer) => matches!(answer, Some(Answer::NotAnInteger | Answer::Overflow)),
-        }
-    }
-
-    /// What the key held just before, if the answer leaves one possibility.
-    pub fn before(&self) -> Option<Option<Value>> {
-        let number = match (self.verb, self.answer?) {
-            (_, Answer::Value(old)) => return Some(old),
-            (Verb::Put { test: Test::Equals(old), .. }, Answer::Applied(true)) => {
-                return Some(Some(old));
-            }
-            (Verb::Put { test: Test::Absent, .. }, Answer::Applied(true))
-            | (Verb::Put { test: Test::Present, .. }, Answer::Applied(false))
-            | (Verb::Delete { .. } | Verb::Expire(_), Answer::Applied(false)) => return Some(None),
-            (Verb::Increment(amount), Answer::Number(sum)) => sum.checked_sub(amount)?,
-            (Verb::Spend(amount), Answer::Spent { applied, left }) => {
-                left.checked_add_unsigned(if applied { amount } else { 0 })?
-            }
-            _ => return None,
-        };
-        // Zero may have been an absent key.
-        (number != 0).then_some(Some(Value::Number(number)))
-    }
-
-    /// What the key holds just after, if this step changed it and there is one possibility.
-    pub fn written(&self) -> Option<Option<Value>> {
-        match (self.verb, self.answer) {
-            _ if self.only_reads() => None,
-            (Verb::Put { value, .. }, _) => Some(Some(value)),
-            (Verb::Delete { .. }, _) => Some(None),
-            (Verb::Increment(_), Some(Answer::Number(number)))
-            | (Verb::Spend(1..), Some(Answer::Spent { left: number, .. })) => {
-                Some(Some(Value::Number(number)))
-            }
-            _ => None,
-        }
-    }
-
-    pub fn sets_expiry(&self) -> bool {
-        let (Verb::Put { life, .. } | Verb::Expire(life)) = self.verb else { return false };
-        matches!(life, NewLife::Set(Some(_)))
-    }
-}
-
-/// Turns one key's operations into steps, in the order of their calls. Refused ones are left out,
-/// so that any trace of them is a violation.
-pub fn steps(operations: &[Operation], options: &Options) -> Vec<Step> {
-    let slack = u64::try_from(options.expiry_slack.as_nanos()).unwrap_or(u64::MAX);
-    let mut translator = Translator { texts: FxHashMap::default(), slack };
-    let mut steps: Vec<Step> = (operations.iter().enumerate())
-        .filter_map(|(origin, operation)| translator.step(origin, operation))
-        .collect();
-    steps.sort_by_key(|step| step.call);
-    steps
-}
-
-struct Translator<'a> {
-    texts: FxHashMap<&'a [u8], u32>,
-    slack: u64,
-}
-
-impl<'a> Translator<'a> {
-    fn step(&mut self, origin: usize, operation: &'a Operation) -> Option<Step> {
-        let answer = match operation.reply {
-            Reply::Refused => return None,
-            Reply::Unknown | Reply::Unanswered => None,
-            Reply::Value(ref value) => Some(Answer::Value(value.as_ref().map(|v| self.value(v)))),
-            Reply::Applied(applied) => Some(Answer::Applied(applied)),
-            Reply::Number(number) => Some(Answer::Number(number)),
-            Reply::Spent { applied, left } => Some(Answer::Spent { applied, left }),
-            Reply::NotAnInteger => Some(Answer::NotAnInteger),
-            Reply::Overflow => Some(Answer::Overflow),
-        };
-        let (call, end) = (operation.call, answer.map(|_| operation.end));
-        let lapses = (operation.reply == Reply::Unknown).then_some(operation.end);
-        let verb = match operation.action {
-            Action::Get if answer.is_none() => return None,
-            Action::Get => Verb::Get,
-            Action::Put { ref value, ref condition, expiry, return_old } => Verb::Put {
-                value: self.value(value),
-                test: self.test(condition),
-                life: self.life(expiry, call, end.or(lapses)),
-                return_old,
-            },
-            Action::Delete { return_old } => Verb::Delete { return_old },
-            Action::Increment(amount) => Verb::Increment(amount),
-            Action::Spend(amount) => Verb::Spend(amount),
-            Action::Expire(expiry) => Verb::Expire(self.life(expiry, call, end.or(lapses))),
-        };
-        Some(Step { verb, answer, call, end, lapses, origin })
-    }
-
-    fn value(&mut self, bytes: &'a [u8]) -> Value {
-        let number = str::from_utf8(bytes).ok().and_then(|text| text.parse::<i64>().ok());
-        match number.filter(|number| number.to_string().as_bytes() == bytes) {
-            Some(number) => Value::Number(number),
-            None => {
-                let next = self.texts.len() as u32;
-                Value::Text(*self.texts.entry(bytes).or_insert(next))
-            }
-        }
-    }
-
-    fn test(&mut self, condition: &'a Condition) -> Test {
-        match condition {
-            Condition::Always => Test::Always,
-            Condition::Absent => Test::Absent,
-            Condition::Present => Test::Present,
-            Condition::Equals(bytes) => Test::Equals(self.value(bytes)),
-        }
-    }
-
-    fn life(&self, expiry: Expiry, call: u64, end: Option<u64>) -> NewLife {
-        let (earliest, latest) = match expiry {
-            Expiry::Never => return NewLife::Set(None),
-            Expiry::Keep => return NewLife::Keep,
-            Expiry::At(time) => (time, time),
-            Expiry::After(span) => {
-                (call.saturating_add(span), end.unwrap_or(u64::MAX).saturating_add(span))
-            }
-        };
-        let (earliest, latest) =
-            (earliest.saturating_sub(self.slack), latest.saturating_add(self.slack));
-        NewLife::Set(Some(Life { earliest, latest }))
+/// An absent value counts as zero.
+fn counter(value: Option<Value>) -> Option<i64> {
+    match value {
+        None => Some(0),
+        Some(Value::Number(number)) => Some(number),
+        Some(_) => None,
     }
 }

@@ -25,15 +25,38 @@ pub enum Action {
     Put { value: Vec<u8>, condition: Condition, expiry: Expiry, return_old: bool },
     /// Answers as a put does. It is applied if the key existed.
     Delete { return_old: bool },
+    /// Answers [`Reply::Applied`].
+    DeleteIfEquals(Vec<u8>),
     /// Answers [`Reply::Number`]. An absent key counts as zero.
     Increment(i64),
     /// Answers [`Reply::Spent`]. An absent key has nothing left, and stays absent.
     Spend(u64),
     /// Sets the expiry of a key that exists. Answers [`Reply::Applied`].
     Expire(Expiry),
+    /// An attempt at a write that is safe to repeat. All attempts on a key with one id must have the
+    /// same action. Together they take effect once, and each that is answered gets the same reply.
+    Once { id: u64, action: Box<Action> },
+    /// Answers [`Reply::Fields`] with all of a hash's. An absent key has none.
+    GetFields,
+    /// Answers [`Reply::Number`] with how many are new. Those that exist change only with `replace`.
+    SetFields { fields: Vec<Field>, replace: bool },
+    /// Answers [`Reply::Number`] with 1 if the field existed. The key goes with its last field.
+    DeleteField(Vec<u8>),
+    /// Answers [`Reply::Number`].
+    IncrementField(Vec<u8>, i64),
+    /// Runs the actions with nothing in between, not even an expiry. Answers [`Reply::Steps`]. An id
+    /// in a list is taken to be new.
+    Atomic(Vec<Action>),
 }
 
+/// A name and a value.
+pub type Field = (Vec<u8>, Vec<u8>);
+
 impl Action {
+    pub fn only_reads(&self) -> bool {
+        matches!(self, Self::Get | Self::GetFields)
+    }
+
     /// A put with no condition and no expiry.
     pub fn put(value: impl Into<Vec<u8>>) -> Self {
         let (condition, expiry) = (Condition::Always, Expiry::Never);
@@ -68,8 +91,13 @@ pub enum Reply {
         applied: bool,
         left: i64,
     },
+    /// In any order.
+    Fields(Vec<Field>),
+    Steps(Vec<Reply>),
     NotAnInteger,
     Overflow,
+    /// The key holds a hash and the action is for strings, or the other way round.
+    WrongType,
     /// `TRYAGAIN`, `OOM`, `DATALOSS` or a late key. It must never take effect.
     Refused,
     /// It took effect once before its end, or never will. That is what `UNKNOWN` means. A write
@@ -91,6 +119,15 @@ impl fmt::Display for Quoted<'_> {
         let more = if shown.len() < self.0.len() { "..." } else { "" };
         write!(f, "\"{}\"{more}", shown.escape_ascii())
     }
+}
+
+fn show_field((name, value): &Field) -> String {
+    format!("{}: {}", Quoted(name), Quoted(value))
+}
+
+fn list(f: &mut fmt::Formatter<'_>, items: impl IntoIterator<Item: fmt::Display>) -> fmt::Result {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    write!(f, "[{}]", items.join("; "))
 }
 
 impl fmt::Display for Operation {
@@ -122,6 +159,16 @@ impl fmt::Display for Action {
             Self::Increment(amount) => write!(f, "increment by {amount}"),
             Self::Spend(amount) => write!(f, "spend {amount}"),
             Self::Expire(expiry) => write!(f, "expire {expiry:?}"),
+            Self::DeleteIfEquals(value) => write!(f, "delete if {}", Quoted(value)),
+            Self::Once { id, action } => write!(f, "{action} with id {id:x}"),
+            Self::GetFields => write!(f, "get fields"),
+            Self::SetFields { fields, replace } => {
+                f.write_str(if *replace { "set fields " } else { "add fields " })?;
+                list(f, fields.iter().map(show_field))
+            }
+            Self::DeleteField(name) => write!(f, "delete field {}", Quoted(name)),
+            Self::IncrementField(name, by) => write!(f, "increment {} by {by}", Quoted(name)),
+            Self::Atomic(actions) => list(f, actions),
         }
     }
 }
@@ -138,6 +185,9 @@ impl fmt::Display for Reply {
             Self::Spent { applied: false, left } => write!(f, "not taken, {left} left"),
             Self::NotAnInteger => write!(f, "not an integer"),
             Self::Overflow => write!(f, "overflow"),
+            Self::WrongType => write!(f, "wrong type"),
+            Self::Fields(fields) => list(f, fields.iter().map(show_field)),
+            Self::Steps(replies) => list(f, replies),
             Self::Refused => write!(f, "refused"),
             Self::Unknown => write!(f, "unknown"),
             Self::Unanswered => write!(f, "unanswered"),

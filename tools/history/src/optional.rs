@@ -4,10 +4,12 @@ use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 
-use crate::model::{State, Step};
+use crate::model::{State, Tables};
+use crate::step::Step;
 
 /// The optional steps, grouped so that equal ones are tried in one order only: earliest first.
-pub struct Optional {
+pub struct Optional<'a> {
+    tables: &'a Tables,
     groups: Vec<Vec<Step>>,
 }
 
@@ -23,10 +25,10 @@ fn last_chance(step: &Step) -> u64 {
     step.lapses.unwrap_or(u64::MAX)
 }
 
-impl Optional {
+impl<'a> Optional<'a> {
     /// `steps` come in the order of their calls. Within a group they also lapse in that order, so
     /// using the earliest that is left loses nothing.
-    pub fn new(steps: impl Iterator<Item = Step>) -> Self {
+    pub fn new(steps: impl Iterator<Item = Step>, tables: &'a Tables) -> Self {
         let mut places: FxHashMap<_, Vec<usize>> = FxHashMap::default();
         let mut groups: Vec<Vec<Step>> = Vec::new();
         for step in steps {
@@ -41,7 +43,7 @@ impl Optional {
                 }
             }
         }
-        Self { groups }
+        Self { tables, groups }
     }
 
     /// One step for each time at which some of these lapse.
@@ -90,7 +92,9 @@ impl Detours {
         for (place, group) in all.groups.iter().enumerate() {
             *work += 1;
             let step = group.get(used[place] as usize).filter(|step| step.call <= self.horizon);
-            if let Some(next) = step.and_then(|step| step.apply(state)).filter(|s| *s != state) {
+            if let Some(next) =
+                step.and_then(|step| step.apply(state, all.tables)).filter(|s| *s != state)
+            {
                 let mut used = used.clone();
                 used[place] += 1;
                 self.reach(next, used, work);

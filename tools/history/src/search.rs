@@ -13,25 +13,27 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Verdict;
 use crate::lookahead::Lookahead;
-use crate::model::{Answer, State, Step, Test, Value, Verb};
+use crate::model::{Answer, State, Tables, Test, Value, Verb};
 use crate::optional::{Detours, Optional, Used, within};
+use crate::step::Step;
 
 const WORK_FOR_EACH_STEP: u64 = 300;
 
 /// `steps` come in the order of their calls.
-pub fn search(start: State, steps: &[Step], effort: u64) -> Verdict {
+pub fn search(start: State, steps: &[Step], tables: &Tables, effort: u64) -> Verdict {
     let limit = effort.saturating_add(WORK_FOR_EACH_STEP * steps.len() as u64);
     let mut steps = steps.to_vec();
-    merge_unseen_values(&mut steps);
+    merge_unseen_values(&mut steps, tables);
     require_seen_puts(start, &mut steps);
     let lookahead = Lookahead::new(&steps, start.life.is_some());
-    let optional = Optional::new(steps.iter().filter(|step| step.end.is_none()).copied());
+    let optional = Optional::new(steps.iter().filter(|step| step.end.is_none()).copied(), tables);
     steps.retain(|step| step.end.is_some());
     steps.extend(optional.lapses());
     steps.sort_by_key(|step| step.call);
     let search = Search {
         unplaced: (0..steps.len()).collect(),
         steps,
+        tables,
         optional,
         lookahead,
         order: Vec::new(),
@@ -42,16 +44,31 @@ pub fn search(start: State, steps: &[Step], effort: u64) -> Verdict {
     search.run(start, limit)
 }
 
-fn merge_unseen_values(steps: &mut [Step]) {
-    let mut seen = FxHashSet::default();
-    for step in steps.iter() {
-        if let Some(Answer::Value(Some(value))) = step.answer {
-            seen.insert(value);
-        }
-        if let Verb::Put { test: Test::Equals(value), .. } = step.verb {
-            seen.insert(value);
-        }
+/// Adds the values that a step shows or compares with.
+fn note_seen(verb: Verb, answer: Option<Answer>, tables: &Tables, seen: &mut FxHashSet<Value>) {
+    if let Some(Answer::Value(Some(value))) = answer {
+        seen.insert(value);
     }
+    match verb {
+        Verb::Put { test: Test::Equals(value), .. } | Verb::DeleteIfEquals(value) => {
+            seen.insert(value);
+        }
+        Verb::Atomic(list) => {
+            let answers = match answer {
+                Some(Answer::Steps(answers)) => tables.answers.get(answers),
+                _ => Vec::new(),
+            };
+            for (place, verb) in tables.lists.get(list).into_iter().enumerate() {
+                note_seen(verb, answers.get(place).copied(), tables, seen);
+            }
+        }
+        _ => {}
+    }
+}
+
+fn merge_unseen_values(steps: &mut [Step], tables: &Tables) {
+    let mut seen = FxHashSet::default();
+    steps.iter().for_each(|step| note_seen(step.verb, step.answer, tables, &mut seen));
     for step in steps {
         if let Verb::Put { value: value @ Value::Text(_), .. } = &mut step.verb
             && !seen.contains(value)
@@ -81,10 +98,11 @@ fn require_seen_puts(start: State, steps: &mut [Step]) {
     }
 }
 
-struct Search {
+struct Search<'a> {
     /// The steps that must happen.
     steps: Vec<Step>,
-    optional: Optional,
+    tables: &'a Tables,
+    optional: Optional<'a>,
     lookahead: Lookahead,
     unplaced: BTreeSet<usize>,
     order: Vec<usize>,
@@ -105,7 +123,7 @@ struct Choice {
     detours: Option<Box<Detours>>,
 }
 
-impl Search {
+impl Search<'_> {
     fn run(mut self, start: State, limit: u64) -> Verdict {
         let unused = Rc::new(self.optional.unused());
         let mut path = Vec::from_iter(self.arrive(start, unused));
@@ -141,7 +159,8 @@ impl Search {
     fn arrive(&mut self, state: State, used: Rc<Used>) -> Option<Choice> {
         loop {
             let (mut next, _) = self.next_steps();
-            next.retain(|&n| self.steps[n].only_reads() && self.steps[n].apply(state).is_some());
+            let fits = |step: &Step| step.only_reads() && step.apply(state, self.tables).is_some();
+            next.retain(|&index| fits(&self.steps[index]));
             if next.is_empty() {
                 break;
             }
@@ -182,7 +201,7 @@ impl Search {
         });
         for &index in &next[choice.tried..] {
             choice.tried += 1;
-            let Some(state) = self.steps[index].apply(choice.from.0) else { continue };
+            let Some(state) = self.steps[index].apply(choice.from.0, self.tables) else { continue };
             self.place(index);
             if state.value == choice.state.value || !self.lookahead.strands(choice.state.value) {
                 return Some(state);

@@ -121,6 +121,37 @@ fn an_unanswered_write_takes_effect_at_most_once_at_any_later_time() {
     assert_eq!(in_turn([saw("a"), (put("a"), Unanswered)]), Violated);
 }
 
+fn once(id: u64) -> Action {
+    Action::Once { id, action: Spend(3).into() }
+}
+
+#[test]
+fn attempts_with_one_id_take_effect_once_and_get_the_first_reply() {
+    let verdict = |lines: &[(Action, Reply)]| in_turn([&[(put("10"), OK)], lines].concat());
+    let (first, doubt) = (|| (once(1), spent(true, 7)), || (once(1), Unknown));
+    assert_eq!(verdict(&[first(), (once(2), spent(true, 4)), first(), saw("4")]), Linearizable);
+    assert_eq!(verdict(&[first(), (once(1), spent(true, 4))]), Violated);
+    assert_eq!(verdict(&[first(), first(), saw("4")]), Violated);
+    assert_eq!(verdict(&[first(), doubt(), saw("4")]), Violated);
+    assert_eq!(verdict(&[doubt(), saw("7"), first(), saw("7")]), Linearizable);
+    assert_eq!(verdict(&[doubt(), saw("10"), first(), saw("7")]), Linearizable);
+    assert_eq!(verdict(&[doubt(), saw("7"), (once(1), spent(true, 4))]), Violated);
+    assert_eq!(verdict(&[doubt(), saw("10"), doubt(), saw("7")]), Linearizable);
+    assert_eq!(verdict(&[doubt(), doubt(), saw("4")]), Violated);
+    assert_eq!(verdict(&[doubt(), doubt(), saw("10"), saw("7")]), Violated);
+    assert_eq!(verdict(&[(once(1), Refused), saw("7"), first()]), Violated);
+}
+
+#[test]
+fn nobody_sees_half_of_a_list() {
+    let twice = Action::Atomic(vec![Increment(1), Increment(1)]);
+    let verdict = |seen| {
+        let list = (0, 9, twice.clone(), Reply::Steps(vec![Number(1), Number(2)]));
+        history([list, (4, 5, Get, saw(seen).1)]).check(&EXACT).verdict()
+    };
+    assert_eq!((verdict("1"), verdict("2")), (Violated, Linearizable));
+}
+
 #[test]
 fn a_key_expires_on_time_and_for_good() {
     let brief = |span| (put_with("1", Condition::Always, Expiry::After(span)), OK);

@@ -1,5 +1,6 @@
 //! Random histories: small ones against a search of every order, and long ones from a plain map.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -7,12 +8,63 @@ use hotshard_history::{Action, Condition, Expiry, History, Operation, Options, R
 
 const EXACT: Options = Options { expiry_slack: Duration::ZERO, effort: 5_000_000 };
 
+#[derive(Clone)]
+enum Held {
+    String(Vec<u8>),
+    Hash(BTreeMap<Vec<u8>, Vec<u8>>),
+}
+
 /// A value and when it expires.
-type Cell = Option<(Vec<u8>, Option<u64>)>;
+type Cell = Option<(Held, Option<u64>)>;
+
+fn run_on_hash(cell: &mut Cell, action: &Action) -> Reply {
+    let (mut fields, expires) = match cell.clone() {
+        Some((Held::String(_), _)) => return Reply::WrongType,
+        Some((Held::Hash(fields), expires)) => (fields, expires),
+        None => (BTreeMap::new(), None),
+    };
+    let number = match action {
+        Action::SetFields { fields: given, replace } => {
+            let new = given.iter().filter(|(name, _)| !fields.contains_key(name)).count();
+            for (name, value) in given.clone() {
+                if *replace || !fields.contains_key(&name) {
+                    fields.insert(name, value);
+                }
+            }
+            new as i64
+        }
+        Action::DeleteField(name) => i64::from(fields.remove(name).is_some()),
+        Action::IncrementField(name, by) => {
+            let field = fields.entry(name.clone()).or_insert("0".into());
+            let Ok(old) = String::from_utf8_lossy(field).parse::<i64>() else {
+                return Reply::NotAnInteger;
+            };
+            *field = (old + by).to_string().into();
+            old + by
+        }
+        _ => return Reply::Fields(fields.into_iter().collect()),
+    };
+    *cell = (!fields.is_empty()).then_some((Held::Hash(fields), expires));
+    Reply::Number(number)
+}
 
 /// The naive twin of the checker's model.
 fn run(cell: &mut Cell, action: &Action) -> Reply {
-    let (old, expires) = cell.clone().map_or((None, None), |(value, at)| (Some(value), at));
+    use Action::*;
+    let (old, expires) = match (cell.clone(), action) {
+        (_, Atomic(all)) => return Reply::Steps(all.iter().map(|one| run(cell, one)).collect()),
+        (_, GetFields | SetFields { .. } | DeleteField(_) | IncrementField(..)) => {
+            return run_on_hash(cell, action);
+        }
+        (None, _) => (None, None),
+        (Some((Held::String(value), expires)), _) => (Some(value), expires),
+        (Some(_), Put { condition: Condition::Equals(_), .. }) => return Reply::WrongType,
+        (
+            Some((_, expires)),
+            Put { return_old: false, .. } | Delete { return_old: false } | Expire(_),
+        ) => (Some(Vec::new()), expires),
+        (Some(_), _) => return Reply::WrongType,
+    };
     let resolve = |expiry: &Expiry| match *expiry {
         Expiry::Never => None,
         Expiry::Keep => expires,
@@ -30,7 +82,7 @@ fn run(cell: &mut Cell, action: &Action) -> Reply {
                 Condition::Equals(wanted) => old.as_ref() == Some(wanted),
             };
             if holds {
-                *cell = Some((value.clone(), resolve(expiry)));
+                *cell = Some((Held::String(value.clone()), resolve(expiry)));
             }
             if *return_old { Reply::Value(old) } else { Reply::Applied(holds) }
         }
@@ -39,20 +91,33 @@ fn run(cell: &mut Cell, action: &Action) -> Reply {
             if *return_old { Reply::Value(old) } else { Reply::Applied(old.is_some()) }
         }
         (Action::Expire(expiry), _) => {
-            *cell = old.map(|old| (old, resolve(expiry)));
+            *cell = cell.take().map(|(held, _)| (held, resolve(expiry)));
             Reply::Applied(cell.is_some())
+        }
+        (Action::DeleteIfEquals(value), _) => {
+            Reply::Applied(cell.take_if(|_| old.as_ref() == Some(value)).is_some())
         }
         (_, Err(_)) => Reply::NotAnInteger,
         (Action::Increment(amount), Ok(number)) => {
-            *cell = Some(((number + amount).to_string().into(), expires));
+            *cell = Some((Held::String((number + amount).to_string().into()), expires));
             Reply::Number(number + amount)
         }
         (Action::Spend(amount), Ok(number)) => {
             let applied = number >= *amount as i64;
             let left = if applied { number - *amount as i64 } else { number };
-            *cell = old.map(|_| (left.to_string().into(), expires));
+            *cell = old.map(|_| (Held::String(left.to_string().into()), expires));
             Reply::Spent { applied, left }
         }
+        _ => unreachable!("not generated"),
+    }
+}
+
+/// The checker does not tell a hash with no fields from an absent string.
+fn plain(reply: &Reply) -> Reply {
+    match reply {
+        Reply::Fields(fields) if fields.is_empty() => Reply::Value(None),
+        Reply::Steps(replies) => Reply::Steps(replies.iter().map(plain).collect()),
+        _ => reply.clone(),
     }
 }
 
@@ -71,7 +136,8 @@ fn every_order(cell: &Cell, left: &[&Operation]) -> bool {
         let (mut after, mut rest) = (cell.clone(), left.to_vec());
         let operation = rest.remove(n);
         let happens = operation.call <= horizon.min(expires)
-            && (run(&mut after, &operation.action) == operation.reply || is_in_doubt(operation));
+            && (plain(&run(&mut after, &operation.action)) == plain(&operation.reply)
+                || is_in_doubt(operation));
         let lapses = operation.reply == Reply::Unknown && operation.end == horizon;
         happens && every_order(&after, &rest) || lapses && every_order(cell, &rest)
     })
@@ -117,6 +183,20 @@ fn any_action(rng: &mut Rng, _: u64) -> Action {
     }
 }
 
+fn hash_or_list(rng: &mut Rng, n: u64) -> Action {
+    let name = |rng: &mut Rng| vec![rng.u8(b'x'..=b'y')];
+    let value = |rng: &mut Rng| Vec::from(["a", "b", "1"][rng.usize(..3)]);
+    match rng.u8(..12) {
+        0..2 => Action::GetFields,
+        2..4 => Action::SetFields { fields: vec![(name(rng), value(rng))], replace: rng.bool() },
+        4 => Action::DeleteField(name(rng)),
+        5 => Action::IncrementField(name(rng), 1),
+        6 => Action::DeleteIfEquals(value(rng)),
+        7..9 => Action::Atomic(vec![hash_or_list(rng, n), hash_or_list(rng, n)]),
+        _ => any_action(rng, n),
+    }
+}
+
 fn check(operations: &[Operation]) -> hotshard_history::Report {
     let mut history = History::default();
     operations.iter().for_each(|operation| history.record(b"key", operation.clone()));
@@ -126,10 +206,11 @@ fn check(operations: &[Operation]) -> hotshard_history::Report {
 #[test]
 fn it_agrees_with_a_search_of_every_order() {
     let mut rejected = 0;
-    for seed in 0..100_000 {
+    for seed in 0..200_000 {
         let rng = &mut Rng::with_seed(seed);
         let (count, spread) = (rng.u64(2..9), rng.u64(..30));
-        let mut operations = generate(rng, count, spread, 5, any_action);
+        let mix = if seed % 2 == 0 { any_action } else { hash_or_list };
+        let mut operations = generate(rng, count, spread, 5, mix);
         for _ in 0..rng.u8(..3) {
             let other = rng.choice(&operations).unwrap().clone();
             let spoilt = &mut operations[rng.usize(..count as usize)];
@@ -146,7 +227,7 @@ fn it_agrees_with_a_search_of_every_order() {
         assert_eq!(check(&operations).verdict(), expected, "seed {seed}: {operations:#?}");
         rejected += u32::from(!good);
     }
-    assert!((20_000..80_000).contains(&rejected), "{rejected} rejected: too one-sided to tell");
+    assert!((40_000..160_000).contains(&rejected), "{rejected} rejected: too one-sided to tell");
 }
 
 fn register(rng: &mut Rng, n: u64) -> Action {

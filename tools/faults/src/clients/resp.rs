@@ -47,6 +47,7 @@ pub fn command(key: &str, action: &Action) -> Cmd {
         Action::Increment(_) => "INCRBY",
         Action::Spend(_) => "HS.SPEND",
         Action::Expire(_) => "PEXPIRE",
+        _ => unreachable!("no client sends {action}"),
     };
     let mut command = cmd(name);
     command.arg(key);
@@ -70,6 +71,7 @@ pub fn command(key: &str, action: &Action) -> Cmd {
         Action::Increment(amount) => command.arg(amount),
         Action::Spend(amount) => command.arg(amount),
         Action::Expire(expiry) => command.arg(millis(*expiry)),
+        _ => unreachable!("no client sends {action}"),
     };
     command
 }

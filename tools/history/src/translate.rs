@@ -1,0 +1,149 @@
+//! Turns one key's operations into steps.
+
+use rustc_hash::FxHashMap;
+
+use crate::model::{Answer, Fields, Life, NewLife, Tables, Test, Value, Verb};
+use crate::step::Step;
+use crate::{Action, Condition, Expiry, Field, Operation, Options, Reply};
+
+/// The steps come in the order of their calls. Refused operations are left out, so that any trace
+/// of them is a violation.
+pub fn steps(operations: &[Operation], options: &Options, tables: &Tables) -> Vec<Step> {
+    let slack = u64::try_from(options.expiry_slack.as_nanos()).unwrap_or(u64::MAX);
+    let mut translator = Translator { texts: FxHashMap::default(), slack, tables };
+    let (mut steps, mut attempts) = (Vec::with_capacity(operations.len()), Vec::new());
+    for (origin, operation) in operations.iter().enumerate() {
+        match (translator.step(origin, operation), &operation.action) {
+            (Some(step), Action::Once { id, .. }) => attempts.push((*id, step)),
+            (step, _) => steps.extend(step),
+        }
+    }
+    attempts.sort_by_key(|(id, step)| (*id, step.end.is_none(), step.end));
+    for same_id in attempts.chunk_by(|one, other| one.0 == other.0) {
+        join_attempts(same_id.iter().map(|(_, step)| *step), &mut steps);
+    }
+    steps.sort_by_key(|step| step.call);
+    steps
+}
+
+/// All attempts with one id are one step, which happens after the first call and before the first
+/// answer. Every other answer must repeat that one. `attempts` come in the order of their answers.
+fn join_attempts(mut attempts: impl Iterator<Item = Step>, steps: &mut Vec<Step>) {
+    let Some(mut first) = attempts.next() else { return };
+    for later in attempts {
+        first.call = first.call.min(later.call);
+        first.lapses = first.lapses.zip(later.lapses).map(|(one, other)| one.max(other));
+        if later.answer.is_some() && later.answer != first.answer {
+            steps.push(Step { verb: Verb::Get, answer: Some(Answer::Contradiction), ..later });
+        }
+    }
+    steps.push(first);
+}
+
+struct Translator<'a> {
+    texts: FxHashMap<&'a [u8], u32>,
+    slack: u64,
+    tables: &'a Tables,
+}
+
+impl<'a> Translator<'a> {
+    fn step(&mut self, origin: usize, operation: &'a Operation) -> Option<Step> {
+        let answer = self.answer(&operation.reply);
+        if operation.reply == Reply::Refused || answer.is_none() && operation.action.only_reads() {
+            return None;
+        }
+        let (call, end) = (operation.call, answer.map(|_| operation.end));
+        let lapses = (operation.reply == Reply::Unknown).then_some(operation.end);
+        let verb = self.verb(&operation.action, call, end.or(lapses));
+        Some(Step { verb, answer, call, end, lapses, origin })
+    }
+
+    fn answer(&mut self, reply: &'a Reply) -> Option<Answer> {
+        Some(match *reply {
+            Reply::Refused | Reply::Unknown | Reply::Unanswered => return None,
+            Reply::Value(ref value) => Answer::Value(value.as_ref().map(|v| self.value(v))),
+            Reply::Applied(applied) => Answer::Applied(applied),
+            Reply::Number(number) => Answer::Number(number),
+            Reply::Spent { applied, left } => Answer::Spent { applied, left },
+            Reply::Fields(ref fields) => {
+                let fields = self.fields(fields);
+                Answer::Value(self.tables.hash(fields))
+            }
+            Reply::Steps(ref replies) => {
+                let answer = |reply| self.answer(reply).unwrap_or(Answer::Contradiction);
+                let answers = replies.iter().map(answer).collect();
+                Answer::Steps(self.tables.answers.number(answers))
+            }
+            Reply::NotAnInteger => Answer::NotAnInteger,
+            Reply::Overflow => Answer::Overflow,
+            Reply::WrongType => Answer::WrongType,
+        })
+    }
+
+    fn verb(&mut self, action: &'a Action, call: u64, end: Option<u64>) -> Verb {
+        let tables = self.tables;
+        match *action {
+            Action::Get => Verb::Get,
+            Action::Put { ref value, ref condition, expiry, return_old } => Verb::Put {
+                value: self.value(value),
+                test: self.test(condition),
+                life: self.life(expiry, call, end),
+                return_old,
+            },
+            Action::Delete { return_old } => Verb::Delete { return_old },
+            Action::DeleteIfEquals(ref value) => Verb::DeleteIfEquals(self.value(value)),
+            Action::Increment(amount) => Verb::Increment(amount),
+            Action::Spend(amount) => Verb::Spend(amount),
+            Action::Expire(expiry) => Verb::Expire(self.life(expiry, call, end)),
+            Action::Once { ref action, .. } => self.verb(action, call, end),
+            Action::GetFields => Verb::GetFields,
+            Action::SetFields { ref fields, replace } => {
+                Verb::SetFields { fields: tables.hashes.number(self.fields(fields)), replace }
+            }
+            Action::DeleteField(ref name) => Verb::DeleteField(self.value(name)),
+            Action::IncrementField(ref name, by) => Verb::IncrementField(self.value(name), by),
+            Action::Atomic(ref actions) => {
+                let verbs = actions.iter().map(|action| self.verb(action, call, end)).collect();
+                Verb::Atomic(tables.lists.number(verbs))
+            }
+        }
+    }
+
+    fn fields(&mut self, fields: &'a [Field]) -> Fields {
+        fields.iter().map(|(name, value)| (self.value(name), self.value(value))).collect()
+    }
+
+    fn value(&mut self, bytes: &'a [u8]) -> Value {
+        let number = str::from_utf8(bytes).ok().and_then(|text| text.parse::<i64>().ok());
+        match number.filter(|number| number.to_string().as_bytes() == bytes) {
+            Some(number) => Value::Number(number),
+            None => {
+                let next = self.texts.len() as u32;
+                Value::Text(*self.texts.entry(bytes).or_insert(next))
+            }
+        }
+    }
+
+    fn test(&mut self, condition: &'a Condition) -> Test {
+        match condition {
+            Condition::Always => Test::Always,
+            Condition::Absent => Test::Absent,
+            Condition::Present => Test::Present,
+            Condition::Equals(bytes) => Test::Equals(self.value(bytes)),
+        }
+    }
+
+    fn life(&self, expiry: Expiry, call: u64, end: Option<u64>) -> NewLife {
+        let (earliest, latest) = match expiry {
+            Expiry::Never => return NewLife::Set(None),
+            Expiry::Keep => return NewLife::Keep,
+            Expiry::At(time) => (time, time),
+            Expiry::After(span) => {
+                (call.saturating_add(span), end.unwrap_or(u64::MAX).saturating_add(span))
+            }
+        };
+        let (earliest, latest) =
+            (earliest.saturating_sub(self.slack), latest.saturating_add(self.slack));
+        NewLife::Set(Some(Life { earliest, latest }))
+    }
+}
