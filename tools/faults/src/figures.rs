@@ -7,6 +7,8 @@ use serde::Serialize;
 
 use crate::clients::{Batch, Kind, Log};
 
+const SECOND: u64 = 1_000_000_000;
+
 /// What happened when, in nanoseconds on the clients' clock.
 #[derive(Default)]
 pub struct Timeline {
@@ -37,7 +39,6 @@ impl Timeline {
 
     /// Adds an event for each second and kind of client that counts towards `try_again`.
     pub fn note_refusals(&mut self, log: &Log) {
-        const SECOND: u64 = 1_000_000_000;
         let mut counts: BTreeMap<(u64, Kind), u32> = BTreeMap::new();
         for batch in log.batches.iter().filter(|it| it.refused > 0 && it.kind.is_patient()) {
             if self.survived(batch.node, batch.call, batch.end) {
@@ -93,9 +94,23 @@ impl Figures {
             self.survivors(&format!("{name}."), inside.collect());
         }
         self.outages(log, timeline);
+        self.pace(log);
         if let Some(pool) = self.get("pool_bytes") {
             self.add("pool_overwrites", 2.0 * log.bytes_put as f64 / pool);
         }
+    }
+
+    /// The requests served in the median second of the load.
+    fn pace(&mut self, log: &Log) {
+        let mut seconds = BTreeMap::new();
+        for batch in log.batches.iter().filter(|batch| batch.kind != Kind::Bulk) {
+            *seconds.entry(batch.end / SECOND).or_insert(0) += batch.served;
+        }
+        let span = seconds.keys().next().copied().zip(seconds.keys().next_back().copied());
+        let Some((first, last)) = span else { return };
+        let mut counts: Vec<_> = (first..=last).map(|n| seconds.remove(&n).unwrap_or(0)).collect();
+        counts.sort_unstable();
+        self.add("served_per_s", counts[counts.len() / 2].into());
     }
 
     /// Of several windows with one name, the worst counts.

@@ -20,7 +20,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
-use hotshard_history::{History, Options, Verdict};
+use hotshard_history::{History, Verdict};
 use serde_json::json;
 
 use crate::run::Run;
@@ -69,6 +69,9 @@ struct RecordArgs {
     password_file: Option<PathBuf>,
     #[arg(long, default_value_t = 60)]
     seconds: u64,
+    /// Takes the load from this scenario, by name or file, such as `heavy`.
+    #[arg(long, value_name = "SCENARIO")]
+    load: Option<String>,
     /// Writes the history to this file.
     #[arg(long)]
     save: Option<PathBuf>,
@@ -132,7 +135,9 @@ fn record(args: &RecordArgs) -> Result<bool> {
     };
     let nodes = args.nodes.iter().map(resolve).collect::<Result<_>>()?;
     let password = args.password_file.as_deref().map(run::read_password).transpose()?;
-    let (run, log) = Run::against(nodes, password, Duration::from_secs(args.seconds));
+    let scenario = args.load.as_deref().map(Scenario::find).transpose()?;
+    let load = scenario.map(|scenario| scenario.load).unwrap_or_default();
+    let (run, log) = Run::against(nodes, password, load, Duration::from_secs(args.seconds));
     if args.json {
         println!("{:#}", json!({ "pass": run.passed(), "run": run }));
     } else {
@@ -141,7 +146,7 @@ fn record(args: &RecordArgs) -> Result<bool> {
         print!("{run}");
     }
     if let Some(file) = &args.save {
-        fs::write(file, log.history.to_bytes())
+        (fs::File::create(file).and_then(|file| log.history.save(file)))
             .with_context(|| format!("cannot write {file:?}"))?;
     }
     Ok(run.passed())
@@ -149,7 +154,7 @@ fn record(args: &RecordArgs) -> Result<bool> {
 
 fn check(file: &Path) -> Result<bool> {
     let bytes = fs::read(file).with_context(|| format!("cannot read {file:?}"))?;
-    let report = History::from_bytes(&bytes)?.check(&Options::default());
+    let report = run::check(&History::from_bytes(&bytes)?);
     println!("{report}");
     Ok(report.verdict() == Verdict::Linearizable)
 }

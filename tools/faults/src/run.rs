@@ -1,15 +1,16 @@
 //! One run, from an empty cluster to a verdict.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
-use hotshard_history::{Options, Verdict};
+use hotshard_history::{History, Options, Report, Verdict};
 use serde::Serialize;
 
 use crate::clients::{self, Clients, Log, Site, Workload};
@@ -59,7 +60,7 @@ impl Run {
         });
         run.judge(&log, &scenario.require, &scenario.timing);
         if !run.passed() {
-            fs::write(folder.path().join("history"), log.history.to_bytes())?;
+            log.history.save(File::create(folder.path().join("history"))?)?;
             run.folder = Some(folder.keep());
         }
         Ok(run)
@@ -69,10 +70,11 @@ impl Run {
     pub fn against(
         nodes: Vec<SocketAddr>,
         password: Option<String>,
+        workload: Workload,
         time: Duration,
     ) -> (Self, Log) {
         let (mut run, mut log) = (Self::default(), Log::default());
-        let site = run.site(nodes, password, Workload::default());
+        let site = run.site(nodes, password, workload);
         let done = clients::prepare(&site, &mut log).and_then(|()| {
             let clients = Clients::start(&site);
             thread::sleep(time);
@@ -153,7 +155,7 @@ impl Run {
         require: &BTreeMap<String, Limit>,
         timing: &BTreeMap<String, Limit>,
     ) {
-        let report = log.history.check(&Options::default());
+        let report = check(&log.history);
         self.figures.add("operations", report.operations as f64);
         self.figures.add("keys", report.keys as f64);
         self.figures.add("keys_wrong", report.violations.len() as f64);
@@ -172,6 +174,12 @@ impl Run {
             |(name, limit): (&str, Limit)| limit.complaint(name, self.figures.get(name));
         limits.into_iter().filter_map(complaint).collect()
     }
+}
+
+/// Checks a history on all cores.
+pub fn check(history: &History) -> Report {
+    let cores = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    history.check_on(cores, &Options::default())
 }
 
 pub fn read_password(file: &Path) -> Result<String> {

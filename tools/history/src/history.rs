@@ -1,20 +1,30 @@
-//! The operations of a run, by key.
+//! The operations of a run.
+//!
+//! They are kept encoded, in about a quarter of the room, and dealt into piles by key. A check
+//! unpacks one pile at a time on each thread, so a history of a hundred million operations fits.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::Mutex;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::explain::{Finding, check_key};
 use crate::{Operation, Report};
 
 /// What a saved history starts with. The number is the format's version.
 const HEADER: &[u8] = b"hotshard history 2\n";
+const PILES: usize = 256;
 
 /// Every operation on some keys, each of which was absent at the start.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct History {
-    keys: BTreeMap<Vec<u8>, Vec<Operation>>,
+    /// Pairs of a key and an operation. There are no piles until the first.
+    piles: Vec<Vec<u8>>,
+    operations: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,44 +54,98 @@ impl History {
     /// Adds an operation. The order of recording does not matter.
     pub fn record(&mut self, key: &[u8], operation: Operation) {
         assert!(operation.call <= operation.end, "ends before its call: {operation}");
-        match self.keys.get_mut(key) {
-            Some(operations) => operations.push(operation),
-            None => drop(self.keys.insert(key.to_vec(), vec![operation])),
-        }
+        self.piles.resize(PILES, Vec::new());
+        let pile = &mut self.piles[FxBuildHasher.hash_one(key) as usize % PILES];
+        postcard::to_io(&(key, operation), pile).expect("a vector takes any operation");
+        self.operations += 1;
     }
 
     /// Adds what another thread or process recorded on the same clock.
     pub fn merge(&mut self, other: Self) {
-        for (key, operations) in other.keys {
-            self.keys.entry(key).or_default().extend(operations);
-        }
+        self.piles.resize(PILES, Vec::new());
+        self.piles.iter_mut().zip(other.piles).for_each(|(pile, more)| pile.extend(more));
+        self.operations += other.operations;
     }
 
-    /// Each key, with its operations in no particular order.
-    pub fn keys(&self) -> impl Iterator<Item = (&[u8], &[Operation])> {
-        self.keys.iter().map(|(key, operations)| (key.as_slice(), operations.as_slice()))
+    pub fn keys(&self) -> BTreeSet<&[u8]> {
+        let keys_in = |pile| unpack(pile).map(|(key, _)| key).collect::<FxHashSet<_>>();
+        self.piles.iter().flat_map(|pile| keys_in(pile)).collect()
     }
 
-    pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, HEADER.to_vec()).expect("a vector takes any history")
+    pub fn save(&self, mut file: impl io::Write) -> io::Result<()> {
+        let count = postcard::to_extend(&self.operations, HEADER.to_vec());
+        file.write_all(&count.expect("a vector takes any number"))?;
+        self.piles.iter().try_for_each(|pile| file.write_all(pile))
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, LoadError> {
-        Ok(postcard::from_bytes(bytes.strip_prefix(HEADER).ok_or(LoadError::Header)?)?)
+        let (count, mut rest) =
+            postcard::take_from_bytes::<u64>(bytes.strip_prefix(HEADER).ok_or(LoadError::Header)?)?;
+        let mut history = Self::default();
+        for _ in 0..count {
+            let ((key, operation), after): ((&[u8], Operation), _) =
+                postcard::take_from_bytes(rest)?;
+            if operation.end < operation.call {
+                return Err(postcard::Error::DeserializeBadEncoding.into());
+            }
+            history.record(key, operation);
+            rest = after;
+        }
+        Ok(history)
     }
 
     /// Checks every key.
     pub fn check(&self, options: &Options) -> Report {
-        let mut report = Report::default();
-        for (key, operations) in self.keys() {
-            report.keys += 1;
-            report.operations += operations.len() as u64;
-            match check_key(key, operations, options) {
-                Finding::Linearizable => {}
-                Finding::Violated(violation) => report.violations.push(*violation),
-                Finding::Undecided => report.undecided.push(key.to_vec()),
+        self.check_on(NonZeroUsize::MIN, options)
+    }
+
+    /// The same, on this many threads.
+    pub fn check_on(&self, threads: NonZeroUsize, options: &Options) -> Report {
+        let mut piles = Vec::from_iter(&self.piles);
+        // The largest go first, so that none of them is left to the end.
+        piles.sort_by_key(|pile| pile.len());
+        let shared = Mutex::new((piles, Report::default()));
+        let lock = || shared.lock().expect("nothing panics under the lock");
+        let next = || lock().0.pop();
+        let work = || {
+            while let Some(pile) = next() {
+                let report = check_pile(pile, options);
+                lock().1.merge(report);
             }
-        }
+        };
+        std::thread::scope(|scope| {
+            (1..threads.get()).for_each(|_| _ = scope.spawn(work));
+            work();
+        });
+        let mut report = std::mem::take(&mut lock().1);
+        report.violations.sort_by(|one, other| one.key.cmp(&other.key));
+        report.undecided.sort();
         report
     }
+}
+
+fn unpack(mut pile: &[u8]) -> impl Iterator<Item = (&[u8], Operation)> {
+    std::iter::from_fn(move || {
+        (!pile.is_empty()).then(|| {
+            let pair;
+            (pair, pile) = postcard::take_from_bytes(pile).expect("a pile holds what was recorded");
+            pair
+        })
+    })
+}
+
+fn check_pile(pile: &[u8], options: &Options) -> Report {
+    let mut keys: FxHashMap<_, Vec<_>> = FxHashMap::default();
+    unpack(pile).for_each(|(key, operation)| keys.entry(key).or_default().push(operation));
+    let mut report = Report::default();
+    for (key, operations) in keys {
+        report.keys += 1;
+        report.operations += operations.len() as u64;
+        match check_key(key, &operations, options) {
+            Finding::Linearizable => {}
+            Finding::Violated(violation) => report.violations.push(*violation),
+            Finding::Undecided => report.undecided.push(key.to_vec()),
+        }
+    }
+    report
 }

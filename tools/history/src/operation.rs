@@ -22,7 +22,13 @@ pub enum Action {
     /// Answers [`Reply::Value`].
     Get,
     /// Answers [`Reply::Value`] with the old value if `return_old`, else [`Reply::Applied`].
-    Put { value: Vec<u8>, condition: Condition, expiry: Expiry, return_old: bool },
+    Put {
+        #[serde(with = "serde_bytes")]
+        value: Vec<u8>,
+        condition: Condition,
+        expiry: Expiry,
+        return_old: bool,
+    },
     /// Answers as a put does. It is applied if the key existed.
     Delete { return_old: bool },
     /// Answers [`Reply::Applied`].
@@ -84,7 +90,7 @@ pub enum Expiry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    Value(Option<Vec<u8>>),
+    Value(#[serde(with = "serde_bytes")] Option<Vec<u8>>),
     Applied(bool),
     Number(i64),
     Spent {

@@ -174,6 +174,23 @@ fn only_the_shortest_spelling_of_a_number_is_a_counter() {
 }
 
 #[test]
+fn every_key_is_checked_on_any_number_of_threads() {
+    let mut history = History::default();
+    for key in 0..2000_u32 {
+        let reply = if key % 500 == 7 { saw("a").1 } else { ABSENT };
+        let read = Operation { client: 0, call: 0, end: 1, action: Get, reply };
+        history.record(&key.to_be_bytes(), read);
+    }
+    assert_eq!(history.keys().len(), 2000);
+    for threads in [1, 3] {
+        let report = history.check_on(threads.try_into().unwrap(), &EXACT);
+        let wrong: Vec<_> = report.violations.into_iter().map(|violation| violation.key).collect();
+        assert_eq!(wrong, [7_u32, 507, 1007, 1507].map(u32::to_be_bytes));
+        assert_eq!((report.keys, report.operations), (2000, 2000));
+    }
+}
+
+#[test]
 fn giving_up_is_not_a_pass() {
     let unknown = (0..40).map(|bit| (Increment(2 << bit), Unanswered));
     assert_eq!(in_turn(unknown.chain([saw("1")])), Undecided);
@@ -181,7 +198,8 @@ fn giving_up_is_not_a_pass() {
 
 #[test]
 fn saved_histories_merge_and_damaged_ones_are_refused() {
-    let saved = history([(0, 1, put("a"), OK)]).to_bytes();
+    let mut saved = Vec::new();
+    history([(0, 1, put("a"), OK)]).save(&mut saved).unwrap();
     let mut merged = history([(2, 3, Get, ABSENT)]);
     assert_eq!(merged.check(&EXACT).verdict(), Linearizable);
     merged.merge(History::from_bytes(&saved).unwrap());

@@ -58,7 +58,7 @@ pub fn prepare(site: &Arc<Site>, log: &mut Log) -> Result<()> {
 
 /// Reads every key of the history once more, so that no lost write goes unseen.
 pub fn audit(site: &Arc<Site>, log: &mut Log) -> Result<()> {
-    let keys = log.history.keys().map(|(key, _)| String::from_utf8_lossy(key).into_owned());
+    let keys = log.history.keys().into_iter().map(|key| String::from_utf8_lossy(key).into_owned());
     let requests: Vec<_> = keys.map(|key| (key, Action::Get)).collect();
     serve_all(site, &requests, log)
 }
