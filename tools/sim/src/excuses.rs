@@ -92,7 +92,6 @@ impl Excuses {
             }
             Error::Unknown => beyond_promise || short && ever_crashed,
             Error::OutOfMemory => any(|trouble| trouble == Trouble::Short(Space::Full)),
-            Error::NotAnInteger | Error::Overflow => true,
             _ => false,
         }
     }

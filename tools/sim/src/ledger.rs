@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hotshard_format::record::Kind;
 use hotshard_format::time::{Now, REQUEST_LIMIT};
-use hotshard_format::write::{self, Error, Outcome, Write};
-use hotshard_history::{Action, Condition, Expiry, FINAL_AFTER, History, Operation, Reply};
-use hotshard_node::{Answer, Done, Job, Page, Phase, Ticket};
+use hotshard_format::write::{Error, Write};
+use hotshard_history::{Action, FINAL_AFTER, History, Operation, Reply};
+use hotshard_node::{Answer, Done, Job, Lookups, Page, Phase, Ticket};
 use rustc_hash::FxHashSet;
 
 use crate::dice::{MICRO, MILLI, Nanos};
-use crate::host::{FIRST_WALL, Host};
+use crate::host::Host;
 use crate::node::Input;
 use crate::report::Check;
+use crate::translate;
 use crate::world::{Event, World};
 
 /// The longest deadline.
@@ -40,9 +42,14 @@ struct Open {
     deadline: Nanos,
     /// A short deadline, or a node that is not serving, explains any refusal or unknown outcome.
     excused: bool,
-    write: Option<(Vec<u8>, Action)>,
+    write: Option<Sent>,
     /// Until the caller's thread has handed it to the node.
     with_caller: Option<(Job, Now)>,
+}
+
+struct Sent {
+    key: Vec<u8>,
+    write: Write,
 }
 
 pub struct Scan {
@@ -60,7 +67,7 @@ impl World {
         let write = match &job {
             Job::Write { key, write } => {
                 self.workload.write_began(key, self.now());
-                Some((key.clone(), action(write)))
+                Some(Sent { key: key.clone(), write: write.clone() })
             }
             _ => None,
         };
@@ -110,29 +117,15 @@ impl World {
             self.fail(Check::EndsOnce, format!("{ticket:?} ended {late} µs after its deadline"));
         }
         match (done, open.write.take()) {
-            (Done::Write(result), Some((key, action))) => {
+            (Done::Write(result), Some(sent)) => {
                 if let Err(error) = result {
                     self.note_error(&open, ticket, error);
                 }
-                self.workload
-                    .write_ended(&key, (result == Err(Error::Unknown)).then(|| self.now()));
-                let reply = reply(&action, result);
-                self.record(&open, &key, action, reply);
+                let action = translate::action(&sent.write);
+                let reply = translate::reply(&action, result);
+                self.write_ended(&open, self.now(), sent, action, reply);
             }
-            (Done::Lookups(lookups), None) => {
-                let is_refused = |answer| answer == Answer::Unavailable(Error::TryAgain);
-                let early = self.now() + MILLI < open.deadline && lookups.answers().any(is_refused);
-                self.tally.add("lookups refused early", early.into());
-                for (index, answer) in lookups.answers().enumerate() {
-                    match answer {
-                        Answer::Value { value, .. } => {
-                            self.saw(&open, lookups.key(index), Some(value))
-                        }
-                        Answer::Absent => self.saw(&open, lookups.key(index), None),
-                        Answer::Unavailable(error) => self.note_error(&open, ticket, error),
-                    }
-                }
-            }
+            (Done::Lookups(lookups), None) => self.lookups_ended(&open, ticket, &lookups),
             (Done::Scan(Ok(page)), None) => self.page_ended(open, page),
             (Done::Scan(Err(error)), None) => {
                 self.ledger.scan = None;
@@ -154,7 +147,8 @@ impl World {
 
     fn note_error(&mut self, open: &Open, ticket: Ticket, error: Error) {
         let (name, for_lack_of_time) = match error {
-            Error::NotAnInteger | Error::Overflow => return,
+            _ if translate::is_answer(error) => return,
+            Error::TooManyIds => ("too many ids", false),
             Error::TryAgain => ("TRYAGAIN", true),
             Error::Unknown => ("UNKNOWN", true),
             Error::OutOfMemory => ("OOM", false),
@@ -173,9 +167,32 @@ impl World {
         }
     }
 
-    fn saw(&mut self, open: &Open, key: &[u8], value: Option<&[u8]>) {
-        self.workload.saw(key, value);
-        self.record(open, key, Action::Get, Reply::Value(value.map(Vec::from)));
+    fn write_ended(&mut self, open: &Open, end: Nanos, sent: Sent, action: Action, reply: Reply) {
+        self.workload.write_ended(&sent.key, (reply == Reply::Unknown).then_some(end));
+        self.tally.add("atomic lists", matches!(reply, Reply::Steps(_)).into());
+        self.consider_repeating(&sent.key, sent.write, &reply);
+        self.record_until(end, open, &sent.key, action, reply);
+    }
+
+    fn lookups_ended(&mut self, open: &Open, ticket: Ticket, lookups: &Lookups) {
+        let is_refused = |answer| answer == Answer::Unavailable(Error::TryAgain);
+        let early = self.now() + MILLI < open.deadline && lookups.answers().any(is_refused);
+        self.tally.add("lookups refused early", early.into());
+        for index in 0..lookups.len() {
+            match lookups.content(index) {
+                Ok(found) => {
+                    self.saw(open, lookups.key(index), found.map(|it| (it.kind, it.value)))
+                }
+                Err(error) => self.note_error(open, ticket, error),
+            }
+        }
+    }
+
+    fn saw(&mut self, open: &Open, key: &[u8], found: Option<(Kind, &[u8])>) {
+        self.workload.saw(key, found.map(|(_, value)| value));
+        let (action, reply) = translate::read(found);
+        self.tally.add("hashes read", (action == Action::GetFields).into());
+        self.record(open, key, action, reply);
     }
 
     fn record(&mut self, open: &Open, key: &[u8], action: Action, reply: Reply) {
@@ -207,7 +224,7 @@ impl World {
         for entry in page.entries {
             open.call =
                 *scan.horizons.get(&entry.key).expect("a scan lists only keys that were written");
-            self.saw(&open, &entry.key, Some(&entry.value));
+            self.saw(&open, &entry.key, Some((entry.kind, &entry.value)));
             scan.seen.insert(entry.key);
         }
         if page.cursor != 0 {
@@ -230,11 +247,10 @@ impl World {
             };
             self.ledger.open -= 1;
             self.ledger.errors += 1;
-            if let Some((key, action)) = open.write.take() {
-                let end = open.call + FINAL_AFTER;
+            if let Some(sent) = open.write.take() {
                 self.tally.add("writes whose node died", 1);
-                self.workload.write_ended(&key, Some(end));
-                self.record_until(end, &open, &key, action, Reply::Unknown);
+                let action = translate::action(&sent.write);
+                self.write_ended(&open, open.call + FINAL_AFTER, sent, action, Reply::Unknown);
             }
         }
     }
@@ -251,53 +267,5 @@ impl World {
                 format!("Ticket({ticket}) is still open after its deadline"),
             );
         }
-    }
-}
-
-pub fn action(write: &Write) -> Action {
-    let expiry = |expiry: &write::Expiry| match *expiry {
-        write::Expiry::Never => Expiry::Never,
-        write::Expiry::Keep => Expiry::Keep,
-        write::Expiry::AfterMillis(span) => Expiry::After(span * MILLI),
-        write::Expiry::At(time) => Expiry::At((time.0 - FIRST_WALL) * MILLI),
-    };
-    match write {
-        Write::Put { value, condition, expiry: life, return_old } => Action::Put {
-            value: value.clone(),
-            condition: match condition {
-                write::Condition::Always => Condition::Always,
-                write::Condition::Absent => Condition::Absent,
-                write::Condition::Present => Condition::Present,
-                write::Condition::Equals(old) => Condition::Equals(old.clone()),
-            },
-            expiry: expiry(life),
-            return_old: *return_old,
-        },
-        Write::Delete { return_old } => Action::Delete { return_old: *return_old },
-        Write::Increment(amount) => Action::Increment(*amount),
-        Write::Spend(amount) => Action::Spend(*amount),
-        Write::Expire { expiry: life, .. } => Action::Expire(expiry(life)),
-        Write::Inspect => Action::Get,
-        _ => unreachable!("no client sends {write:?}"),
-    }
-}
-
-fn reply(action: &Action, result: Result<Outcome, Error>) -> Reply {
-    match (action, result) {
-        (_, Err(Error::Unknown)) => Reply::Unknown,
-        (_, Err(Error::NotAnInteger)) => Reply::NotAnInteger,
-        (_, Err(Error::Overflow)) => Reply::Overflow,
-        (_, Err(_)) => Reply::Refused,
-        (
-            Action::Get
-            | Action::Put { return_old: true, .. }
-            | Action::Delete { return_old: true },
-            Ok(outcome),
-        ) => Reply::Value(outcome.old),
-        (Action::Increment(_), Ok(outcome)) => Reply::Number(outcome.number),
-        (Action::Spend(_), Ok(Outcome { applied, number, .. })) => {
-            Reply::Spent { applied, left: number }
-        }
-        (_, Ok(outcome)) => Reply::Applied(outcome.applied),
     }
 }

@@ -23,6 +23,7 @@ mod plan;
 mod queue;
 mod raft;
 mod reach;
+mod repeats;
 mod report;
 mod run;
 mod scenes;
@@ -30,6 +31,7 @@ mod search;
 mod server;
 mod swarm;
 mod trace;
+mod translate;
 mod workload;
 mod world;
 

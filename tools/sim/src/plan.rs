@@ -32,6 +32,8 @@ pub struct Setup {
     pub guest: bool,
     pub policy: Policy,
     pub tuning: Tuning,
+    /// For how long the ids of writes are remembered.
+    pub id_memory: Nanos,
     /// The usual one-way delay.
     pub latency: Nanos,
     /// The usual time that Raft takes to commit.

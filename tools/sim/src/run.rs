@@ -55,6 +55,8 @@ impl World {
         self.read_everything()?;
         if !self.faults.excuses.data_lost {
             self.lose_every_node()?;
+            self.repeat_old_ids();
+            self.finish_jobs()?;
             self.read_everything()?;
             self.count_keys()?;
             self.write_again()?;

@@ -102,7 +102,9 @@ impl World {
             Job::Lookups(all) => {
                 (0..all.len()).fold("get ".into(), |text: String, i| text + &name(all.key(i)))
             }
-            Job::Write { key, write } => format!("{}{}", name(key), crate::ledger::action(write)),
+            Job::Write { key, write } => {
+                format!("{}{}", name(key), crate::translate::action(write))
+            }
             _ => format!("{job:?}"),
         };
         self.trace(format_args!("node{n} Ticket({ticket}) begins: {text}"));

@@ -14,6 +14,7 @@ use crate::node::NodeProcess;
 use crate::plan::{Fault, Plan, Setup};
 use crate::queue::{Due, Queue};
 use crate::raft::Raft;
+use crate::repeats::Repeats;
 use crate::report::{Check, Failure, Tally};
 use crate::server::Server;
 use crate::trace::Tracer;
@@ -31,6 +32,8 @@ pub enum Event {
     Job,
     /// A client in a rush begins one.
     Rush(Rush),
+    /// A client repeats the write with an id that was first sent in this place.
+    Repeat(usize),
     /// A caller's thread goes on with this job.
     Caller(usize),
     RaftTick,
@@ -55,6 +58,7 @@ pub struct World {
     pub raft: Raft,
     pub faults: Faults,
     pub workload: Workload,
+    pub repeats: Repeats,
     pub ledger: Ledger,
     pub tracer: Tracer,
     pub tally: Tally,
@@ -75,6 +79,7 @@ impl World {
             raft: Raft::default(),
             faults: Faults::new(plan.scenes.clone()),
             workload: Workload::new(plan.load),
+            repeats: Repeats::new(plan),
             ledger: Ledger::default(),
             tracer,
             tally: Tally::default(),
@@ -163,6 +168,8 @@ impl World {
             Event::Drain(host) => self.drain(host),
             Event::Job => self.next_job(),
             Event::Rush(rush) => self.rush(rush),
+            Event::Repeat(place) if self.workload.rate.is_some() => self.repeat(place),
+            Event::Repeat(_) => {}
             Event::Caller(job) => self.caller_goes_on(job),
             Event::RaftTick => self.raft_tick(),
             Event::Commit => self.commit(),

@@ -1,15 +1,15 @@
 //! The clients: which keys they use, and what they ask and when.
 
+mod writes;
+
 use std::collections::BTreeMap;
 
 use hotshard_format::ids::ShardId;
-use hotshard_format::time::UnixMillis;
-use hotshard_format::write::{Condition, Expiry, ExpiryGuard, Write};
+use hotshard_format::write::{Condition, Expiry, Write};
 use hotshard_node::{Job, Lookups};
 use rustc_hash::FxHashMap;
 
 use crate::dice::{Dice, MICRO, MILLI, Nanos, SECOND};
-use crate::host::FIRST_WALL;
 use crate::keys;
 use crate::ledger::PATIENT;
 use crate::plan::Load;
@@ -48,9 +48,19 @@ pub struct Rush {
     pub write_percent: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Use {
+    Text,
+    Counter,
+    /// Mostly a hash, which atomic lists change too.
+    Profile,
+}
+
 struct Key {
     name: Vec<u8>,
-    counter: bool,
+    holds: Use,
+    /// How many ids its writes have used.
+    ids: u64,
     expiring: bool,
     /// What a read last found, for a conditional put to name.
     seen: Option<Vec<u8>>,
@@ -140,48 +150,6 @@ impl Workload {
         Job::Lookups(lookups)
     }
 
-    fn value(&mut self, place: usize, dice: &mut Dice) -> Vec<u8> {
-        self.written += 1;
-        if self.keys[place].counter {
-            return (self.written * 1000).to_string().into_bytes();
-        }
-        let most = self.load.most_value_bytes;
-        let length = if self.load.overfull { most } else { dice.spread(4, most) };
-        let mut value = format!("v{}", self.written).into_bytes();
-        value.resize(value.len().max(length as usize), b'.');
-        value
-    }
-
-    fn expiry(&self, place: usize, now: Nanos, dice: &mut Dice) -> Expiry {
-        match dice.below(if self.keys[place].expiring { 5 } else { 1 }) {
-            0 => Expiry::Never,
-            1 => Expiry::Keep,
-            2 => Expiry::At(UnixMillis(FIRST_WALL + now / MILLI + dice.spread(1, 3000))),
-            _ => Expiry::AfterMillis(dice.spread(1, 3000)),
-        }
-    }
-
-    fn random_write(&mut self, place: usize, now: Nanos, dice: &mut Dice) -> Write {
-        let (key, expiry) = (&self.keys[place], self.expiry(place, now, dice));
-        let return_old = dice.percent(40);
-        if dice.percent(self.load.delete_percent) {
-            return Write::Delete { return_old };
-        }
-        let condition = match (dice.below(20), &key.seen) {
-            (0, _) => return Write::Inspect,
-            (1..=3, _) if key.expiring && expiry != Expiry::Keep => {
-                return Write::Expire { expiry, guard: ExpiryGuard::default() };
-            }
-            (4..=13, _) if key.counter => return Write::Increment(dice.between(1, 99) as i64),
-            (14..=17, _) if key.counter => return Write::Spend(dice.between(1, 99)),
-            (4, _) => Condition::Absent,
-            (5, _) => Condition::Present,
-            (6..=7, Some(seen)) => Condition::Equals(seen.clone()),
-            _ => Condition::Always,
-        };
-        Write::Put { value: self.value(place, dice), condition, expiry, return_old }
-    }
-
     fn usual_job(&mut self, now: Nanos, dice: &mut Dice) -> Job {
         let shares = if now < self.flood_until {
             (10, 90)
@@ -227,9 +195,14 @@ impl World {
         self.workload.hot_shard = keys::shard_of(&settings, &names[0]);
         for (place, name) in names.into_iter().enumerate() {
             self.workload.places.insert(name.clone(), place);
+            let holds = match self.dice.percent(if load.overfull { 4 } else { 45 }) {
+                true => self.dice.pick(&[Use::Counter, Use::Counter, Use::Profile]),
+                false => Use::Text,
+            };
             self.workload.keys.push(Key {
                 name,
-                counter: self.dice.percent(30) && !load.overfull,
+                holds,
+                ids: 0,
                 expiring: self.dice.percent(load.expiring_percent),
                 seen: None,
                 open_writes: 0,
@@ -300,6 +273,7 @@ impl World {
     }
 
     fn call_as_client(&mut self, n: usize, job: Job) {
+        self.note_first_attempt(&job);
         // The library gives a write at least 500 ms, but a node must be safe with any deadline.
         let within = match job {
             Job::Write { .. } if self.dice.percent(self.workload.load.hurried_percent) => {

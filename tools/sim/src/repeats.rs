@@ -1,0 +1,98 @@
+//! Clients that send a write with an id again: after a doubt, a refusal, or for no reason.
+
+use std::collections::BTreeSet;
+
+use hotshard_format::write::{Write, WriteId};
+use hotshard_history::Reply;
+use hotshard_node::Job;
+use rustc_hash::FxHashMap;
+
+use crate::dice::{MICRO, MILLI, Nanos};
+use crate::ledger::PATIENT;
+use crate::plan::{Fault, Plan};
+use crate::world::{Event, World};
+
+/// How many ids are tried once more after every node was lost.
+const LAST_REPEATS: usize = 40;
+/// The least time in which a repeat is worth sending.
+const LEAST_TIME: Nanos = 300 * MILLI;
+/// A node's idea of the cluster's time may be this old, and an id's time starts and ends by one.
+const CLOCK_SLACK: Nanos = 600 * MILLI;
+
+pub struct Repeats {
+    /// For how long after its first call the store is sure to know an id.
+    memory: Nanos,
+    /// By the order of their first calls, with the time of that.
+    first_calls: Vec<(Nanos, Vec<u8>, Write)>,
+    places: FxHashMap<(Vec<u8>, WriteId), usize>,
+    /// Those of which an attempt has ended unknown, and none has been answered since.
+    doubted: BTreeSet<usize>,
+}
+
+impl Repeats {
+    /// Ids are forgotten by the wall clock of a majority, which one wrong clock cannot move.
+    pub fn new(plan: &Plan) -> Self {
+        let acts = plan.scenes.iter().flat_map(|scene| &scene.acts);
+        let steps = acts.filter(|(.., fault)| matches!(fault, Fault::StepWall { .. })).count();
+        let memory = if steps > 1 { 0 } else { plan.setup.id_memory.saturating_sub(CLOCK_SLACK) };
+        let (first_calls, places, doubted) = Default::default();
+        Self { memory, first_calls, places, doubted }
+    }
+}
+
+impl World {
+    pub(crate) fn note_first_attempt(&mut self, job: &Job) {
+        let Job::Write { key, write } = job else { return };
+        let Some(id) = write.id() else { return };
+        let place = self.repeats.first_calls.len();
+        self.repeats.places.insert((key.clone(), id), place);
+        self.repeats.first_calls.push((self.now(), key.clone(), write.clone()));
+        if self.dice.percent(10) {
+            self.repeat_within(place, 20 * self.setup.latency);
+        }
+    }
+
+    pub(crate) fn consider_repeating(&mut self, key: &[u8], write: Write, reply: &Reply) {
+        let Some(id) = write.id() else { return };
+        let place = self.repeats.places[&(key.to_vec(), id)];
+        let (chance, most_delay) = match reply {
+            Reply::Unknown => {
+                self.repeats.doubted.insert(place);
+                (90, 500 * MILLI)
+            }
+            Reply::Refused => (50, 500 * MILLI),
+            _ => {
+                let settled = self.repeats.doubted.remove(&place);
+                self.tally.add("doubts that a repeat settled", settled.into());
+                (20, 2 * PATIENT)
+            }
+        };
+        if self.dice.percent(chance) {
+            self.repeat_within(place, most_delay);
+        }
+    }
+
+    fn repeat_within(&mut self, place: usize, most_delay: Nanos) {
+        let delay = self.dice.spread(MICRO, most_delay).max(self.dice.spread(MICRO, most_delay));
+        self.queue.after(delay, Event::Repeat(place));
+    }
+
+    /// A repeat goes to any node, with a deadline by which its id is not yet forgotten.
+    pub(crate) fn repeat(&mut self, place: usize) {
+        let (first_call, key, write) = self.repeats.first_calls[place].clone();
+        let left = (first_call + self.repeats.memory).saturating_sub(self.now()) / 10 * 9;
+        if left >= LEAST_TIME {
+            self.tally.add("repeats", 1);
+            let n = self.dice.below(self.setup.nodes);
+            self.call(n, Job::Write { key, write }, left.min(PATIENT), 0);
+        }
+    }
+
+    /// Repeats the writes that are still in doubt, and some others.
+    pub(crate) fn repeat_old_ids(&mut self) {
+        let all = self.repeats.first_calls.len();
+        let mut places = Vec::from_iter(self.repeats.doubted.iter().copied().take(LAST_REPEATS));
+        places.extend((0..all.min(LAST_REPEATS)).map(|_| self.dice.below(all)));
+        places.into_iter().for_each(|place| self.repeat(place));
+    }
+}

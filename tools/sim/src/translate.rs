@@ -1,0 +1,108 @@
+//! Puts the store's writes and answers in the checker's terms.
+
+use std::hash::BuildHasher;
+
+use hotshard_format::fields::Fields;
+use hotshard_format::record::Kind;
+use hotshard_format::write::{self, Error, Outcome, Write, WriteId};
+use hotshard_history::{Action, Condition, Expiry, Field, Reply};
+use rustc_hash::FxBuildHasher;
+
+use crate::dice::MILLI;
+use crate::host::FIRST_WALL;
+
+pub fn action(write: &Write) -> Action {
+    let once = |id: &WriteId, action| Action::Once {
+        id: FxBuildHasher.hash_one(id),
+        action: Box::new(action),
+    };
+    match write {
+        Write::Put { value, condition, expiry: life, return_old } => Action::Put {
+            value: value.clone(),
+            condition: match condition {
+                write::Condition::Always => Condition::Always,
+                write::Condition::Absent => Condition::Absent,
+                write::Condition::Present => Condition::Present,
+                write::Condition::Equals(old) => Condition::Equals(old.clone()),
+            },
+            expiry: expiry(*life),
+            return_old: *return_old,
+        },
+        Write::Delete { return_old } => Action::Delete { return_old: *return_old },
+        Write::DeleteIfEquals(value) => Action::DeleteIfEquals(value.clone()),
+        Write::Increment(amount) => Action::Increment(*amount),
+        Write::Spend(amount) => Action::Spend(*amount),
+        Write::SpendOnce { amount, id } => once(id, Action::Spend(*amount)),
+        Write::IncrementOnce { by, id, expiry: write::Expiry::Never } => {
+            once(id, Action::Increment(*by))
+        }
+        Write::Expire { expiry: life, .. } => Action::Expire(expiry(*life)),
+        Write::Inspect | Write::GetAndExpire(write::Expiry::Keep) => Action::Get,
+        Write::SetFields { fields, replace } => {
+            Action::SetFields { fields: pairs(fields.fields()), replace: *replace }
+        }
+        Write::DeleteFields(names) if let [(name, _)] = &pairs(names.fields())[..] => {
+            Action::DeleteField(name.clone())
+        }
+        Write::IncrementField { name, by } => Action::IncrementField(name.clone(), *by),
+        // Clients name every field that they use.
+        Write::GetFields(_) => Action::GetFields,
+        Write::Atomic(steps) => Action::Atomic(steps.iter().map(action).collect()),
+        _ => unreachable!("no client sends {write:?}"),
+    }
+}
+
+fn expiry(expiry: write::Expiry) -> Expiry {
+    match expiry {
+        write::Expiry::Never => Expiry::Never,
+        write::Expiry::Keep => Expiry::Keep,
+        write::Expiry::AfterMillis(span) => Expiry::After(span * MILLI),
+        write::Expiry::At(time) => Expiry::At((time.0 - FIRST_WALL) * MILLI),
+    }
+}
+
+fn pairs(fields: Fields<'_>) -> Vec<Field> {
+    fields.iter().map(|(name, value)| (name.into(), value.into())).collect()
+}
+
+/// A read that found a value of either kind, or none.
+pub fn read(found: Option<(Kind, &[u8])>) -> (Action, Reply) {
+    match found {
+        Some((Kind::Hash, value)) => (Action::GetFields, Reply::Fields(pairs(Fields::new(value)))),
+        _ => (Action::Get, Reply::Value(found.map(|(_, value)| value.into()))),
+    }
+}
+
+/// Whether the error is what the key's value makes of the write, and no failure of the store.
+pub fn is_answer(error: Error) -> bool {
+    reply(&Action::Get, Err(error)) != Reply::Refused && error != Error::Unknown
+}
+
+pub fn reply(action: &Action, result: Result<Outcome, Error>) -> Reply {
+    let outcome = match result {
+        Ok(outcome) => outcome,
+        Err(Error::Unknown) => return Reply::Unknown,
+        Err(Error::NotAnInteger | Error::FieldNotAnInteger) => return Reply::NotAnInteger,
+        Err(Error::Overflow) => return Reply::Overflow,
+        Err(Error::WrongType) => return Reply::WrongType,
+        Err(_) => return Reply::Refused,
+    };
+    match action {
+        Action::Once { action, .. } => reply(action, Ok(outcome)),
+        Action::Get if outcome.existed && outcome.kind == Kind::Hash => Reply::WrongType,
+        Action::Get
+        | Action::Put { return_old: true, .. }
+        | Action::Delete { return_old: true } => Reply::Value(outcome.old),
+        Action::GetFields => Reply::Fields(pairs(Fields::new(&outcome.old.unwrap_or_default()))),
+        Action::Increment(_)
+        | Action::SetFields { .. }
+        | Action::DeleteField(_)
+        | Action::IncrementField(..) => Reply::Number(outcome.number),
+        Action::Spend(_) => Reply::Spent { applied: outcome.applied, left: outcome.number },
+        Action::Atomic(actions) => {
+            let steps = actions.iter().zip(outcome.steps());
+            Reply::Steps(steps.map(|(action, result)| reply(action, result)).collect())
+        }
+        _ => Reply::Applied(outcome.applied),
+    }
+}

@@ -1,0 +1,96 @@
+//! What a client writes to each kind of key.
+
+use hotshard_format::fields::FieldsBuf;
+use hotshard_format::time::UnixMillis;
+use hotshard_format::write::{Condition, Expiry, ExpiryGuard, Write, WriteId};
+
+use super::{Use, Workload};
+use crate::dice::{Dice, MILLI, Nanos};
+use crate::host::FIRST_WALL;
+
+const FIELDS: [&str; 3] = ["age", "clicks", ""];
+/// The longest value of a profile or of one of its fields. The replies of a list then fit in a batch.
+const PROFILE_BYTES: u64 = 40;
+
+impl Workload {
+    pub(super) fn value(&mut self, place: usize, dice: &mut Dice) -> Vec<u8> {
+        self.written += 1;
+        let most = match self.keys[place].holds {
+            Use::Counter => return (self.written * 1000).to_string().into_bytes(),
+            Use::Profile => PROFILE_BYTES,
+            Use::Text => self.load.most_value_bytes,
+        };
+        let length = if self.load.overfull { most } else { dice.spread(4, most) };
+        let mut value = format!("v{}", self.written).into_bytes();
+        value.resize(value.len().max(length as usize), b'.');
+        value
+    }
+
+    fn expiry(&self, place: usize, now: Nanos, dice: &mut Dice) -> Expiry {
+        match dice.below(if self.keys[place].expiring { 5 } else { 1 }) {
+            0 => Expiry::Never,
+            1 => Expiry::Keep,
+            2 => Expiry::At(UnixMillis(FIRST_WALL + now / MILLI + dice.spread(1, 3000))),
+            _ => Expiry::AfterMillis(dice.spread(1, 3000)),
+        }
+    }
+
+    pub(super) fn random_write(&mut self, place: usize, now: Nanos, dice: &mut Dice) -> Write {
+        let (key, expiry) = (&self.keys[place], self.expiry(place, now, dice));
+        let return_old = dice.percent(40);
+        if dice.percent(self.load.delete_percent) {
+            return Write::Delete { return_old };
+        }
+        let condition = match (dice.below(20), &key.seen) {
+            (0, _) => return Write::Inspect,
+            (1..=3, _) if key.expiring && expiry != Expiry::Keep => {
+                return Write::Expire { expiry, guard: ExpiryGuard::default() };
+            }
+            (draw @ 4..=17, _) if key.holds == Use::Counter => {
+                return self.count(place, draw > 10, dice);
+            }
+            (8..=14, _) if key.holds == Use::Profile => return self.profile_step(place, dice),
+            (15..=18, _) if key.holds == Use::Profile => {
+                let steps = (0..dice.between(1, 4)).map(|_| self.profile_step(place, dice));
+                return Write::Atomic(steps.collect());
+            }
+            (4, _) => Condition::Absent,
+            (5, _) => Condition::Present,
+            (6..=7, Some(seen)) => Condition::Equals(seen.clone()),
+            _ => Condition::Always,
+        };
+        Write::Put { value: self.value(place, dice), condition, expiry, return_old }
+    }
+
+    /// Most counting has an id. The same ids come up on every key.
+    fn count(&mut self, place: usize, spends: bool, dice: &mut Dice) -> Write {
+        let (key, amount) = (&mut self.keys[place], dice.between(1, 99));
+        key.ids += 1;
+        let id = WriteId::new(key.ids.to_le_bytes()).expect("the id is short");
+        match (spends, dice.percent(70)) {
+            (true, true) => Write::SpendOnce { amount, id },
+            (true, false) => Write::Spend(amount),
+            (false, true) => Write::IncrementOnce { by: amount as i64, id, expiry: Expiry::Never },
+            (false, false) => Write::Increment(amount as i64),
+        }
+    }
+
+    /// A write to a hash, or now and then one to a string, which may find the wrong kind.
+    fn profile_step(&mut self, place: usize, dice: &mut Dice) -> Write {
+        let name = dice.pick(&FIELDS);
+        match dice.below(16) {
+            0..2 => Write::DeleteFields(FieldsBuf::names([name])),
+            2..6 => Write::IncrementField { name: name.into(), by: dice.between(1, 99) as i64 },
+            6 => Write::GetFields(FieldsBuf::names(FIELDS)),
+            7 => Write::GetAndExpire(Expiry::Keep),
+            8 => Write::Increment(1),
+            9 => Write::DeleteIfEquals(self.keys[place].seen.clone().unwrap_or_default()),
+            10..12 => Write::Delete { return_old: false },
+            _ => {
+                let names = &FIELDS[dice.below(FIELDS.len())..];
+                let fields = names.iter().map(|name| (name, self.value(place, dice))).collect();
+                Write::SetFields { fields, replace: dice.percent(80) }
+            }
+        }
+    }
+}
