@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 use std::task::{Wake, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hotshard_format::time::{LEAST_WRITE_TIME, Moment};
+use hotshard_format::write::Error;
 use hotshard_link::clock;
 use hotshard_node::{Done, Job};
 
@@ -42,7 +43,7 @@ pub struct Pipeline {
     mailbox: Arc<Mailbox>,
     waker: Waker,
     unsent: Vec<Request>,
-    /// Lookups that local copies answered in full.
+    /// Jobs that have ended without the node.
     answered: Vec<(u64, Done)>,
     drove: bool,
 }
@@ -72,8 +73,25 @@ impl Pipeline {
     /// [`REQUEST_LIMIT`](crate::REQUEST_LIMIT) if that is shorter, and its result carries `token`.
     /// A write gets at least [`LEAST_WRITE_TIME`], so that it is final when it ends.
     #[inline]
-    pub fn submit(&mut self, token: u64, mut job: Job, within: Duration) {
+    pub fn submit(&mut self, token: u64, job: Job, within: Duration) {
+        self.queue(token, job, Moment(clock::boot_nanos()), within);
+    }
+
+    /// As [`submit`](Self::submit), but nothing moves `deadline`, not even a pause of this thread. A
+    /// write that has less than [`LEAST_WRITE_TIME`] left ends with [`Error::TryAgain`].
+    #[inline]
+    pub fn submit_by(&mut self, token: u64, job: Job, deadline: Instant) {
+        // In this order, time that passes between the two readings only shortens the job's life.
         let now = Moment(clock::boot_nanos());
+        let within = deadline.saturating_duration_since(Instant::now());
+        if matches!(job, Job::Write { .. }) && within < LEAST_WRITE_TIME {
+            return self.answered.push((token, Done::Write(Err(Error::TryAgain))));
+        }
+        self.queue(token, job, now, within);
+    }
+
+    #[inline]
+    fn queue(&mut self, token: u64, mut job: Job, now: Moment, within: Duration) {
         if let Job::Lookups(lookups) = &mut job
             && self.store.shared().answer_locally(lookups, clock::at(now))
         {

@@ -38,6 +38,14 @@ pub struct Lookups {
     last_key_length: usize,
     /// How much of `bytes` the node's core has asked for.
     claimed: usize,
+    allowance: Option<Allowance>,
+}
+
+/// The bytes that a batch may still take in, and the bytes of records that it may still ask for.
+#[derive(Clone, Copy, Debug)]
+struct Allowance {
+    values: usize,
+    records: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +78,8 @@ enum State {
     },
     Absent,
     Failed(Error),
+    /// The value, of about this many bytes, is past the allowance.
+    PutOff(u32),
 }
 
 impl Lookups {
@@ -104,7 +114,34 @@ impl Lookups {
         self.bytes.clear();
         self.large.clear();
         self.items.clear();
-        (self.open, self.claimed) = (0, 0);
+        (self.open, self.claimed, self.allowance) = (0, 0, None);
+    }
+
+    /// Bounds the bytes of the values that the batch takes in from now on. A key whose value does
+    /// not fit is [put off](Self::put_off), and its answer is [`Error::TryAgain`].
+    pub fn allow(&mut self, bytes: usize) {
+        self.allowance = Some(Allowance { values: bytes, records: bytes });
+    }
+
+    /// If the value at `index` did not fit the allowance, about how many bytes it needs. Its key and
+    /// a few bytes more may count too.
+    #[inline]
+    pub fn put_off(&self, index: usize) -> Option<usize> {
+        match self.items[index].state {
+            State::PutOff(bytes) => Some(bytes as usize),
+            _ => None,
+        }
+    }
+
+    /// Sets room aside for a record before it is read, or else puts its key off and returns false.
+    #[inline]
+    pub(crate) fn reserve(&mut self, index: usize, bytes: u32) -> bool {
+        let fits = self.allowance.as_mut().is_none_or(|left| take(&mut left.records, bytes));
+        if !fits {
+            self.open -= 1;
+            self.items[index].state = State::PutOff(bytes);
+        }
+        fits
     }
 
     /// The number of keys.
@@ -152,7 +189,7 @@ impl Lookups {
     #[inline]
     pub fn content(&self, index: usize) -> Result<Option<Content<'_>>, Error> {
         match self.items[index].state {
-            State::Open(_) => Err(Error::TryAgain),
+            State::Open(_) | State::PutOff(_) => Err(Error::TryAgain),
             State::Failed(error) => Err(error),
             State::Absent => Ok(None),
             State::Value { at, length, kind, expires } => Ok(Some(Content {
@@ -209,6 +246,12 @@ impl Lookups {
         self.items[index].state = match found {
             Ok(None) => State::Absent,
             Err(error) => State::Failed(error),
+            Ok(Some(Content { value, .. }))
+                if (self.allowance.as_mut())
+                    .is_some_and(|left| !take(&mut left.values, value.len() as u32)) =>
+            {
+                State::PutOff(value.len() as u32)
+            }
             Ok(Some(Content { kind, value, expires })) => {
                 let at = if value.len() >= LARGE {
                     self.large.push(value.to_vec());
@@ -286,9 +329,31 @@ impl Lookups {
     }
 }
 
+/// Takes `bytes` from `left`, if it has that many.
+#[inline]
+fn take(left: &mut usize, bytes: u32) -> bool {
+    left.checked_sub(bytes as usize).inspect(|rest| *left = *rest).is_some()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn values_and_records_past_the_allowance_are_put_off() {
+        let mut lookups = Lookups::new();
+        (0..4).for_each(|_| lookups.push(b"key").unwrap());
+        lookups.allow(10);
+        assert!(lookups.reserve(0, 8) && !lookups.reserve(1, 8));
+        for (index, length) in [(0, 6), (2, 6), (3, 4)] {
+            lookups.set(index, Answer::Value { value: &vec![0; length], expires: None });
+        }
+        assert_eq!(
+            [0, 1, 2, 3].map(|index| lookups.put_off(index)),
+            [None, Some(8), Some(6), None]
+        );
+        assert_eq!(lookups.unanswered(), 0);
+    }
 
     #[test]
     fn values_of_any_size_come_back_in_their_places() {

@@ -185,6 +185,12 @@ impl Origin {
     #[inline]
     pub fn found(&mut self, ctx: &mut Context, request: RequestId, slot: Slot) {
         let Some((lookups, part)) = self.open(request) else { return };
+        if !lookups.reserve(part, slot.size()) {
+            if lookups.unanswered() == 0 {
+                self.all_answered(request);
+            }
+            return;
+        }
         lookups.expect(slot.size());
         let asked = lookups.asked(part).expect("the key is open");
         asked.steward = Incarnation::default();
