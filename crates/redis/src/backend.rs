@@ -4,13 +4,15 @@ use std::time::{Duration, Instant};
 
 use hotshard_client::{Done, Job, Pipeline, Store, UnixMillis};
 
-/// A [`Pipeline`], whose methods these are, and its store's clock.
+/// A [`Pipeline`], whose methods these are, and what its store says of itself.
 pub trait Backend {
-    fn submit(&mut self, token: u64, job: Job, within: Duration);
+    fn submit(&mut self, token: u64, job: Job, deadline: Instant);
     fn flush(&mut self);
     fn drain(&mut self, out: &mut Vec<(u64, Done)>);
     fn arm(&mut self) -> bool;
     fn wall(&self) -> UnixMillis;
+    /// The bytes of the node's index, cached values and copies.
+    fn memory(&self) -> u64;
 }
 
 /// Jobs that come closer together than this keep the front end from sleeping for as long.
@@ -59,9 +61,9 @@ impl Embedded {
 }
 
 impl Backend for Embedded {
-    fn submit(&mut self, token: u64, job: Job, within: Duration) {
+    fn submit(&mut self, token: u64, job: Job, deadline: Instant) {
         self.submitted = true;
-        self.pipeline.submit(token, job, within);
+        self.pipeline.submit_by(token, job, deadline);
     }
 
     fn flush(&mut self) {
@@ -86,6 +88,11 @@ impl Backend for Embedded {
 
     fn wall(&self) -> UnixMillis {
         self.store.wall()
+    }
+
+    fn memory(&self) -> u64 {
+        let status = self.store.status();
+        status.index_bytes + status.cache_bytes + status.copy_bytes
     }
 }
 

@@ -1,17 +1,18 @@
 //! One client: reads its commands, starts their jobs, sends its replies, and decides when it ends.
 
 use std::io::ErrorKind;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hotshard_client::Done;
 
 use crate::backend::Backend;
-use crate::commands::{Context, Facts, Session};
+use crate::budget::{Budget, Share};
+use crate::commands::{Census, Context, Facts, Server, Session};
 use crate::input::{Input, MAX_READ};
-use crate::limits::{LINGER, MAX_UNREAD, PATIENCE, STRANGER_BYTES, STUCK};
+use crate::limits::{HOARDING, LEAST_SHARE, LINGER, MAX_UNREAD, PATIENCE, STRANGER_BYTES, STUCK};
 use crate::replies::Replies;
 use crate::resp::{Parsed, Parser};
-use crate::schedule::{Schedule, Spares};
+use crate::schedule::{Schedule, Spares, Taken};
 use crate::stats::Stats;
 use crate::stream::Stream;
 use crate::waiting::Waiting;
@@ -21,6 +22,8 @@ const MAX_WRITE: usize = 1 << 20;
 /// The most commands, and bytes of replies, that a connection takes on in one turn.
 const TURN_COMMANDS: usize = 1024;
 const TURN_BYTES: usize = 1 << 20;
+/// With this many bytes of replies unsent, it is the client that its later lookups wait for.
+const BACKLOG: usize = 64 << 10;
 
 /// What all connections use.
 pub struct Shared<B> {
@@ -28,6 +31,8 @@ pub struct Shared<B> {
     pub facts: Facts,
     pub stats: Stats,
     pub spares: Spares,
+    pub budget: Budget,
+    pub census: Census,
 }
 
 pub struct Connection {
@@ -40,6 +45,12 @@ pub struct Connection {
     replies: Replies,
     /// Whether it is among those that the next turn serves.
     pub listed: bool,
+    /// Whether it is in the budget's queue.
+    pub queued: bool,
+    /// What the budget takes it to hold.
+    counted: usize,
+    /// Whether it can do no more until its client reads.
+    backed_up: bool,
     readable: bool,
     writable: bool,
     /// Whether the end of the stream is known to wait behind the unread bytes.
@@ -71,6 +82,9 @@ impl Connection {
             schedule: Schedule::default(),
             replies: Replies::default(),
             listed: false,
+            queued: false,
+            counted: 0,
+            backed_up: false,
             readable: true,
             writable: true,
             hung_up: false,
@@ -106,22 +120,32 @@ impl Connection {
         self.session.ending = true;
     }
 
+    /// The node has stood still for this long.
+    pub fn woke(&mut self, pause: Duration) {
+        self.waiting.woke(pause, self.input.len() + self.stream.unread());
+    }
+
     /// The first half of a turn: reads once, and submits the jobs that can start.
-    pub fn receive(&mut self, shared: &mut Shared<impl Backend>) {
-        let now = Instant::now();
+    pub fn receive(&mut self, shared: &mut Shared<impl Backend>, now: Instant) {
         self.collect(shared);
         self.waiting.readable(self.readable, now);
         if self.wants_bytes() {
             self.read(&mut shared.stats, now);
             self.waiting.readable(self.readable, now);
         }
-        if self.wants_commands() {
+        if self.wants_commands(&shared.budget) {
             self.take_commands(shared, now);
         }
         let id = u64::from(self.id) << 32;
-        let backend = &mut shared.backend;
-        self.schedule
-            .start(now, |tag, job, within| backend.submit(id | u64::from(tag), job, within));
+        let share = self.share(&mut shared.budget);
+        if self.replies.output.whole() >= BACKLOG {
+            self.schedule.renew(now, share);
+        }
+        let Shared { backend, spares, budget, .. } = shared;
+        self.schedule.start(now, share, spares, |tag, job, deadline| {
+            backend.submit(id | u64::from(tag), job, deadline);
+        });
+        self.count(budget);
         if !self.starved && !self.schedule.has_room() {
             self.waiting.held(now);
         }
@@ -130,9 +154,13 @@ impl Connection {
     /// The second half of a turn: writes once.
     pub fn send(&mut self, shared: &mut Shared<impl Backend>, now: Instant) {
         self.collect(shared);
+        if self.has_unsent() || self.replies.all_written() {
+            shared.budget.end_favour(self.id);
+        }
         if self.writable && self.has_unsent() {
             self.write(&mut shared.stats, now);
         }
+        self.ask_for_room(&mut shared.budget);
         let no_more = self.session.ending || (self.exhausted && self.starved);
         if no_more && self.finished_at.is_none() && self.replies.all_written() && !self.has_unsent()
         {
@@ -143,16 +171,23 @@ impl Connection {
     }
 
     /// Whether another turn would do something, with no event to prompt it.
-    pub fn has_work(&self) -> bool {
+    pub fn has_work(&self, budget: &Budget) -> bool {
         self.wants_bytes()
-            || self.wants_commands()
-            || self.schedule.can_start()
+            || self.wants_commands(budget)
+            || self.can_collect(budget)
+            || self.schedule.can_start(budget.share(self.id, self.counted))
             || (self.writable && self.has_unsent())
     }
 
     /// Whether it has ended in good order.
     pub fn is_over(&self, now: Instant) -> bool {
         self.finished_at.is_some_and(|at| self.exhausted || now - at >= LINGER)
+    }
+
+    /// Ends it, whatever it has left to do.
+    pub fn close(mut self, budget: &mut Budget) {
+        budget.count(&mut self.counted, 0);
+        budget.end_favour(self.id);
     }
 
     /// What the client has been too slow to do, if anything.
@@ -167,7 +202,7 @@ impl Connection {
             self.read_at = now;
         }
         let mid_command = self.input.len() > 0 || self.parser.is_skipping();
-        let owes_reading = self.session.ending || self.exhausted || !self.can_buffer_replies();
+        let owes_reading = self.session.ending || self.exhausted || self.backed_up;
         [
             (true, self.trusted_at, "authenticate"),
             (mid_command, self.read_at, "finish a command"),
@@ -182,29 +217,60 @@ impl Connection {
         let is_stuck = self.readable
             && !self.exhausted
             && !self.session.stranger
-            && !self.can_buffer_replies()
+            && self.backed_up
             && now - self.written_at >= STUCK;
         self.read_ahead = if is_stuck { std::mem::take(room) } else { 0 };
         self.read_ahead > 0
     }
 
-    /// The bytes of its unread commands and unsent replies.
+    /// The bytes of its commands that have not run, of its lookups and of its unsent replies.
     pub fn buffered(&self) -> usize {
-        self.input.len() + self.replies.held()
+        self.input.len() + self.session.queued_bytes() + self.counted
+    }
+
+    /// What it keeps from the others, if its client has stopped reading.
+    pub fn hoarded(&self, now: Instant) -> Option<usize> {
+        (self.counted > LEAST_SHARE && now - self.written_at >= HOARDING).then_some(self.counted)
     }
 
     /// Gives back memory that it no longer needs.
     pub fn shrink(&mut self) {
         self.input.shrink();
-        self.replies.shrink();
+        self.replies.output.shrink();
     }
 
     fn has_unsent(&self) -> bool {
-        !self.replies.unsent().is_empty() || (!self.deaf && self.stream.has_unsent())
+        self.replies.output.whole() > 0 || (!self.deaf && self.stream.has_unsent())
     }
 
-    fn can_buffer_replies(&self) -> bool {
-        self.replies.held() < if self.session.stranger { STRANGER_BYTES } else { MAX_UNREAD }
+    fn count(&mut self, budget: &mut Budget) {
+        budget.count(&mut self.counted, self.replies.held() + self.schedule.held());
+    }
+
+    fn share(&mut self, budget: &mut Budget) -> Share {
+        self.count(budget);
+        budget.share(self.id, self.counted)
+    }
+
+    /// If only the others keep its oldest command from going on, it joins the budget's queue.
+    fn ask_for_room(&mut self, budget: &mut Budget) {
+        let share = self.share(budget);
+        let wanted = self.schedule.first_wants(share);
+        self.backed_up =
+            self.has_unsent() && (wanted.is_some() || !self.can_buffer_replies(budget));
+        if let Some(bytes) = wanted.filter(|_| !self.has_unsent() && !self.queued) {
+            self.queued = true;
+            budget.wait(self.id, self.counted, bytes);
+        }
+    }
+
+    fn can_buffer_replies(&self, budget: &Budget) -> bool {
+        let most = budget.free().clamp(LEAST_SHARE, MAX_UNREAD);
+        self.replies.held() < if self.session.stranger { STRANGER_BYTES } else { most }
+    }
+
+    fn can_collect(&self, budget: &Budget) -> bool {
+        self.schedule.can_pop() && (!self.has_unsent() || self.can_buffer_replies(budget))
     }
 
     fn wants_bytes(&self) -> bool {
@@ -212,11 +278,11 @@ impl Connection {
         self.readable && !self.exhausted && (self.starved || self.session.ending || reads_ahead)
     }
 
-    fn wants_commands(&self) -> bool {
+    fn wants_commands(&self, budget: &Budget) -> bool {
         !self.starved
             && !self.session.ending
             && self.schedule.has_room()
-            && self.can_buffer_replies()
+            && self.can_buffer_replies(budget)
     }
 
     fn read(&mut self, stats: &mut Stats, now: Instant) {
@@ -245,53 +311,68 @@ impl Connection {
     }
 
     fn take_commands(&mut self, shared: &mut Shared<impl Backend>, now: Instant) {
-        let deadline = self.waiting.deadline(now);
-        let (wall, enough) = (shared.backend.wall(), self.replies.held() + TURN_BYTES);
+        let mut deadlines = self.waiting.deadlines(now);
+        let Shared { backend, facts, stats, spares, budget, census } = shared;
+        let (wall, enough) = (backend.wall(), self.replies.held() + TURN_BYTES);
+        let memory = &|| backend.memory();
         for _ in 0..TURN_COMMANDS {
-            if !self.wants_commands() || self.replies.held() > enough {
+            if !self.wants_commands(budget) || self.replies.held() > enough {
                 return;
             }
             let parsed = self.parser.parse(self.input.unread(), self.session.stranger);
             let Self { session, schedule, replies, .. } = self;
-            let Shared { facts, stats, spares, .. } = shared;
+            let server = Server { stats, facts, census, memory };
             let mut context =
-                Context { session, schedule, replies, spares, stats, facts, wall, now, deadline };
-            match parsed {
-                Ok(Parsed::Incomplete) => self.starved = true,
-                Ok(Parsed::Nothing(length)) => self.input.consume(length),
+                Context { session, schedule, replies, spares, server, wall, now, deadlines };
+            let length = match parsed {
+                Ok(Parsed::Incomplete) => return self.starved = true,
+                Ok(Parsed::Nothing(length)) => length,
                 Ok(Parsed::Command(length)) => {
                     context.run(self.parser.words(self.input.unread()));
-                    self.input.consume(length);
+                    length
                 }
                 Ok(Parsed::Oversized(length, why)) => {
                     context.refuse(format!("ERR {why}"));
-                    self.input.consume(length);
+                    length
                 }
                 Err(why) => {
                     context.refuse(format!("ERR Protocol error: {why}"));
-                    shared.stats.dropped += 1;
-                    self.session.ending = true;
+                    stats.dropped += 1;
+                    return self.session.ending = true;
                 }
+            };
+            self.input.consume(length);
+            if self.waiting.taken(length) {
+                deadlines = self.waiting.deadlines(now);
             }
         }
     }
 
-    /// Turns the results that are next in order into replies.
+    /// Turns the results that are next in order into replies, as many as suit one turn.
     fn collect(&mut self, shared: &mut Shared<impl Backend>) {
-        let Shared { backend, spares, stats, .. } = shared;
-        while self.schedule.pop(spares, |done| self.replies.take(done, || backend.wall())) {}
-        self.schedule.abandon(self.replies.unwanted());
+        let Shared { backend, spares, stats, budget, .. } = shared;
+        let enough = self.replies.output.len() + TURN_BYTES;
+        while self.replies.output.len() < enough && self.can_collect(budget) {
+            self.schedule.pop(spares, |taken| {
+                match taken {
+                    Taken::Found(found) => self.replies.take_found(found, || backend.wall()),
+                    Taken::Done(done) => self.replies.take(done, || backend.wall()),
+                }
+                self.replies.output.len() < enough
+            });
+            self.schedule.abandon(self.replies.unwanted());
+        }
         stats.errors += std::mem::take(&mut self.replies.errors);
     }
 
     fn write(&mut self, stats: &mut Stats, now: Instant) {
-        let unsent = self.replies.unsent();
+        let unsent = self.replies.output.unsent();
         if self.deaf {
-            return self.replies.mark_sent(unsent.len());
+            return self.replies.output.mark_sent(unsent.len());
         }
         match self.stream.write(&unsent[..unsent.len().min(MAX_WRITE)]) {
             Ok(count) => {
-                self.replies.mark_sent(count);
+                self.replies.output.mark_sent(count);
                 stats.bytes_out += count as u64;
                 (self.written_at, self.read_ahead) = (now, 0);
             }

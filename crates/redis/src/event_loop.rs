@@ -3,6 +3,7 @@
 //! A turn reads once from each connection that has something to say, hands all their jobs to the
 //! node in one flush, and writes once to each connection that has replies.
 
+use std::collections::BinaryHeap;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -14,7 +15,7 @@ use mio::{Events, Poll, Token};
 
 use crate::backend::Backend;
 use crate::connection::{Connection, Shared};
-use crate::limits::{MAX_BUFFERED, SHUTDOWN};
+use crate::limits::{MAX_BUFFERED, MAX_HELD, SHUTDOWN, SWEEP};
 use crate::listener::Listener;
 use crate::stats::Stats;
 use crate::stream::Stream;
@@ -23,8 +24,8 @@ use crate::stream::Stream;
 pub const WAKER: Token = Token(usize::MAX);
 pub const LISTENER: Token = Token(usize::MAX - 1);
 
-/// How often time limits are checked and the stats are published.
-const SWEEP: Duration = Duration::from_millis(100);
+/// Turns that are further apart than this show that the process has stood still.
+const PAUSE: Duration = SWEEP.saturating_mul(2);
 /// Buffers shrink on every this many sweeps, so that a busy connection rarely has to grow again.
 const SWEEPS_TO_SHRINK: u64 = 20;
 /// The most clients accepted in a turn, so that a flood of them does not hold up the others.
@@ -44,6 +45,8 @@ pub struct EventLoop<B> {
     /// Dropped when the shutdown starts.
     listener: Option<Listener>,
     accepting: bool,
+    /// How long the clients that are not yet accepted may have waited for a node that stood still.
+    paused: Duration,
     connections: HashMap<u32, Connection>,
     last_id: u32,
     /// The connections that the turn serves.
@@ -60,6 +63,7 @@ impl<B: Backend> EventLoop<B> {
             shared,
             listener: Some(listener),
             accepting: false,
+            paused: Duration::ZERO,
             connections: HashMap::default(),
             last_id: 0,
             listed: Vec::new(),
@@ -80,7 +84,10 @@ impl<B: Backend> EventLoop<B> {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => self.notice(&events),
             }
-            now = Instant::now();
+            let last_turn = std::mem::replace(&mut now, Instant::now());
+            if now - last_turn > PAUSE {
+                self.wake_from(now - last_turn);
+            }
             if give_up.is_none() && self.mailbox.stop.load(Ordering::Relaxed) {
                 give_up = Some(now + SHUTDOWN);
                 self.wind_up();
@@ -109,6 +116,11 @@ impl<B: Backend> EventLoop<B> {
         }
     }
 
+    fn wake_from(&mut self, pause: Duration) {
+        self.connections.values_mut().for_each(|connection| connection.woke(pause));
+        (self.paused, self.accepting) = (self.paused + pause, true);
+    }
+
     /// Has the turn serve a connection, unless it is closed.
     fn list(&mut self, id: u32) -> Option<&mut Connection> {
         let connection = self.connections.get_mut(&id)?;
@@ -118,11 +130,12 @@ impl<B: Backend> EventLoop<B> {
         Some(connection)
     }
 
+    /// All deadlines of a turn count from `now`, so a pause in the middle of it extends none.
     fn turn(&mut self, now: Instant) {
         self.take_completions(now);
         for id in &self.listed {
             if let Some(connection) = self.connections.get_mut(id) {
-                connection.receive(&mut self.shared);
+                connection.receive(&mut self.shared, now);
             }
         }
         self.shared.backend.flush();
@@ -132,19 +145,34 @@ impl<B: Backend> EventLoop<B> {
             let Some(connection) = self.connections.get_mut(id) else { return false };
             connection.send(&mut self.shared, now);
             if connection.is_over(now) {
-                self.connections.remove(id);
+                let over = self.connections.remove(id);
+                over.into_iter().for_each(|over| over.close(&mut self.shared.budget));
                 return false;
             }
-            connection.listed = connection.has_work();
+            connection.listed = connection.has_work(&self.shared.budget);
             connection.listed
         });
+        self.wake_waiters(false);
         self.shared.stats.clients = self.connections.len() as u64;
+    }
+
+    /// Has the next turn serve the connections that the budget now has room for, or `all` that wait.
+    fn wake_waiters(&mut self, all: bool) {
+        for id in self.shared.budget.wake(all) {
+            match self.list(id) {
+                Some(connection) => connection.queued = false,
+                None => self.shared.budget.end_favour(id),
+            }
+        }
     }
 
     fn take_completions(&mut self, now: Instant) {
         let mut completions = std::mem::take(&mut self.completions);
         self.shared.backend.drain(&mut completions);
         for (token, done) in completions.drain(..) {
+            if let Done::Count(Ok(keys)) = done {
+                self.shared.census.keys = keys;
+            }
             let (id, tag) = Connection::untangle(token);
             if let Some(connection) = self.list(id) {
                 connection.complete(tag, done, now);
@@ -162,8 +190,9 @@ impl<B: Backend> EventLoop<B> {
             // After an error, such as too many open files, the next sweep tries again.
             if let Err(error) = listener.accept().and_then(|stream| self.admit(stream, now)) {
                 self.accepting = false;
-                if error.kind() != ErrorKind::WouldBlock {
-                    tracing::warn!(%error, "cannot accept a Redis client");
+                match error.kind() {
+                    ErrorKind::WouldBlock => self.paused = Duration::ZERO,
+                    _ => tracing::warn!(%error, "cannot accept a Redis client"),
                 }
             }
         }
@@ -181,7 +210,11 @@ impl<B: Backend> EventLoop<B> {
         }
         let id = self.last_id;
         stream.register(self.poll.registry(), Token(id as usize))?;
-        self.connections.insert(id, Connection::new(id, stream, &self.shared.facts, now));
+        let mut connection = Connection::new(id, stream, &self.shared.facts, now);
+        if !self.paused.is_zero() {
+            connection.woke(self.paused);
+        }
+        self.connections.insert(id, connection);
         self.shared.stats.accepted += 1;
         self.shared.stats.clients += 1;
         self.list(id);
@@ -200,28 +233,29 @@ impl<B: Backend> EventLoop<B> {
     fn sweep(&mut self, now: Instant) {
         self.sweeps += 1;
         self.accepting = true;
-        let mut buffered = 0;
-        self.connections.retain(|client, connection| {
+        let ended = self.connections.extract_if(|client, connection| {
             if let Some(what) = connection.overdue(now) {
                 tracing::info!(client, "closing a Redis client that took too long to {what}");
                 self.shared.stats.dropped += 1;
-                return false;
+                return true;
             }
             if self.sweeps.is_multiple_of(SWEEPS_TO_SHRINK) {
                 connection.shrink();
             }
-            buffered += connection.buffered();
-            !connection.is_over(now)
+            connection.is_over(now)
         });
-        while buffered > MAX_BUFFERED {
-            let sizes =
-                self.connections.iter().map(|(id, connection)| (connection.buffered(), *id));
-            let Some((bytes, client)) = sizes.max() else { break };
-            tracing::warn!(client, bytes, "closing the Redis client with the largest buffers");
-            self.connections.remove(&client);
-            self.shared.stats.dropped += 1;
-            buffered = buffered.saturating_sub(bytes);
+        ended.for_each(|(_, connection)| connection.close(&mut self.shared.budget));
+        if self.shared.budget.has_waiters() {
+            let excess = self.shared.budget.held().saturating_sub(MAX_HELD / 2);
+            self.close_largest(excess, "has stopped reading", |connection| connection.hoarded(now));
+            // Each must look at its deadline.
+            self.wake_waiters(true);
         }
+        let excess = self.buffered().saturating_sub(MAX_BUFFERED);
+        self.close_largest(excess, "has the largest buffers", |connection| {
+            Some(connection.buffered())
+        });
+        let buffered = self.buffered();
         let mut room = MAX_BUFFERED.saturating_sub(buffered);
         let mut claimant = None;
         for (&id, connection) in &mut self.connections {
@@ -234,6 +268,33 @@ impl<B: Backend> EventLoop<B> {
         self.shared.stats.clients = self.connections.len() as u64;
         if let Ok(mut published) = self.mailbox.stats.try_lock() {
             *published = self.shared.stats;
+        }
+    }
+
+    fn buffered(&self) -> usize {
+        self.connections.values().map(Connection::buffered).sum()
+    }
+
+    /// Closes the connections of the greatest `size`, until those come to `excess`.
+    fn close_largest(
+        &mut self,
+        mut excess: usize,
+        why: &str,
+        size: impl Fn(&Connection) -> Option<usize>,
+    ) {
+        if excess == 0 {
+            return;
+        }
+        let sizes = self.connections.iter().filter_map(|(id, one)| Some((size(one)?, *id)));
+        let mut sizes: BinaryHeap<_> = sizes.collect();
+        while excess > 0
+            && let Some((bytes, client)) = sizes.pop()
+            && let Some(connection) = self.connections.remove(&client)
+        {
+            tracing::warn!(client, bytes, "closing a Redis client that {why}, to make room");
+            connection.close(&mut self.shared.budget);
+            self.shared.stats.dropped += 1;
+            excess = excess.saturating_sub(bytes);
         }
     }
 }

@@ -3,7 +3,8 @@
 //!
 //! A command's way through a connection: `resp::parse` cuts it from the input, `commands` checks it
 //! and splits it into jobs, `schedule` runs the jobs as early as their keys allow, and `replies`
-//! writes the results in the order of the commands.
+//! writes the results in the order of the commands. `budget` bounds the bytes that all
+//! connections hold on that way.
 //!
 //! ```no_run
 //! # fn example(store: hotshard_client::Store) -> Result<(), Box<dyn std::error::Error>> {
@@ -15,6 +16,7 @@
 //! ```
 
 mod backend;
+mod budget;
 mod commands;
 mod config;
 mod connection;
@@ -23,7 +25,6 @@ mod glob;
 mod input;
 mod limits;
 mod listener;
-mod merge;
 mod replies;
 mod resp;
 mod schedule;

@@ -21,12 +21,21 @@ pub const STRANGER_BYTES: usize = 16 << 10;
 /// The unread replies at which a connection's commands wait. It is this large because many clients
 /// send a whole pipeline before they read anything.
 pub const MAX_UNREAD: usize = 128 << 20;
-/// The buffers of all connections together. Beyond it, those with the largest are closed.
+/// The lookups and unsent replies of all connections together, apart from one long reply and from
+/// what each may always hold.
+pub const MAX_HELD: usize = 2 * MAX_UNREAD;
+/// What a connection may hold whatever the others do. It is room for an auction's values.
+pub const LEAST_SHARE: usize = 16 << 10;
+/// All that and the unread commands together. Beyond it, those with the most are closed.
 pub const MAX_BUFFERED: usize = 512 << 20;
 
 /// A client that leaves a full buffer of replies untouched for this long may be stuck in sending
 /// the rest of its pipeline. That is then read ahead, as far as `MAX_BUFFERED` allows.
 pub const STUCK: Duration = Duration::from_millis(200);
+/// A client that leaves its replies untouched for this long may be closed, if others need the room.
+pub const HOARDING: Duration = Duration::from_secs(1);
+/// How often time limits are checked and the stats are published.
+pub const SWEEP: Duration = Duration::from_millis(100);
 /// How long a client may take to authenticate, pause inside a command, or leave a full buffer of
 /// replies untouched.
 pub const PATIENCE: Duration = Duration::from_secs(10);

@@ -16,7 +16,6 @@ use crate::config::{Config, ServeError};
 use crate::connection::Shared;
 use crate::event_loop::{EventLoop, LISTENER, Mailbox, WAKER};
 use crate::listener::Listener;
-use crate::schedule::Spares;
 use crate::stats::Stats;
 
 /// A running front end. Dropping it shuts it down.
@@ -53,7 +52,8 @@ impl Server {
         };
         tracing::info!(%address, max_clients = facts.max_clients, "listening for Redis clients");
         let backend = backend(waker.clone());
-        let shared = Shared { backend, facts, stats: Stats::default(), spares: Spares::default() };
+        let (stats, spares, budget, census) = Default::default();
+        let shared = Shared { backend, facts, stats, spares, budget, census };
         let mailbox = Arc::<Mailbox>::default();
         let event_loop = EventLoop::new(poll, listener, shared, mailbox.clone());
         let thread = thread::Builder::new().name("hotshard-redis".into()).spawn(|| {

@@ -5,7 +5,7 @@
 pub struct Stats {
     /// Connections open now.
     pub clients: u64,
-    /// Bytes that connections hold now: commands not yet run and replies not yet sent.
+    /// Bytes that connections hold now: commands not yet run, their results, and replies not yet sent.
     pub buffered_bytes: u64,
     /// Connections accepted.
     pub accepted: u64,

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
+use std::os::fd::AsFd;
 
 use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
@@ -26,6 +27,20 @@ impl Stream {
     /// what was decrypted, whatever waits behind it.
     pub fn short_read_empties(&self) -> bool {
         !matches!(self, Self::Tls(..))
+    }
+
+    /// About how many bytes have arrived and are not read. With TLS it may count too many.
+    pub fn unread(&mut self) -> usize {
+        let (socket, decrypted) = match self {
+            Self::Tcp(socket) => ((*socket).as_fd(), 0),
+            Self::Unix(socket) => ((*socket).as_fd(), 0),
+            Self::Tls(socket, tls) => {
+                let state = tls.process_new_packets();
+                ((*socket).as_fd(), state.map_or(0, |state| state.plaintext_bytes_to_read()))
+            }
+        };
+        // A socket that cannot say has failed, and brings no more commands.
+        rustix::io::ioctl_fionread(socket).unwrap_or(0) as usize + decrypted
     }
 
     /// Reads as [`Read::read`] does. `Interrupted` means that nothing came but there may be more.

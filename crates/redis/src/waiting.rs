@@ -2,14 +2,22 @@
 
 use std::time::{Duration, Instant};
 
-use hotshard_client::REQUEST_LIMIT;
+use hotshard_client::{LEAST_WRITE_TIME, REQUEST_LIMIT};
 
 /// A longer wait for room in the schedule is a stall, and counts in full against the commands that
 /// were read before it.
 const STALL: Duration = Duration::from_millis(100);
 /// Shorter waits are the client's own queue moving along. They count too, but leave each command
-/// this long, so that a long pipeline is never refused just for its length.
+/// this long, beyond the least that a write needs, so that a long pipeline is never refused just for its length.
 const LEAST: Duration = Duration::from_millis(150);
+
+/// When the jobs of a command must end.
+#[derive(Clone, Copy)]
+pub struct Deadlines {
+    pub read: Instant,
+    /// A write takes effect by then or never.
+    pub write: Instant,
+}
 
 #[derive(Default)]
 pub struct Waiting {
@@ -20,6 +28,9 @@ pub struct Waiting {
     /// Since when the input has waited for the schedule, and the stalls since it was read.
     held_since: Option<Instant>,
     stalled: Duration,
+    /// The next this many bytes were already waiting when the node woke from pauses this long.
+    paused_bytes: usize,
+    paused: Duration,
 }
 
 impl Waiting {
@@ -38,15 +49,33 @@ impl Waiting {
         self.held_since.get_or_insert(now);
     }
 
-    /// The deadline of the commands that are taken now.
-    pub fn deadline(&mut self, now: Instant) -> Instant {
+    /// The node has stood still for `pause`, and `bytes` may have waited all that time. Their client
+    /// may have given up and gone on elsewhere, so a write among them must not take effect late.
+    pub fn woke(&mut self, pause: Duration, bytes: usize) {
+        self.paused = pause + if self.paused_bytes > 0 { self.paused } else { Duration::ZERO };
+        self.paused_bytes = bytes;
+    }
+
+    /// This many bytes have been taken. Returns whether that has changed the deadlines.
+    pub fn taken(&mut self, bytes: usize) -> bool {
+        let before = self.paused_bytes;
+        self.paused_bytes = before.saturating_sub(bytes);
+        before > 0 && self.paused_bytes == 0
+    }
+
+    /// The deadlines of the commands that are taken now.
+    pub fn deadlines(&mut self, now: Instant) -> Deadlines {
         let held = self.held_since.take().map(|since| now - since);
         self.stalled += held.filter(|held| *held > STALL).unwrap_or_default();
         // A socket that has not been empty for a whole limit carries a stream, whose commands
         // arrived at times that cannot be told.
         let queued = self.arrived.map(|at| now - at).filter(|queued| *queued < REQUEST_LIMIT);
         let queued = queued.unwrap_or_default().min(REQUEST_LIMIT - LEAST);
-        now + REQUEST_LIMIT.saturating_sub(self.stalled.max(queued))
+        let paused = if self.paused_bytes > 0 { self.paused } else { Duration::ZERO };
+        let for_write = queued.min(REQUEST_LIMIT - LEAST - LEAST_WRITE_TIME).max(paused);
+        let [read, write] = [queued, for_write]
+            .map(|waited| now + REQUEST_LIMIT.saturating_sub(self.stalled.max(waited)));
+        Deadlines { read, write }
     }
 }
 
@@ -62,11 +91,11 @@ mod tests {
         for wait in waits {
             waiting.readable(true, now);
             waiting.read();
-            waiting.deadline(now);
+            waiting.deadlines(now);
             waiting.held(now);
             now += Duration::from_millis(*wait);
         }
-        (waiting.deadline(now) - start).as_millis()
+        (waiting.deadlines(now).read - start).as_millis()
     }
 
     #[test]

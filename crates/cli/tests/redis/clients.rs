@@ -4,16 +4,13 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::process::Command;
 
-use hotshard_cluster::Role;
-use redis::Commands;
+use hotshard_cluster::{Role, Signal};
+use redis::{Commands, Value};
 
-use crate::rig::{Rig, run};
-
-fn script(name: &str) -> String {
-    format!("{}/tests/redis/{name}", env!("CARGO_MANIFEST_DIR"))
-}
+use crate::rig::{Rig, run, script};
 
 #[test]
+#[ignore = "needs python3 with redis"]
 fn redis_py() {
     let rig = Rig::new();
     let arguments = [script("with_redis_py.py"), rig.port(0), rig.port(1)];
@@ -21,6 +18,7 @@ fn redis_py() {
 }
 
 #[test]
+#[ignore = "needs node with ioredis"]
 fn ioredis() {
     let rig = Rig::new();
     let arguments = [script("with_ioredis.cjs"), rig.port(0), rig.port(1)];
@@ -32,7 +30,8 @@ fn redis_rs() -> redis::RedisResult<()> {
     let rig = Rig::new();
     let mut writer = rig.redis(0);
     let resp3 = format!("redis://{}/?protocol=resp3", rig.address(1));
-    for mut reader in [rig.redis(1), redis::Client::open(resp3)?.get_connection()?] {
+    let readers = [rig.redis(1), redis::Client::open(resp3)?.get_connection()?];
+    for (id, mut reader) in readers.into_iter().enumerate() {
         let pairs: Vec<_> = (0..500).map(|n| (format!("key:{n}"), n)).collect();
         let () = writer.mset(&pairs)?;
         let found: Vec<Option<u32>> = reader.mget(&["key:7", "absent", "key:499"])?;
@@ -41,17 +40,75 @@ fn redis_rs() -> redis::RedisResult<()> {
         assert_eq!(keys, pairs.into_iter().map(|(key, _)| key).collect());
 
         let mut pipeline = redis::pipe();
-        pipeline.set("budget", 10).ignore().incr("budget", 5).cmd("HS.SPEND").arg("budget").arg(12);
+        pipeline
+            .set("budget", 10)
+            .ignore()
+            .incr("budget", 5)
+            .cmd("HS.SPEND")
+            .arg(("budget", 12, id));
         let replies: (i64, (bool, i64)) = pipeline.query(&mut writer)?;
         assert_eq!(replies, (15, (true, 3)));
-        // `atomic()` would overflow a subtraction inside redis-rs, as any error from MULTI does.
-        assert!(redis::pipe().cmd("MULTI").del("budget").cmd("EXEC").exec(&mut writer).is_err());
-        assert_eq!(reader.get::<_, i64>("budget")?, 3);
+        assert!(redis::pipe().atomic().del("budget").del("other").exec(&mut writer).is_err());
+        let mut capped = redis::pipe();
+        capped.atomic().incr("budget", 1).pexpire("budget", 100_000).get("budget");
+        assert_eq!(capped.query::<(i64, bool, i64)>(&mut reader)?, (4, true, 4));
     }
     Ok(())
 }
 
 #[test]
+fn redis_rs_gets_the_keys_that_are_not_late() -> redis::RedisResult<()> {
+    let rig = Rig::new();
+    let (mut client, keys) = (rig.redis(0), (0..100).collect::<Vec<_>>());
+    let () = client.mset(&keys.iter().map(|n| (n, n)).collect::<Vec<_>>())?;
+    rig.cluster.signal(Role::Node, 1, Signal::STOP).unwrap();
+    let answers: Vec<Value> = redis::cmd("HS.MGET").arg(100_000).arg(&keys).query(&mut client)?;
+    rig.cluster.signal(Role::Node, 1, Signal::CONT).unwrap();
+    let late = Value::Array(vec![Value::SimpleString("TRYAGAIN".into())]);
+    let own = |n: usize| Value::BulkString(n.to_string().into());
+    assert!(answers.iter().enumerate().all(|(n, answer)| *answer == late || *answer == own(n)));
+    assert!(answers.len() == 100 && answers.contains(&late), "{answers:?}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "needs python3 with valkey-glide-sync"]
+fn valkey_glide() {
+    let rig = Rig::new();
+    let other = rig.cluster.process(Role::Node, 1).pid.to_string();
+    let arguments = [script("with_glide.py"), rig.port(0), other];
+    assert_eq!(run(Command::new("python3").args(arguments)), "passed");
+}
+
+#[test]
+#[ignore = "needs python3 with feast[redis]"]
+fn feast() {
+    let rig = Rig::new();
+    let arguments = [script("with_feast.py"), rig.port(0), rig.port(1)];
+    let output = run(Command::new("python3").args(arguments).current_dir(&rig.folder));
+    assert!(output.ends_with("passed"), "{output}");
+}
+
+#[test]
+fn info_has_what_exporters_read() -> redis::RedisResult<()> {
+    let rig = Rig::new();
+    let mut client = rig.redis(0);
+    for (keys, sections) in [(3, "all"), (5, "keyspace")] {
+        let () = rig.redis(1).mset(&(0..keys).map(|n| (n, n)).collect::<Vec<_>>())?;
+        let info: redis::InfoDict = redis::cmd("INFO").arg(sections).query(&mut client)?;
+        assert_eq!(info.get("db0"), Some(format!("keys={keys},expires=0,avg_ttl=0")));
+    }
+    let info: redis::InfoDict = redis::cmd("INFO").query(&mut client)?;
+    assert!(info.contains_key(&"db0") && info.get::<u64>("used_memory") > Some(0));
+    assert_eq!(info.get("arch_bits"), Some(usize::BITS));
+    let (seconds, micros): (u64, u32) = redis::cmd("TIME").query(&mut client)?;
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    assert!(now.abs_diff(seconds) < 60 && micros < 1_000_000);
+    Ok(())
+}
+
+#[test]
+#[ignore = "needs redis-cli"]
 fn redis_cli() {
     let rig = Rig::new();
     let cli = |node, line: &str| {
@@ -74,6 +131,7 @@ fn redis_cli() {
 }
 
 #[test]
+#[ignore = "needs valkey-benchmark"]
 fn valkey_benchmark() {
     let rig = Rig::new();
     for depth in ["1", "16"] {
@@ -88,6 +146,7 @@ fn valkey_benchmark() {
 }
 
 #[test]
+#[ignore = "needs redis-cli"]
 fn tls_a_password_and_the_unix_socket() {
     let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let rig = Rig::with(|spec, folder| {

@@ -1,7 +1,7 @@
 //! The same commands go to a cluster and to a real Valkey, and must get the same bytes back.
 
 use std::collections::BTreeSet;
-use std::io::BufReader;
+use std::io::{BufRead, BufReader, Cursor};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -50,13 +50,29 @@ impl Drop for Valkey {
     }
 }
 
-fn agree(command: &Words, ours: &str, theirs: &str) -> bool {
+/// The replies in a list.
+fn elements(list: &[u8]) -> Vec<Vec<u8>> {
+    let mut raw = Raw(BufReader::new(Cursor::new(list.to_vec())));
+    raw.0.skip_until(b'\n').unwrap();
+    std::iter::from_fn(|| (!raw.0.fill_buf().unwrap().is_empty()).then(|| raw.bytes())).collect()
+}
+
+/// Compares the replies to the last of `commands`.
+fn agree(commands: &[Words], ours: &[u8], theirs: &[u8]) -> bool {
+    let (command, before) = commands.split_last().unwrap();
+    if command[0] == b"EXEC" && [ours, theirs].iter().all(|reply| reply.starts_with(b"*")) {
+        let queued = before.rsplit(|words| words[0] == b"MULTI").next().unwrap();
+        let [ours, theirs] = [ours, theirs].map(elements);
+        let mut pairs = queued.chunks(1).zip(ours.iter().zip(&theirs));
+        return ours.len() == theirs.len() && pairs.all(|(one, (a, b))| agree(one, a, b));
+    }
     let slack = match command[0].to_ascii_lowercase().as_slice() {
         b"ttl" => TTL_SLACK_SECONDS,
         b"pttl" => 1000 * TTL_SLACK_SECONDS,
         _ => 0,
     };
-    let number = |reply: &str| reply.strip_prefix(':')?.strip_suffix(r"\r\n")?.parse::<i64>().ok();
+    let number =
+        |reply| str::from_utf8(reply).ok()?.strip_prefix(':')?.trim_end().parse::<i64>().ok();
     match (number(ours), number(theirs)) {
         (Some(ours @ 1..), Some(theirs @ 1..)) => (ours - theirs).abs() <= slack,
         _ => ours == theirs,
@@ -64,32 +80,36 @@ fn agree(command: &Words, ours: &str, theirs: &str) -> bool {
 }
 
 #[test]
+#[ignore = "needs valkey-server"]
 fn random_commands_get_valkeys_replies() {
     let rig = Rig::new();
     let valkey = Valkey::start(&rig);
     let (mut nodes, mut theirs) = ([rig.raw(0), rig.raw(1)], valkey.raw());
     let mut history = Vec::new();
-    for seed in 0..1500 {
+    for seed in 0..2500 {
         let mut rng = Rng::with_seed(seed);
         let (ours, hello) = (&mut nodes[rng.usize(..2)], format!("HELLO {}\n", rng.u8(2..4)));
         ours.send(&hello).reply();
         theirs.send(&hello).reply();
         let depth = rng.choice([1, 3, 40]).unwrap();
-        let commands: Vec<_> = (0..depth).map(|_| random::command(&mut rng)).collect();
+        let commands: Vec<_> = (0..depth).flat_map(|_| random::commands(&mut rng)).collect();
         let bytes: Vec<_> = commands.iter().flat_map(|words| redis::pack_command(words)).collect();
         ours.send(&bytes);
         theirs.send(&bytes);
-        for command in commands {
-            let (got, expected) = (ours.reply(), theirs.reply());
+        for (index, command) in commands.iter().enumerate() {
+            let (got, expected) = (ours.bytes(), theirs.bytes());
+            let agrees = agree(&commands[..=index], &got, &expected);
+            let [got, expected] = [&got, &expected].map(|reply| reply.escape_ascii());
             let words = command.iter().map(|word| format!("\"{}\" ", word.escape_ascii()));
             history.push(format!("{} => {expected}", words.collect::<String>()));
             let recent = || history[history.len().saturating_sub(40)..].join("\n");
-            assert!(agree(&command, &got, &expected), "seed {seed}:\n{}\nbut got {got}", recent());
+            assert!(agrees, "seed {seed}:\n{}\nbut got {got}", recent());
         }
     }
 }
 
 #[test]
+#[ignore = "needs valkey-server"]
 fn connection_commands_and_inline_quoting_get_valkeys_replies() {
     let rig = Rig::new();
     let valkey = Valkey::start(&rig);
@@ -112,6 +132,7 @@ fn unfinished_scan(reply: &str) -> Option<u64> {
 }
 
 #[test]
+#[ignore = "needs valkey-server"]
 fn scans_match_the_keys_that_valkey_matches() {
     let rig = Rig::new();
     let valkey = Valkey::start(&rig);

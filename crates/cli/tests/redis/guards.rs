@@ -57,7 +57,7 @@ fn pipelined_spends_from_two_nodes_never_overdraw() {
     let () = rig.redis(0).set("budget", 10_000).unwrap();
     let spend = |node| {
         let mut pipeline = redis::pipe();
-        (0..3000).for_each(|_| _ = pipeline.cmd("HS.SPEND").arg("budget").arg(3));
+        (0..3000).for_each(|n| _ = pipeline.cmd("HS.SPEND").arg(("budget", 3, 2 * n + node)));
         pipeline.query::<Vec<(bool, i64)>>(&mut rig.redis(node)).unwrap()
     };
     let replies = thread::scope(|scope| {
@@ -82,7 +82,7 @@ fn with_the_pool_out_of_reach_requests_end_with_honest_errors() -> RedisResult<(
     let [read, many, one] = [(); 3].map(|()| raw.reply());
     signal(Signal::CONT);
     // The owner may have the value in its own memory.
-    assert!(read.starts_with(r"*1\r\n-TRYAGAIN") || read == r"*1\r\n$1\r\n1\r\n", "{read}");
+    assert!(read == r"*1\r\n*1\r\n+TRYAGAIN\r\n" || read == r"*1\r\n$1\r\n1\r\n", "{read}");
     for reply in [many, one] {
         assert!(["-UNKNOWN", "-TRYAGAIN"].iter().any(|code| reply.starts_with(code)), "{reply}");
     }

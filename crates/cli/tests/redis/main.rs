@@ -1,7 +1,7 @@
 //! The Redis port of real clusters: unmodified clients, a comparison with Valkey, and guards.
 //!
-//! These need `valkey-server`, `valkey-benchmark`, `redis-cli`, `python3` with `redis`, and `node`
-//! with `ioredis` on `NODE_PATH`. `.ci/run` installs them.
+//! The tests that need other programs are ignored, and each says which. `.ci/run` installs those, and
+//! runs these tests with `--include-ignored`.
 
 mod access;
 mod clients;

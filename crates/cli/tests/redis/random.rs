@@ -35,6 +35,23 @@ const FORMS: &[&str] = &[
     "PTTL key",
     "PERSIST key",
     "TYPE key",
+    "GETEX key getex-option*",
+    "DELIFEQ key value",
+    "INCRBYFLOAT key fraction",
+    "HSET key field value field-pair*",
+    "HSET key field number",
+    "HMSET key field value",
+    "HSETNX key field value",
+    "HINCRBY key field number",
+    "HDEL key field field*",
+    "HGET key field",
+    "HMGET key field field*",
+    "HGETALL key",
+    "HKEYS key",
+    "HVALS key",
+    "HLEN key",
+    "HEXISTS key field",
+    "HSTRLEN key field",
     "PING value*",
     "ECHO value",
     "NOSUCH value*",
@@ -42,17 +59,34 @@ const FORMS: &[&str] = &[
 
 const KEYS: [&[u8]; 6] = [b"a", b"b", b"c", b"", b"two words", b"\xff\0\r\n"];
 const VALUES: [&[u8]; 5] = [b"", b"x", b"y", b"1", b"line\r\nbreak"];
+const FIELDS: [&[u8]; 4] = [b"f", b"7", b"", b"\xfe\r\n"];
+const FRACTIONS: &str = "0.1 -2.5 3 1e3 .5 inf nan x 1e5000";
 const NUMBERS: &str = "0 1 1 -1 7 -40 1000 9223372036854775807 -9223372036854775808 \
                        9223372036854775808 +1 01 -0 1.5 x";
 const BAD_TIMES: &str = "0 -1 -5000 x 1.5 -9223372036854775807 9223372036854775808";
 
-pub fn command(rng: &mut Rng) -> Words {
+/// One command, or now and then a transaction on one key.
+pub fn commands(rng: &mut Rng) -> Vec<Words> {
+    if rng.u8(..10) > 0 {
+        return vec![command(rng, &KEYS)];
+    }
+    let key = [rng.choice(KEYS).unwrap()];
+    let mut all = vec![vec![b"MULTI".into()]];
+    while all.len() < 8 && rng.u8(..6) > 0 {
+        // A surplus word could be another key.
+        all.extend(Some(command(rng, &key)).filter(|words| words.last().unwrap() != b"extra"));
+    }
+    all.push(vec![if rng.u8(..10) == 0 { b"DISCARD".into() } else { b"EXEC".into() }]);
+    all
+}
+
+fn command(rng: &mut Rng, keys: &[&[u8]]) -> Words {
     let mut form = rng.choice(FORMS).unwrap().split(' ');
     let name = form.next().unwrap();
     let mut words = vec![if rng.bool() { name.into() } else { name.to_lowercase().into() }];
     for kind in form {
         let times = if kind.ends_with('*') { rng.usize(..4) } else { 1 };
-        (0..times).for_each(|_| argument(kind.trim_end_matches('*'), rng, &mut words));
+        (0..times).for_each(|_| argument(kind.trim_end_matches('*'), keys, rng, &mut words));
     }
     match rng.u8(..40) {
         0 if words.len() > 1 => drop(words.pop()),
@@ -62,23 +96,30 @@ pub fn command(rng: &mut Rng) -> Words {
     words
 }
 
-fn argument(kind: &str, rng: &mut Rng, words: &mut Words) {
+fn argument(kind: &str, keys: &[&[u8]], rng: &mut Rng, words: &mut Words) {
     let mut one_of =
         |text: &str| rng.choice(text.split(' ').collect::<Vec<_>>()).unwrap().to_owned();
     let word = match kind {
-        "key" => rng.choice(KEYS).unwrap().into(),
+        "key" => rng.choice(keys).unwrap().to_vec(),
+        "field" => rng.choice(FIELDS).unwrap().into(),
+        "fraction" => one_of(FRACTIONS).into(),
         "value" => rng.choice(VALUES).unwrap().into(),
         "number" => one_of(NUMBERS).into(),
         "guard" => one_of("NX XX GT LT gt lt").into(),
-        "pair" => return ["key", "value"].iter().for_each(|kind| argument(kind, rng, words)),
-        "set-option" => {
-            let option = one_of(
-                "NX XX GET get KEEPTTL IFEQ:value IFEQ:number EX:seconds px:millis \
-                 EXAT:at-seconds PXAT:at-millis",
-            );
+        "pair" | "field-pair" => {
+            argument(if kind == "pair" { "key" } else { "field" }, keys, rng, words);
+            return argument("value", keys, rng, words);
+        }
+        "set-option" | "getex-option" => {
+            let own = match kind {
+                "set-option" => "NX XX GET get KEEPTTL IFEQ:value IFEQ:number",
+                _ => "PERSIST persist",
+            };
+            let option =
+                one_of(&format!("{own} EX:seconds px:millis EXAT:at-seconds PXAT:at-millis"));
             let mut parts = option.split(':');
             words.extend(parts.next().map(Vec::from));
-            return parts.for_each(|kind| argument(kind, rng, words));
+            return parts.for_each(|kind| argument(kind, keys, rng, words));
         }
         unit => time(unit, rng).into(),
     };

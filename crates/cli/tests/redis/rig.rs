@@ -77,6 +77,10 @@ impl<S: Read + Write> Raw<S> {
 
     /// The next reply, with all but printable ASCII escaped.
     pub fn reply(&mut self) -> String {
+        self.bytes().escape_ascii().to_string()
+    }
+
+    pub fn bytes(&mut self) -> Vec<u8> {
         let mut bytes = Vec::new();
         let mut due = 1;
         while due > 0 {
@@ -93,8 +97,13 @@ impl<S: Read + Write> Raw<S> {
             }
             due -= 1;
         }
-        bytes.escape_ascii().to_string()
+        bytes
     }
+}
+
+/// The path of a program beside these tests.
+pub fn script(name: &str) -> String {
+    format!("{}/tests/redis/{name}", env!("CARGO_MANIFEST_DIR"))
 }
 
 /// Runs a program that must succeed and complain of nothing, and returns what it printed.

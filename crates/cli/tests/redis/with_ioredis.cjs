@@ -16,12 +16,14 @@ async function check(writer, reader) {
 
   const counts = await Promise.all(Array.from({ length: 1000 }, () => writer.incr("budget")));
   assert.deepEqual(counts, Array.from({ length: 1000 }, (_, index) => index + 1));
-  assert.deepEqual(await reader.call("HS.SPEND", "budget", 400), [1, 600]);
+  assert.deepEqual(await reader.call("HS.SPEND", "budget", 400, "auction-1"), [1, 600]);
   assert.deepEqual(await writer.call("HS.MGET", 1500000, "budget", "absent"), ["600", null]);
 
   const replies = await writer.pipeline().set("a", 1).incr("a").exec();
   assert.deepEqual(replies, [[null, "OK"], [null, 2]]);
-  await assert.rejects(writer.multi().set("a", 9).exec(), /EXECABORT/);
+  await assert.rejects(writer.multi().set("a", 9).set("b", 9).exec(), /EXECABORT.*one key/);
+  const capped = await writer.multi().incr("cap").pexpire("cap", 100000).getdel("cap").exec();
+  assert.deepEqual(capped, [[null, 1], [null, 1], [null, "1"]]);
   assert.equal(await reader.get("a"), "2");
 
   /** @type {string[][]} */

@@ -2,6 +2,7 @@
 
 import sys
 import time
+import uuid
 from typing import Any
 
 import redis
@@ -33,11 +34,21 @@ def expiry(writer: Any, reader: Any) -> None:
 
 def budgets(writer: Any, reader: Any) -> None:
     assert writer.incrby("budget", 100) == 100
-    assert reader.execute_command("HS.SPEND", "budget", 70) == [1, 30]
-    assert writer.execute_command("HS.SPEND", "budget", 70) == [0, 30]
+    first, second = uuid.uuid4().bytes, uuid.uuid4().bytes
+    assert reader.execute_command("HS.SPEND", "budget", 70, first) == [1, 30]
+    assert writer.execute_command("HS.SPEND", "budget", 70, second) == [0, 30]
     found = reader.execute_command("HS.MGET", 1_500_000, "budget", "absent")
     assert found == [b"30", None]
     assert writer.unlink("budget") == 1
+
+
+def profiles(writer: Any, reader: Any) -> None:
+    assert writer.hset("user", mapping={"age": 30, "city": "Oslo"}) == 2
+    transaction = reader.pipeline().hincrby("user", "age").expire("user", 1000)
+    assert transaction.execute() == [31, True]
+    assert writer.hgetall("user") == {b"age": b"31", b"city": b"Oslo"}
+    assert list(reader.scan_iter(_type="hash")) == [b"user"]
+    assert writer.hdel("user", "age", "city") == 2
 
 
 def pipelines(writer: Any, reader: Any) -> None:
@@ -51,7 +62,7 @@ def pipelines(writer: Any, reader: Any) -> None:
     assert reader.delete(*keys) == len(keys)
 
     try:
-        writer.pipeline().set("in a transaction", 1).execute()
+        writer.pipeline().set("in a transaction", 1).set("another", 1).execute()
     except redis.ResponseError as error:
         assert "transaction=False" in str(error), error
     else:
@@ -74,7 +85,7 @@ def main() -> None:
             redis.Redis(host="127.0.0.1", port=int(port), **options)
             for port in sys.argv[1:]
         )
-        for check in [values, expiry, budgets, pipelines, server]:
+        for check in [values, expiry, budgets, profiles, pipelines, server]:
             check(writer, reader)
     print("passed")
 

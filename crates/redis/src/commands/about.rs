@@ -1,13 +1,17 @@
 //! The commands with which clients learn what kind of server this is.
 
 use std::fmt::Write;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
+
+use hotshard_client::Job;
 
 use super::table::{self, Access, COMMANDS, Command};
 use super::{Context, Handled, bad_subcommand, help, is, lowercase};
 use crate::config::Password;
 use crate::glob;
+use crate::replies::{Shape, with_keys};
 use crate::resp::{Encoder, Words};
+use crate::stats::Stats;
 
 /// The release of Redis whose behaviour clients should expect. Valkey reports the same.
 pub const REDIS_VERSION: &str = "7.2.4";
@@ -17,6 +21,27 @@ const CONFIG_SUBCOMMANDS: &[&str] = &["get", "help"];
 /// The settings that tools ask for, and that have a true answer here.
 const SETTINGS: [(&str, &str); 4] =
     [("save", ""), ("appendonly", "no"), ("databases", "1"), ("maxmemory-policy", "noeviction")];
+
+/// Many clients send a plain `INFO` whenever they connect, and a count asks every shard. So that form
+/// counts the keys at most this often, and waits at most this long before it gives the last count.
+const RECOUNT: Duration = Duration::from_secs(1);
+const COUNT_WAIT: Duration = Duration::from_millis(250);
+
+/// What a command can learn of the server.
+pub struct Server<'a> {
+    pub facts: &'a Facts,
+    pub stats: &'a mut Stats,
+    pub census: &'a mut Census,
+    /// The bytes that the node holds.
+    pub memory: &'a dyn Fn() -> u64,
+}
+
+/// The latest count of the cluster's keys.
+#[derive(Default)]
+pub struct Census {
+    pub keys: u64,
+    asked_at: Option<Instant>,
+}
 
 /// What is true of the server for as long as it runs.
 pub struct Facts {
@@ -29,6 +54,7 @@ pub struct Facts {
 /// `INFO [section...]`
 pub fn info(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     let asked = |name: &str| words.from(1).iter().any(|word| is(word, name));
+    let by_name = ["keyspace", "all", "everything"].into_iter().any(asked);
     let all = words.len() == 1 || ["all", "default", "everything"].into_iter().any(asked);
     let chosen = sections(context).into_iter().filter(|(name, _)| all || asked(name));
     let texts = chosen.map(|(name, fields)| {
@@ -38,23 +64,53 @@ pub fn info(context: &mut Context<'_>, words: Words<'_>) -> Handled {
         })
     });
     let text = texts.collect::<Vec<_>>().join("\r\n");
-    context.answer(|out| out.text(&text))
+    if !all && !by_name {
+        return context.answer(|out| out.text(&text));
+    }
+    let Context { server: Server { census, .. }, now, deadlines, .. } = context;
+    let keys = census.keys;
+    if !by_name && census.asked_at.is_some_and(|at| *now - at < RECOUNT) {
+        return context.answer(|out| out.text(&with_keys(&text, keys)));
+    }
+    census.asked_at = Some(*now);
+    let deadline = if by_name { deadlines.read } else { deadlines.read.min(*now + COUNT_WAIT) };
+    context.schedule.scan_or_count(Job::Count, deadline);
+    context.expect(Shape::Info(text, keys), 1);
+    Ok(())
 }
 
-fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)>); 6] {
-    let (facts, stats) = (context.facts, &*context.stats);
+/// `TIME`
+pub fn time(context: &mut Context<'_>, _: Words<'_>) -> Handled {
+    let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    context.answer(|out| {
+        out.array(2);
+        out.bulk(since_1970.as_secs().to_string());
+        out.bulk(since_1970.subsec_micros().to_string());
+    })
+}
+
+fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)>); 8] {
+    let (facts, stats) = (context.server.facts, &*context.server.stats);
+    let memory = (context.server.memory)() + stats.buffered_bytes;
     let server = vec![
         ("redis_version", REDIS_VERSION.into()),
         ("server_name", "hotshard".into()),
         ("hotshard_version", env!("CARGO_PKG_VERSION").into()),
         ("redis_mode", "standalone".into()),
+        ("arch_bits", usize::BITS.to_string()),
         ("process_id", std::process::id().to_string()),
         ("tcp_port", facts.port.to_string()),
         ("uptime_in_seconds", facts.started.elapsed().as_secs().to_string()),
     ];
     let clients = vec![
         ("connected_clients", stats.clients.to_string()),
+        ("blocked_clients", "0".into()),
         ("maxclients", facts.max_clients.to_string()),
+    ];
+    let memory = vec![
+        ("used_memory", memory.to_string()),
+        ("mem_clients_normal", stats.buffered_bytes.to_string()),
+        ("maxmemory_policy", "noeviction".into()),
     ];
     let counts = vec![
         ("total_connections_received", stats.accepted.to_string()),
@@ -69,10 +125,13 @@ fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)
     [
         ("Server", server),
         ("Clients", clients),
+        ("Memory", memory),
         ("Persistence", vec![("loading", "0".into())]),
         ("Stats", counts),
-        ("Replication", vec![("role", "master".into())]),
+        ("Replication", vec![("role", "master".into()), ("connected_slaves", "0".into())]),
         ("Cluster", vec![("cluster_enabled", "0".into())]),
+        // The count is added when it is known.
+        ("Keyspace", Vec::new()),
     ]
 }
 

@@ -1,23 +1,26 @@
 //! What each command means: its arguments are checked, and it is answered or turned into jobs.
 
 mod about;
+mod hashes;
 mod reads;
 mod session;
 mod table;
+mod transaction;
 mod writes;
 
 use std::borrow::Cow;
 use std::time::Instant;
 
-use hotshard_client::{Error, MAX_KEY, MAX_KEYS, UnixMillis};
+use hotshard_client::{Error, MAX_ID, MAX_KEY, MAX_KEYS, UnixMillis, Write};
 
-pub use self::about::Facts;
+pub use self::about::{Census, Facts, Server};
 pub use self::session::Session;
 use self::table::{Access, Command};
-use crate::replies::{Replies, Shape, error_text};
+use self::transaction::Transaction;
+use crate::replies::{Replies, Reply, Shape, View, error_text};
 use crate::resp::{self, Encoder, Words};
-use crate::schedule::{Schedule, Spares};
-use crate::stats::Stats;
+use crate::schedule::{Due, Schedule, Spares};
+use crate::waiting::Deadlines;
 
 /// How much of a client's word an error repeats.
 const QUOTED_BYTES: usize = 128;
@@ -55,26 +58,34 @@ pub struct Context<'a> {
     pub schedule: &'a mut Schedule,
     pub replies: &'a mut Replies,
     pub spares: &'a mut Spares,
-    pub stats: &'a mut Stats,
-    pub facts: &'a Facts,
+    pub server: Server<'a>,
     pub wall: UnixMillis,
     pub now: Instant,
-    /// When its jobs must end.
-    pub deadline: Instant,
+    pub deadlines: Deadlines,
 }
 
 impl Context<'_> {
     /// Takes one command, which will get exactly one reply.
     pub fn run(&mut self, words: Words<'_>) {
-        self.stats.commands += 1;
-        if let Err(refusal) = self.admit(words).and_then(|command| (command.run)(self, words)) {
-            self.refuse(refusal);
+        self.server.stats.commands += 1;
+        match self.admit(words) {
+            Ok(command) if self.session.transaction.is_some() => self.queue(command, words),
+            Ok(command) => self.handle(command, words),
+            Err(refusal) => self.refuse(refusal),
         }
     }
 
-    /// Answers the next command with an error.
+    /// Answers the next command with an error, which also dooms any transaction that it is in.
     pub fn refuse(&mut self, refusal: impl Into<Refusal>) {
+        self.session.transaction.iter_mut().for_each(Transaction::doom);
         self.reply(|out| out.error(&refusal.into().0));
+    }
+
+    #[inline]
+    fn handle(&mut self, command: &Command, words: Words<'_>) {
+        if let Err(refusal) = (command.run)(self, words) {
+            self.reply(|out| out.error(&refusal.0));
+        }
     }
 
     fn admit(&mut self, words: Words<'_>) -> Result<&'static Command, Refusal> {
@@ -84,13 +95,18 @@ impl Context<'_> {
             return Err(unknown_command(words));
         };
         if !command.takes(words.len()) {
+            if command.name == "exec" {
+                self.session.transaction = None;
+                return Err(
+                    "EXECABORT Transaction discarded because of: wrong number of arguments \
+                            for 'exec' command"
+                        .into(),
+                );
+            }
             return Err(wrong_arity(command.name));
         }
         if self.session.stranger && command.access != Access::Anyone {
             return Err("NOAUTH Authentication required.".into());
-        }
-        if self.session.in_multi && !matches!(command.name, "exec" | "discard" | "quit" | "reset") {
-            return Err("ERR not run, because it follows MULTI; send DISCARD to go on".into());
         }
         let mut keys = command.keys(words);
         if keys.len() > MAX_KEYS {
@@ -119,8 +135,51 @@ impl Context<'_> {
         self.answer(|out| out.status("OK"))
     }
 
+    /// Adds the reply, which takes the results of the last `results` lookups or writes.
+    #[inline]
     fn expect(&mut self, shape: Shape, results: usize) {
-        self.replies.expect(shape, results, self.session.protocol);
+        let reply = Reply { shape, protocol: self.session.protocol, results };
+        match self.recording() {
+            Some(transaction) => transaction.add_reply(reply),
+            None => self.replies.expect(reply),
+        }
+    }
+
+    #[inline]
+    fn add_write(&mut self, key: &[u8], write: Write) {
+        match self.recording() {
+            Some(transaction) => transaction.add_step(write),
+            None => self.schedule.write(key, write, self.deadlines.write),
+        }
+    }
+
+    /// Adds the one write of a command whose first argument is its key, and its reply.
+    fn write(&mut self, words: Words<'_>, write: Write, shape: Shape) -> Handled {
+        self.add_write(&words[1], write);
+        self.expect(shape, 1);
+        Ok(())
+    }
+
+    /// Adds the lookups of a command, and its reply.
+    #[inline]
+    fn read(&mut self, keys: Words<'_>, view: View) -> Handled {
+        self.read_by(keys, view, Due { at: self.deadlines.read, firm: false })
+    }
+
+    #[inline]
+    fn read_by(&mut self, keys: Words<'_>, view: View, due: Due) -> Handled {
+        match self.recording() {
+            Some(transaction) => keys.iter().for_each(|_| transaction.add_step(view.step())),
+            None => keys.iter().for_each(|key| self.schedule.look_up(key, due, self.spares)),
+        }
+        self.expect(Shape::Read(view), keys.len());
+        Ok(())
+    }
+
+    /// The transaction that takes the jobs and the reply of the present command, if there is one.
+    #[inline]
+    fn recording(&mut self) -> Option<&mut Transaction> {
+        self.session.transaction.as_mut().filter(|transaction| transaction.is_recording)
     }
 }
 
@@ -144,7 +203,16 @@ fn lowercase(word: &[u8]) -> String {
 }
 
 fn wrong_arity(name: &str) -> Refusal {
-    format!("ERR wrong number of arguments for '{name}' command").into()
+    let form = match name {
+        "hs.spend" => "HS.SPEND key amount id",
+        "hs.incrby" => "HS.INCRBY key amount id [PX milliseconds]",
+        _ => return format!("ERR wrong number of arguments for '{name}' command").into(),
+    };
+    format!(
+        "ERR wrong number of arguments for '{name}' command: send {form}. The id, such as the \
+         auction's, is up to {MAX_ID} bytes, and makes the command safe to repeat"
+    )
+    .into()
 }
 
 fn unknown_command(words: Words<'_>) -> Refusal {

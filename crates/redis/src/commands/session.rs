@@ -1,6 +1,7 @@
 //! A connection's own state, and the commands that change it.
 
 use super::about::REDIS_VERSION;
+use super::transaction::Transaction;
 use super::{
     Context, Facts, Handled, Refusal, SYNTAX, bad_subcommand, help, integer, is, lowercase, quoted,
     wrong_arity,
@@ -20,8 +21,8 @@ pub struct Session {
     pub stranger: bool,
     /// Whether the connection takes no more commands.
     pub ending: bool,
-    /// Whether it has sent `MULTI`, so that its commands are refused.
-    pub(super) in_multi: bool,
+    /// What it has sent since `MULTI`.
+    pub(super) transaction: Option<Transaction>,
     id: u32,
     name: String,
     library: String,
@@ -31,6 +32,11 @@ pub struct Session {
 impl Session {
     pub fn new(id: u32, facts: &Facts) -> Self {
         Self { id, stranger: facts.password.is_some(), ..Self::default() }
+    }
+
+    /// The bytes of the commands that wait for `EXEC`.
+    pub fn queued_bytes(&self) -> usize {
+        self.transaction.as_ref().map_or(0, Transaction::bytes)
     }
 }
 
@@ -51,7 +57,7 @@ pub fn echo(context: &mut Context<'_>, words: Words<'_>) -> Handled {
 /// `AUTH [user] password`
 pub fn auth(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     match words.len() {
-        2 if context.facts.password.is_none() => {
+        2 if context.server.facts.password.is_none() => {
             return Err("ERR AUTH <password> called without any password configured for the \
                         default user. Are you sure your configuration is correct?"
                 .into());
@@ -64,9 +70,10 @@ pub fn auth(context: &mut Context<'_>, words: Words<'_>) -> Handled {
 }
 
 fn log_in(context: &mut Context<'_>, user: &[u8], guess: &[u8]) -> Handled {
-    let known = context.facts.password.as_ref().is_none_or(|password| password.matches(guess));
+    let known =
+        context.server.facts.password.as_ref().is_none_or(|password| password.matches(guess));
     if !known || user != b"default" {
-        context.stats.failed_logins += 1;
+        context.server.stats.failed_logins += 1;
         return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
     }
     context.session.stranger = false;
@@ -146,7 +153,7 @@ pub fn quit(context: &mut Context<'_>, _: Words<'_>) -> Handled {
 
 /// `RESET`
 pub fn reset(context: &mut Context<'_>, _: Words<'_>) -> Handled {
-    *context.session = Session::new(context.session.id, context.facts);
+    *context.session = Session::new(context.session.id, context.server.facts);
     context.answer(|out| out.status("RESET"))
 }
 
@@ -194,34 +201,6 @@ pub fn client(context: &mut Context<'_>, words: Words<'_>) -> Handled {
         ("no-evict" | "no-touch", 3) if is(&words[2], "on") || is(&words[2], "off") => {}
         ("no-evict" | "no-touch", 3) => return Err(SYNTAX),
         _ => return Err(bad_subcommand(words, CLIENT_SUBCOMMANDS)),
-    }
-    context.ok()
-}
-
-/// `MULTI`. Clients send a transaction's commands without waiting for this reply, so those are
-/// refused too.
-pub fn multi(context: &mut Context<'_>, _: Words<'_>) -> Handled {
-    context.session.in_multi = true;
-    Err("ERR MULTI is not supported, because keys are atomic only one by one. Use SET with IFEQ, \
-         INCRBY or HS.SPEND, or a pipeline without a transaction (in redis-py, \
-         pipeline(transaction=False)). Commands are refused until EXEC or DISCARD"
-        .into())
-}
-
-/// `EXEC`
-pub fn exec(context: &mut Context<'_>, _: Words<'_>) -> Handled {
-    if !std::mem::take(&mut context.session.in_multi) {
-        return Err("ERR EXEC without MULTI".into());
-    }
-    Err("EXECABORT Transaction discarded because MULTI is not supported; none of it was run. Use \
-         SET with IFEQ, INCRBY or HS.SPEND, or a pipeline without a transaction"
-        .into())
-}
-
-/// `DISCARD`
-pub fn discard(context: &mut Context<'_>, _: Words<'_>) -> Handled {
-    if !std::mem::take(&mut context.session.in_multi) {
-        return Err("ERR DISCARD without MULTI".into());
     }
     context.ok()
 }

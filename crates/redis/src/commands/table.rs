@@ -1,8 +1,8 @@
 //! Every command, with what dispatch and `COMMAND` need to know of it.
 
 use super::writes::Time;
-use super::{Context, Handled, about, is, reads, session, writes};
-use crate::replies::Shape;
+use super::{Context, Handled, about, hashes, is, reads, session, transaction, writes};
+use crate::replies::{HashView, Shape, View};
 use crate::resp::Words;
 
 type Handler = fn(&mut Context<'_>, Words<'_>) -> Handled;
@@ -47,22 +47,38 @@ const fn row(name: &'static str, arity: i8, access: Access, keys: Keys, run: Han
 /// The commands, those of an auction first.
 pub static COMMANDS: &[Command] = {
     use Access::{Anyone, Connection, Read, Write};
-    use reads::look_up;
     &[
-        row("get", 2, Read, ONE, |c, w| look_up(c, w.from(1), Shape::Value)),
-        row("mget", -2, Read, ALL, |c, w| look_up(c, w.from(1), Shape::Values)),
+        row("get", 2, Read, ONE, |c, w| c.read(w.from(1), View::Value)),
+        row("mget", -2, Read, ALL, |c, w| c.read(w.from(1), View::Values)),
+        row("hmget", -3, Read, ONE, hashes::get_many),
+        row("hget", 3, Read, ONE, |c, w| hashes::read(c, w, HashView::Field(w[2].into()))),
+        row("hgetall", 2, Read, ONE, |c, w| hashes::read(c, w, HashView::All)),
         row("set", -3, Write, ONE, writes::set),
         row("incrby", 3, Write, ONE, writes::increment_by),
         row("hs.mget", -3, Read, AFTER_ONE, reads::get_within),
-        row("hs.spend", 3, Write, ONE, writes::spend),
+        row("hs.spend", 4, Write, ONE, writes::spend),
+        row("hs.incrby", -4, Write, ONE, writes::increment_once),
         row("incr", 2, Write, ONE, |c, w| writes::increment(c, w, 1)),
         row("decr", 2, Write, ONE, |c, w| writes::increment(c, w, -1)),
         row("decrby", 3, Write, ONE, writes::decrement_by),
+        row("incrbyfloat", 3, Write, ONE, writes::increment_float),
+        row("hset", -4, Write, ONE, |c, w| hashes::set(c, w, Shape::Number)),
+        row("hmset", -4, Write, ONE, |c, w| hashes::set(c, w, Shape::Ok)),
+        row("hsetnx", 4, Write, ONE, hashes::set_if_absent),
+        row("hincrby", 4, Write, ONE, hashes::increment),
+        row("hdel", -3, Write, ONE, hashes::delete),
+        row("hkeys", 2, Read, ONE, |c, w| hashes::read(c, w, HashView::Names)),
+        row("hvals", 2, Read, ONE, |c, w| hashes::read(c, w, HashView::Values)),
+        row("hlen", 2, Read, ONE, |c, w| hashes::read(c, w, HashView::Count)),
+        row("hexists", 3, Read, ONE, |c, w| hashes::read(c, w, HashView::HasField(w[2].into()))),
+        row("hstrlen", 3, Read, ONE, |c, w| hashes::read(c, w, HashView::FieldLength(w[2].into()))),
         row("setnx", 3, Write, ONE, writes::set_if_absent),
         row("setex", 4, Write, ONE, |c, w| writes::set_expiring(c, w, Time::SECONDS)),
         row("psetex", 4, Write, ONE, |c, w| writes::set_expiring(c, w, Time::MILLIS)),
         row("mset", -3, Write, PAIRS, writes::set_many),
         row("getdel", 2, Write, ONE, writes::take),
+        row("getex", -2, Write, ONE, writes::get_and_expire),
+        row("delifeq", 3, Write, ONE, writes::delete_if_equal),
         row("del", -2, Write, ALL, writes::delete),
         row("unlink", -2, Write, ALL, writes::delete),
         row("expire", -3, Write, ONE, |c, w| writes::expire(c, w, Time::SECONDS)),
@@ -70,24 +86,25 @@ pub static COMMANDS: &[Command] = {
         row("expireat", -3, Write, ONE, |c, w| writes::expire(c, w, Time::AT_SECONDS)),
         row("pexpireat", -3, Write, ONE, |c, w| writes::expire(c, w, Time::AT_MILLIS)),
         row("persist", 2, Write, ONE, writes::persist),
-        row("exists", -2, Read, ALL, |c, w| look_up(c, w.from(1), Shape::Existing)),
-        row("strlen", 2, Read, ONE, |c, w| look_up(c, w.from(1), Shape::Length)),
-        row("type", 2, Read, ONE, |c, w| look_up(c, w.from(1), Shape::Type)),
-        row("ttl", 2, Read, ONE, |c, w| look_up(c, w.from(1), Shape::TimeToLive(1000))),
-        row("pttl", 2, Read, ONE, |c, w| look_up(c, w.from(1), Shape::TimeToLive(1))),
+        row("exists", -2, Read, ALL, |c, w| c.read(w.from(1), View::Existing)),
+        row("strlen", 2, Read, ONE, |c, w| c.read(w.from(1), View::Length)),
+        row("type", 2, Read, ONE, |c, w| c.read(w.from(1), View::Type)),
+        row("ttl", 2, Read, ONE, |c, w| c.read(w.from(1), View::TimeToLive(1000))),
+        row("pttl", 2, Read, ONE, |c, w| c.read(w.from(1), View::TimeToLive(1))),
         row("scan", -2, Read, NONE, reads::scan),
         row("dbsize", 1, Read, NONE, reads::size),
         row("ping", -1, Connection, NONE, session::ping),
         row("echo", 2, Connection, NONE, session::echo),
+        row("time", 1, Connection, NONE, about::time),
         row("hello", -1, Anyone, NONE, session::hello),
         row("auth", -2, Anyone, NONE, session::auth),
         row("quit", -1, Anyone, NONE, session::quit),
         row("reset", 1, Anyone, NONE, session::reset),
         row("select", 2, Connection, NONE, session::select),
         row("client", -2, Connection, NONE, session::client),
-        row("multi", 1, Connection, NONE, session::multi),
-        row("exec", 1, Connection, NONE, session::exec),
-        row("discard", 1, Connection, NONE, session::discard),
+        row("multi", 1, Connection, NONE, transaction::multi),
+        row("exec", 1, Connection, NONE, transaction::exec),
+        row("discard", 1, Connection, NONE, transaction::discard),
         row("command", -1, Connection, NONE, about::command),
         row("config", -2, Connection, NONE, about::config),
         row("info", -1, Connection, NONE, about::info),

@@ -1,11 +1,11 @@
 //! The commands that write.
 
-use hotshard_client::{Condition, Expiry, ExpiryGuard, UnixMillis, Write};
+use hotshard_client::{Condition, Expiry, ExpiryGuard, UnixMillis, Write, WriteId};
 
-use super::{Context, Handled, Refusal, SYNTAX, integer, lowercase, quoted, wrong_arity};
-use crate::merge::put;
-use crate::replies::Shape;
+use super::{Context, Handled, Refusal, SYNTAX, integer, is, lowercase, quoted, wrong_arity};
+use crate::replies::{Shape, View};
 use crate::resp::Words;
+use crate::schedule::put;
 
 /// An expiry that has passed by every clock. Zero would mean none.
 const LONG_AGO: Expiry = Expiry::At(UnixMillis(1));
@@ -22,6 +22,22 @@ impl Time {
     pub const MILLIS: Self = Self { unit_millis: 1, since_1970: false };
     pub const AT_SECONDS: Self = Self { unit_millis: 1000, since_1970: true };
     pub const AT_MILLIS: Self = Self { unit_millis: 1, since_1970: true };
+
+    /// Takes in the option `name` and its time. An option may be repeated, but not joined by another.
+    fn choose<'a>(
+        chosen: &mut Option<(Self, &'a [u8])>,
+        name: &str,
+        word: Option<&'a [u8]>,
+    ) -> Option<()> {
+        let time = match name {
+            "ex" => Self::SECONDS,
+            "px" => Self::MILLIS,
+            "exat" => Self::AT_SECONDS,
+            "pxat" => Self::AT_MILLIS,
+            _ => return None,
+        };
+        chosen.replace((time, word?)).is_none_or(|(earlier, _)| earlier == time).then_some(())
+    }
 
     /// The expiry that `number` stands for, unless it is past the range of an `i64`.
     fn expiry(self, number: i64, wall: UnixMillis) -> Option<Expiry> {
@@ -43,13 +59,6 @@ impl Time {
 
 fn invalid_time(command: &[u8]) -> Refusal {
     format!("ERR invalid expire time in '{}' command", lowercase(command)).into()
-}
-
-/// Adds the one write of a command whose first argument is its key.
-fn write(context: &mut Context<'_>, words: Words<'_>, write: Write, shape: Shape) -> Handled {
-    context.schedule.write(&words[1], write, context.deadline);
-    context.expect(shape, 1);
-    Ok(())
 }
 
 /// The options of `SET`.
@@ -78,18 +87,10 @@ impl<'a> SetOptions<'a> {
                 }
                 ("get", _) => options.return_old = true,
                 ("keepttl", _) => options.keep_expiry = true,
-                ("ex", _) => options.expire(Time::SECONDS, words.next()?)?,
-                ("px", _) => options.expire(Time::MILLIS, words.next()?)?,
-                ("exat", _) => options.expire(Time::AT_SECONDS, words.next()?)?,
-                ("pxat", _) => options.expire(Time::AT_MILLIS, words.next()?)?,
-                _ => return None,
+                (name, _) => Time::choose(&mut options.time, name, words.next())?,
             }
         }
         (!options.keep_expiry || options.time.is_none()).then_some(options)
-    }
-
-    fn expire(&mut self, time: Time, word: &'a [u8]) -> Option<()> {
-        self.time.replace((time, word)).is_none_or(|(earlier, _)| earlier == time).then_some(())
     }
 }
 
@@ -102,26 +103,21 @@ pub fn set(context: &mut Context<'_>, words: Words<'_>) -> Handled {
         None if keep_expiry => Expiry::Keep,
         None => Expiry::Never,
     };
-    let shape = if return_old { Shape::OldValue } else { Shape::Stored };
+    let shape = if return_old { Shape::Returned } else { Shape::Stored };
     let value = words[2].to_vec();
-    write(context, words, Write::Put { value, condition, expiry, return_old }, shape)
+    context.write(words, Write::Put { value, condition, expiry, return_old }, shape)
 }
 
 /// `SETNX key value`
 pub fn set_if_absent(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     let (value, condition, expiry) = (words[2].to_vec(), Condition::Absent, Expiry::Never);
-    write(
-        context,
-        words,
-        Write::Put { value, condition, expiry, return_old: false },
-        Shape::Applied,
-    )
+    context.write(words, Write::Put { value, condition, expiry, return_old: false }, Shape::Applied)
 }
 
 /// `SETEX key time value` and `PSETEX`
 pub fn set_expiring(context: &mut Context<'_>, words: Words<'_>, time: Time) -> Handled {
     let expiry = time.of_put(&words[2], &words[0], context.wall)?;
-    write(context, words, put(&words[3], expiry), Shape::Stored)
+    context.write(words, put(&words[3], expiry), Shape::Stored)
 }
 
 /// `MSET key value...`
@@ -130,7 +126,7 @@ pub fn set_many(context: &mut Context<'_>, words: Words<'_>) -> Handled {
         return Err(wrong_arity("mset"));
     }
     for at in (1..words.len()).step_by(2) {
-        context.schedule.write(&words[at], put(&words[at + 1], Expiry::Never), context.deadline);
+        context.add_write(&words[at], put(&words[at + 1], Expiry::Never));
     }
     context.expect(Shape::Stored, words.len() / 2);
     Ok(())
@@ -138,13 +134,13 @@ pub fn set_many(context: &mut Context<'_>, words: Words<'_>) -> Handled {
 
 /// `GETDEL key`
 pub fn take(context: &mut Context<'_>, words: Words<'_>) -> Handled {
-    write(context, words, Write::Delete { return_old: true }, Shape::OldValue)
+    context.write(words, Write::Delete { return_old: true }, Shape::Returned)
 }
 
 /// `DEL key...` and `UNLINK`
 pub fn delete(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     for key in words.from(1).iter() {
-        context.schedule.write(key, Write::Delete { return_old: false }, context.deadline);
+        context.add_write(key, Write::Delete { return_old: false });
     }
     context.expect(Shape::Applied, words.len() - 1);
     Ok(())
@@ -152,7 +148,7 @@ pub fn delete(context: &mut Context<'_>, words: Words<'_>) -> Handled {
 
 /// `INCR key` and `DECR`
 pub fn increment(context: &mut Context<'_>, words: Words<'_>, amount: i64) -> Handled {
-    write(context, words, Write::Increment(amount), Shape::Counter)
+    context.write(words, Write::Increment(amount), Shape::Number)
 }
 
 /// `INCRBY key amount`
@@ -166,11 +162,50 @@ pub fn decrement_by(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     increment(context, words, amount)
 }
 
-/// `HS.SPEND key amount`
+/// `INCRBYFLOAT key amount`
+pub fn increment_float(context: &mut Context<'_>, words: Words<'_>) -> Handled {
+    context.write(words, Write::IncrementFloat(words[2].to_vec()), Shape::Returned)
+}
+
+/// `HS.SPEND key amount id`
 pub fn spend(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     let amount = u64::try_from(integer(&words[2])?)
-        .map_err(|_| "ERR the amount is negative; use INCRBY to add to a budget")?;
-    write(context, words, Write::Spend(amount), Shape::Spent)
+        .map_err(|_| "ERR the amount is negative; use HS.INCRBY to add to a budget")?;
+    context.write(words, Write::SpendOnce { amount, id: WriteId::new(&words[3])? }, Shape::Spent)
+}
+
+/// `HS.INCRBY key amount id [PX milliseconds]`
+pub fn increment_once(context: &mut Context<'_>, words: Words<'_>) -> Handled {
+    let expiry = match words.len() {
+        4 => Expiry::Never,
+        6 if is(&words[4], "px") => Time::MILLIS.of_put(&words[5], &words[0], context.wall)?,
+        _ => return Err(SYNTAX),
+    };
+    let (by, id) = (integer(&words[2])?, WriteId::new(&words[3])?);
+    context.write(words, Write::IncrementOnce { by, id, expiry }, Shape::Number)
+}
+
+/// `DELIFEQ key value`
+pub fn delete_if_equal(context: &mut Context<'_>, words: Words<'_>) -> Handled {
+    context.write(words, Write::DeleteIfEquals(words[2].to_vec()), Shape::Applied)
+}
+
+/// `GETEX key [EX | PX | EXAT | PXAT time | PERSIST]`
+pub fn get_and_expire(context: &mut Context<'_>, words: Words<'_>) -> Handled {
+    let (mut options, mut time, mut persist) = (words.from(2).iter(), None, false);
+    while let Some(option) = options.next() {
+        match lowercase(option).as_str() {
+            "persist" => persist = true,
+            name => Time::choose(&mut time, name, options.next()).ok_or(SYNTAX)?,
+        }
+    }
+    let expiry = match (time, persist) {
+        (None, false) => return context.read(words.only(1), View::Value),
+        (None, true) => Expiry::Never,
+        (Some((time, word)), false) => time.of_put(word, &words[0], context.wall)?,
+        (Some(_), true) => return Err(SYNTAX),
+    };
+    context.write(words, Write::GetAndExpire(expiry), Shape::Returned)
 }
 
 /// `EXPIRE key time [NX | XX | GT | LT]`, `PEXPIRE`, `EXPIREAT` and `PEXPIREAT`
@@ -199,11 +234,11 @@ pub fn expire(context: &mut Context<'_>, words: Words<'_>, time: Time) -> Handle
     }
     let expiry =
         time.expiry(integer(&words[2])?, context.wall).ok_or_else(|| invalid_time(&words[0]))?;
-    write(context, words, Write::Expire { expiry, guard }, Shape::Applied)
+    context.write(words, Write::Expire { expiry, guard }, Shape::Applied)
 }
 
 /// `PERSIST key`
 pub fn persist(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     let guard = ExpiryGuard { has_one: true, ..ExpiryGuard::default() };
-    write(context, words, Write::Expire { expiry: Expiry::Never, guard }, Shape::Applied)
+    context.write(words, Write::Expire { expiry: Expiry::Never, guard }, Shape::Applied)
 }

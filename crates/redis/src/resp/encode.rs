@@ -36,6 +36,8 @@ impl Encoder<'_> {
     #[inline]
     pub fn bulk(&mut self, value: impl AsRef<[u8]>) {
         let value = value.as_ref();
+        // Room for the lengths and line ends too, or the last of them could move a long value.
+        self.bytes.reserve(value.len() + 16);
         self.header(b'$', value.len());
         self.bytes.extend_from_slice(value);
         self.end_line();

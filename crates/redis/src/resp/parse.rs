@@ -233,6 +233,11 @@ impl<'a> Words<'a> {
         Self { places: &self.places[index..], ..self }
     }
 
+    /// The word at `index` alone.
+    pub fn only(self, index: usize) -> Self {
+        Self { places: &self.places[index..=index], ..self }
+    }
+
     pub fn iter(self) -> impl ExactSizeIterator<Item = &'a [u8]> + Clone {
         self.places.iter().map(move |place| &self.input[place.clone()])
     }

@@ -1,5 +1,7 @@
 //! What clients are told when the store cannot answer.
 
+use std::time::Duration;
+
 use super::client::code;
 use super::fake::Rig;
 
@@ -47,7 +49,7 @@ fn a_late_key_is_told_apart_from_an_absent_one() {
     let mut client = rig.client();
     client.ask("SET a 1");
     let reply = client.ask("HS.MGET 2000 a b stalled lost");
-    assert!(reply.starts_with("[1, nil, -TRYAGAIN ") && reply.contains(", -DATALOSS "), "{reply}");
+    assert_eq!(reply, "[1, nil, [+TRYAGAIN], [+DATALOSS]]");
     assert_eq!(code(&client.ask("HS.MGET -1 a")), "ERR");
 }
 
@@ -62,14 +64,59 @@ fn commands_in_line_behind_a_stall_share_its_deadline() {
 }
 
 #[test]
-fn nothing_between_multi_and_exec_takes_effect() {
+fn a_write_that_waited_out_a_pause_of_its_node_is_refused() {
+    let rig = Rig::new();
+    let mut open = rig.client();
+    assert_eq!(open.ask("PING"), "+PONG");
+    rig.state().pause = Some(Duration::from_secs(3));
+    rig.until(|rig| rig.state().pause.is_none());
+    let mut new = rig.client();
+    for client in [&mut open, &mut new] {
+        client.send("SET a late\nGET a\n");
+    }
+    for client in [&mut open, &mut new] {
+        assert_eq!((code(&client.reply()), client.reply().as_str()), ("TRYAGAIN", "nil"));
+        assert_eq!(client.ask("SET b fresh"), "+OK");
+    }
+}
+
+#[test]
+fn a_command_is_not_unknown_while_one_of_its_writes_runs() {
     let rig = Rig::new();
     let mut client = rig.client();
-    let replies = client.send("MULTI\nSET a 1\nMULTI\nINCR b\nEXEC\nSET c 1\n").replies(6);
-    assert!(replies[0].contains("IFEQ"), "{}", replies[0]);
-    let codes: Vec<_> = replies.iter().map(|reply| code(reply)).collect();
-    assert_eq!(codes, ["ERR", "ERR", "ERR", "ERR", "EXECABORT", "no error"]);
-    assert_eq!(client.send("MULTI\nDEL c\nDISCARD\nDBSIZE\n").replies(4)[2..], ["+OK", ":1"]);
+    assert_eq!(code(&client.ask("MSET unknown 1 stalled 1")), "UNKNOWN");
+    assert_eq!(rig.state().ended, 2);
+}
+
+#[test]
+fn a_transaction_on_one_key_is_one_write() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    let replies = client.send("MULTI\nINCR a\nPING\nINCRBY a x\nMGET a a\nEXEC\n").replies(6);
+    assert_eq!(replies[5], "[:1, +PONG, -ERR value is not an integer or out of range, [1, 1]]");
+    assert_eq!(rig.state().jobs, 1);
+    let replies = client.send("MULTI\nINCR unknown\nINCR unknown\nEXEC\n").replies(4);
+    assert_eq!(code(&replies[3]), "UNKNOWN");
+}
+
+#[test]
+fn nothing_of_a_refused_transaction_takes_effect() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    let long = "INCR a\n".repeat(10_000);
+    for (middle, reason) in [
+        ("INCR b\n", "transaction=False"),
+        ("MGET a b\n", "one key"),
+        ("DBSIZE\n", "previous errors"),
+        ("HELLO 3\n", "previous errors"),
+        ("HS.SPEND a 1\n", "previous errors"),
+        (&long, "10,000 commands"),
+    ] {
+        client.send(format!("MULTI\nSET a 1\n{middle}INCR a\nEXEC\n"));
+        let last = client.replies(4 + middle.lines().count()).pop().unwrap();
+        assert!(code(&last) == "EXECABORT" && last.contains(reason), "{last}");
+    }
+    assert_eq!(client.send("MULTI\nSET a 1\nDISCARD\nDBSIZE\n").replies(4)[2..], ["+OK", ":0"]);
 }
 
 #[test]

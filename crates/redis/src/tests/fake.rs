@@ -1,14 +1,14 @@
 //! A store in a map. It applies jobs late and in a random order, and fails keys by their names:
 //! `stalled…` at its deadline, `unknown…`, `full…` and `lost…` at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use hotshard_client::{
-    Answer, Condition, Done, Entry, Error, Job, Lookups, Outcome, Page, UnixMillis, Write,
-    parse_counter,
+    Answer, Condition, Done, Entry, Error, Job, Kind, Lookups, Outcome, Page, UnixMillis, Write,
+    WriteId, parse_counter,
 };
 
 use super::client::Client;
@@ -29,6 +29,15 @@ pub struct State {
     /// The jobs submitted so far, and the keys that they looked up.
     pub jobs: usize,
     pub lookups: usize,
+    pub ended: usize,
+    /// The bytes of the values that lookups have brought.
+    pub fetched: usize,
+    /// While set, each lookup of this counter adds one to it, as another client might.
+    pub rising: Option<Vec<u8>>,
+    /// The front end's thread stands still for this long at its next turn.
+    pub pause: Option<Duration>,
+    /// The first outcome of each write that had an id.
+    ids: HashMap<(Vec<u8>, WriteId), Outcome>,
 }
 
 impl Rig {
@@ -81,7 +90,7 @@ struct Fake {
 }
 
 impl Backend for Fake {
-    fn submit(&mut self, token: u64, job: Job, within: Duration) {
+    fn submit(&mut self, token: u64, job: Job, deadline: Instant) {
         let stalls = |key: &[u8]| key.starts_with(b"stalled");
         let mut state = self.state.lock().unwrap();
         state.jobs += 1;
@@ -93,11 +102,13 @@ impl Backend for Fake {
             Job::Write { key, .. } => stalls(key),
             _ => false,
         };
-        let wait = if stalled { within } else { Duration::ZERO };
-        self.running.push((token, job, Instant::now() + wait));
+        self.running.push((token, job, if stalled { deadline } else { Instant::now() }));
     }
 
-    fn flush(&mut self) {}
+    fn flush(&mut self) {
+        let pause = self.state.lock().unwrap().pause.take();
+        pause.into_iter().for_each(std::thread::sleep);
+    }
 
     fn drain(&mut self, out: &mut Vec<(u64, Done)>) {
         let mut state = self.state.lock().unwrap();
@@ -116,6 +127,10 @@ impl Backend for Fake {
     fn wall(&self) -> UnixMillis {
         UnixMillis(1_700_000_000_000)
     }
+
+    fn memory(&self) -> u64 {
+        0
+    }
 }
 
 fn failure(key: &[u8]) -> Result<(), Error> {
@@ -130,6 +145,7 @@ fn failure(key: &[u8]) -> Result<(), Error> {
 
 impl State {
     fn apply(&mut self, job: Job) -> Done {
+        self.ended += 1;
         match job {
             Job::Lookups(lookups) => Done::Lookups(self.look_up(lookups)),
             Job::Write { key, write } => Done::Write(self.write(key, write)),
@@ -138,15 +154,22 @@ impl State {
         }
     }
 
-    fn look_up(&self, mut lookups: Lookups) -> Lookups {
-        for index in 0..lookups.len() {
+    /// The keys are looked up from the last to the first.
+    fn look_up(&mut self, mut lookups: Lookups) -> Lookups {
+        for index in (0..lookups.len()).rev() {
             let key = lookups.key(index);
+            if self.rising.as_deref() == Some(key) {
+                self.write(key.to_vec(), Write::Increment(1)).unwrap();
+            }
             let answer = match (failure(key), self.keys.get(key)) {
                 (Err(error), _) => Answer::Unavailable(error),
                 (_, Some(value)) => Answer::Value { value, expires: None },
                 (_, None) => Answer::Absent,
             };
             lookups.set(index, answer);
+            if let Answer::Value { value, .. } = lookups.answer(index) {
+                self.fetched += value.len();
+            }
         }
         lookups
     }
@@ -155,7 +178,7 @@ impl State {
     fn page(&self, shard: usize) -> Page {
         let entry = |key: &Vec<u8>| Entry {
             key: key.clone(),
-            kind: Default::default(),
+            kind: Kind::String,
             value: Vec::new(),
             expires: None,
         };
@@ -168,6 +191,19 @@ impl State {
 
     fn write(&mut self, key: Vec<u8>, write: Write) -> Result<Outcome, Error> {
         failure(&key)?;
+        if let Write::Atomic(steps) = write {
+            let mut outcome = Outcome::default();
+            steps.into_iter().for_each(|step| outcome.push_step(&self.write(key.clone(), step)));
+            return Ok(outcome);
+        }
+        let Some(id) = write.id().map(|id| (key.clone(), id)) else {
+            return self.change(key, write);
+        };
+        let outcome = self.ids.get(&id).cloned().map_or_else(|| self.change(key, write), Ok)?;
+        Ok(self.ids.entry(id).or_insert(outcome).clone())
+    }
+
+    fn change(&mut self, key: Vec<u8>, write: Write) -> Result<Outcome, Error> {
         let old = self.keys.get(&key).cloned();
         let counter = old.as_deref().map_or(Some(0), parse_counter).ok_or(Error::NotAnInteger);
         let counted = |number: i64| (true, number, Some(number.to_string().into_bytes()));
@@ -182,19 +218,22 @@ impl State {
                 (holds, 0, Some(value))
             }
             Write::Delete { .. } => (old.is_some(), 0, None),
-            Write::Increment(by) => counted(counter?.checked_add(by).ok_or(Error::Overflow)?),
-            Write::Spend(amount) if old.is_some() && counter? >= amount as i64 => {
+            Write::Increment(by) | Write::IncrementOnce { by, .. } => {
+                counted(counter?.checked_add(by).ok_or(Error::Overflow)?)
+            }
+            Write::SpendOnce { amount, .. } if old.is_some() && counter? >= amount as i64 => {
                 counted(counter? - amount as i64)
             }
-            Write::Spend(_) => (false, counter?, None),
+            Write::SpendOnce { .. } => (false, counter?, None),
             Write::Expire { .. } | Write::Inspect => (old.is_some(), 0, old.clone()),
-            _ => unreachable!("no test here sends {write:?}"),
+            // Hashes and the rest are tested against a real cluster.
+            _ => return Err(Error::WrongType),
         };
         match new {
             Some(value) if applied => self.keys.insert(key, value),
             None if applied => self.keys.remove(&key),
             _ => None,
         };
-        Ok(Outcome { applied, existed: old.is_some(), number, old, ..Outcome::default() })
+        Ok(Outcome { applied, existed: old.is_some(), kind: Kind::String, number, old })
     }
 }

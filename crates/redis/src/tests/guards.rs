@@ -69,7 +69,7 @@ fn an_oversized_reply_is_refused_without_fetching_it_all() {
     let mut client = rig.client();
     let reply = client.ask(&format!("MGET{}", " large".repeat(MAX_KEYS)));
     assert!(reply.starts_with("-ERR a reply is at most"), "{reply}");
-    assert!(rig.state().lookups < 500, "{} lookups", rig.state().lookups);
+    assert!(rig.state().fetched < 200 * MAX_VALUE, "{} bytes", rig.state().fetched);
     assert_eq!(client.ask("STRLEN large"), format!(":{MAX_VALUE}"));
 }
 
@@ -137,23 +137,23 @@ fn slow_clients_are_closed_and_idle_ones_are_not() {
     }
     mute.send("*2\r\n$3\r\nGET\r\n$5\r\nla");
     deaf.send("GET large\n".repeat(5000));
-    rig.until(|rig| rig.server.stats().buffered_bytes >= MAX_UNREAD as u64);
+    rig.until(|rig| rig.server.stats().buffered_bytes >= (MAX_UNREAD - 8 * MAX_VALUE) as u64);
     assert_eq!(idle.ask("EXISTS large"), ":1");
     rig.until(|rig| rig.server.stats().dropped == 3);
-    assert!(rig.state().lookups < 500, "{} lookups", rig.state().lookups);
+    assert!(rig.state().fetched < 200 * MAX_VALUE, "{} bytes", rig.state().fetched);
     assert!(stranger.is_closed() && mute.is_closed());
     assert_eq!(idle.ask("PING"), "+PONG");
 }
 
 #[test]
 fn the_largest_buffers_go_when_all_together_are_too_large() {
-    let rig = with_large_value();
+    let rig = Rig::new();
     let mut modest = rig.client();
-    let mut hoarders = [(); 6].map(|()| rig.client());
-    for hoarder in &mut hoarders {
-        // Below the limit for one client, so only the sum can close them.
-        hoarder.send("GET large\n".repeat(120));
-    }
+    // Each is below the limit for one command, so only the sum can close them.
+    let mut unfinished = encode(&vec!["w".repeat(MAX_VALUE); 120]);
+    unfinished.pop();
+    let mut hoarders = [(); 5].map(|()| rig.client());
+    hoarders.iter_mut().for_each(|hoarder| _ = hoarder.0.get_mut().write_all(&unfinished));
     rig.until(|rig| rig.server.stats().dropped > 0);
     assert!(rig.server.stats().buffered_bytes <= MAX_BUFFERED as u64);
     assert_eq!(modest.ask("PING"), "+PONG");

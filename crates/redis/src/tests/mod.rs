@@ -1,6 +1,7 @@
 //! Tests of the whole front end over sockets, with a store that fails and reorders on request.
 //! Those against a real cluster and a real Valkey are with the `hotshard` command's tests.
 
+mod bytes;
 mod client;
 mod failures;
 mod fake;

@@ -14,12 +14,13 @@ fn random_command(rng: &mut Rng, keys: u8, kinds: &[u8]) -> String {
         2 => format!("SET {a} {number}"),
         3 => format!("SET {a} text NX GET"),
         4 => format!("INCRBY {a} {number}"),
-        5 => format!("HS.SPEND {a} {}", small / 4),
+        5 => format!("HS.SPEND {a} {} {}", small / 4, rng.u8(..)),
         6 => format!("MSET {a} {small} {b} {number}"),
         7 => format!("DEL {a} {b} {a}"),
         8 => format!("EXISTS {}", [a, b].map(|key| (key + " ").repeat(90)).concat()),
         9 => format!("HS.MGET 1000000 {a} {b}"),
         10 => "DBSIZE".into(),
+        11 => format!("HS.INCRBY {a} {number} {}", rng.u8(..)),
         _ => format!("ECHO {small}"),
     }
 }
@@ -31,7 +32,7 @@ fn a_pipeline_answers_as_its_commands_would_one_by_one() {
     for seed in 0..300 {
         // Few keys and few kinds of command make the long runs that merge.
         let mut rng = Rng::with_seed(seed);
-        let kinds: Vec<u8> = (0..rng.usize(1..8)).map(|_| rng.u8(..12)).collect();
+        let kinds: Vec<u8> = (0..rng.usize(1..8)).map(|_| rng.u8(..13)).collect();
         let keys = rng.u8(1..6);
         let commands: Vec<_> = (0..100).map(|_| random_command(&mut rng, keys, &kinds)).collect();
         pipe.send(commands.join("\n") + "\n");
@@ -40,6 +41,58 @@ fn a_pipeline_answers_as_its_commands_would_one_by_one() {
         }
         assert_eq!(piped.state().keys, single.state().keys, "seed {seed}");
     }
+}
+
+#[test]
+fn reads_of_one_key_never_go_backwards_and_still_run_side_by_side() {
+    const READS: usize = 20_000;
+    let rig = Rig::new();
+    let mut client = rig.client();
+    rig.state().rising = Some(b"n".into());
+    let commands = ["GET n", "MGET n other n", "HS.MGET 1800000 n", "GETEX n", "SET other x"];
+    let mut rng = Rng::with_seed(1);
+    let mut draw = |kinds| commands[rng.usize(..kinds)].to_owned() + "\n";
+    for (kinds, most_jobs) in [(1, READS / 50), (5, 2 * READS)] {
+        let (jobs, mut last) = (rig.state().jobs, 0);
+        client.send((0..READS).map(|_| draw(kinds)).collect::<String>());
+        for reply in client.replies(READS) {
+            assert!(!reply.contains("TRYAGAIN"), "{reply}");
+            for seen in reply.split(['[', ']', ',', ' ']).filter_map(|word| word.parse().ok()) {
+                assert!(seen >= last, "{seen} after {last}");
+                last = seen;
+            }
+        }
+        let jobs = rig.state().jobs - jobs;
+        assert!(last > 0u64 && jobs <= most_jobs, "{jobs} jobs");
+    }
+}
+
+#[test]
+fn a_read_that_runs_again_does_not_see_a_later_write() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    rig.state().rising = Some(b"n".into());
+    let round = |n| format!("SET n {n}000000\n") + &"GET n\n".repeat(300);
+    client.send((1..=20).map(round).collect::<String>());
+    for n in 1..=20 {
+        assert_eq!(client.reply(), "+OK");
+        assert!(
+            client.replies(300).iter().all(|seen| seen.parse::<u64>().unwrap() / 1_000_000 == n)
+        );
+    }
+}
+
+#[test]
+fn an_id_counts_once_wherever_it_stands_in_a_pipeline() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    client.send(
+        "HS.INCRBY n 10 a\nHS.SPEND n 3 b\nHS.SPEND n 3 b\nHS.SPEND n 3 c\nHS.INCRBY n 10 a\n",
+    );
+    assert_eq!(client.replies(5), [":10", "[:1, :7]", "[:1, :7]", "[:1, :4]", ":10"]);
+    assert!(client.ask("HS.SPEND n 3").contains("HS.SPEND key amount id"));
+    assert!(client.ask(&format!("HS.SPEND n 3 {}", "i".repeat(65))).contains("at most 64 bytes"));
+    assert_eq!(client.ask("GET n"), "4");
 }
 
 #[test]
@@ -72,7 +125,8 @@ fn one_connection_keeps_thousands_of_lookups_in_flight() {
 fn writes_in_line_for_one_key_share_jobs() {
     let rig = Rig::new();
     let mut client = rig.client();
-    client.send("INCR n\n".repeat(5000) + &"HS.SPEND n 2\n".repeat(3000));
+    let spends: String = (0..3000).map(|id| format!("HS.SPEND n 2 {id}\n")).collect();
+    client.send("INCR n\n".repeat(5000) + &spends);
     for count in 1..=5000 {
         assert_eq!(client.reply(), format!(":{count}"));
     }

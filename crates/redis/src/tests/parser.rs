@@ -48,7 +48,8 @@ fn frame(command: &Command) -> OwnedFrame {
 /// Commands of both forms, with a few bytes changed, added or cut out.
 pub fn mutated_stream(rng: &mut Rng) -> Vec<u8> {
     const NAMES: &str = "GET MGET SET MSET DEL INCRBY DECRBY EXPIRE PEXPIREAT SETEX SCAN HS.SPEND \
-                         HS.MGET HELLO AUTH CLIENT COMMAND CONFIG INFO SELECT MULTI EXEC RESET";
+                         HS.MGET HELLO AUTH CLIENT COMMAND CONFIG INFO SELECT MULTI EXEC RESET \
+                         HS.INCRBY HSET HMGET HDEL GETEX";
     const WORDS: &str = "a b 0 1 3 -1 9223372036854775807 -9223372036854775808 nx ex px get ifeq \
                          match count type [a-\\ setname setinfo getkeys info mset \"\\x41\" 'q'";
     const SPLICES: [&[u8]; 10] =

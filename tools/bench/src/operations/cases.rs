@@ -1,7 +1,9 @@
 //! Each operation, as the library and as the Redis port have it.
 
 use anyhow::{Result, ensure};
-use hotshard_client::{Answer, Condition, Expiry, ExpiryGuard, REQUEST_LIMIT, Store, Write};
+use hotshard_client::{
+    Answer, Condition, Expiry, ExpiryGuard, REQUEST_LIMIT, Store, Write, WriteId,
+};
 use redis::{Connection, Pipeline, cmd};
 
 /// What an operation's keys hold.
@@ -33,7 +35,8 @@ pub enum Library {
 
 #[derive(Clone, Copy)]
 pub enum Redis {
-    /// One command for each key, in a pipeline. `K` and `V` stand for the key and the value.
+    /// One command for each key, in a pipeline. `K` and `V` stand for the key and the value, and `I`
+    /// for an id that is new in each sample.
     Each(&'static [&'static str]),
     /// One command: these words, then those for each key.
     All(&'static [&'static str], &'static [&'static str]),
@@ -52,6 +55,11 @@ fn put(value: &[u8], condition: Condition, expiry: Expiry, return_old: bool) -> 
 
 fn expire(expiry: Expiry) -> Write {
     Write::Expire { expiry, guard: ExpiryGuard::default() }
+}
+
+fn spend(_: &[u8]) -> Write {
+    let id = WriteId::new(rand::random::<[u8; 16]>()).expect("the id is short");
+    Write::SpendOnce { amount: 1, id }
 }
 
 pub fn all() -> Vec<Case> {
@@ -101,7 +109,7 @@ pub fn all() -> Vec<Case> {
             &["GETDEL", "K"],
         ),
         write("increment", Counters, |_| Write::Increment(1), &["INCR", "K"]),
-        write("spend", Counters, |_| Write::Spend(1), &["HS.SPEND", "K", "1"]),
+        write("spend", Counters, spend, &["HS.SPEND", "K", "1", "I"]),
         read("scan 100", Nothing, Library::Scan, All(&["SCAN", "0", "COUNT", "100"], &[])),
         read("count", Nothing, Library::Count, All(&["DBSIZE"], &[])),
     ]
@@ -153,10 +161,12 @@ impl Library {
 impl Redis {
     /// The bytes to send, made beforehand so that they are not timed.
     pub fn prepare(self, keys: &[String], value: &[u8]) -> (Vec<u8>, usize) {
+        let id = &rand::random::<[u8; 16]>()[..];
         let fill = |words: &'static [&'static str], key| {
             let word = move |word: &&'static str| match *word {
                 "K" => String::as_bytes(key),
                 "V" => value,
+                "I" => id,
                 word => word.as_bytes(),
             };
             words.iter().map(word)

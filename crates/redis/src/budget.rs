@@ -1,0 +1,117 @@
+//! Shares out the bytes that lookups and unsent replies may hold, over all connections.
+//!
+//! A connection may take more only while it holds less than is free. So `n` greedy ones end with a
+//! part in `n + 1` each, and as much stays free for the rest. A reply that is larger than its
+//! connection's share would then never be finished, so one connection at a time, in the order of
+//! asking, is *favoured*: it may go past its share until its oldest reply is whole.
+
+use std::collections::VecDeque;
+
+use crate::limits::{LEAST_SHARE, MAX_HELD};
+
+/// While over half of the budget is free, a batch may take one part in this many of the excess, for
+/// values that are larger than its connection has seen.
+const SPARE_PARTS: usize = 512;
+
+#[derive(Default)]
+pub struct Budget {
+    held: usize,
+    favoured: Option<u32>,
+    /// The connections that cannot go on, each with the free bytes that would let it.
+    waiting: VecDeque<(u32, usize)>,
+}
+
+/// What one connection may take now.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    pub room: usize,
+    /// What a batch may set aside although it does not expect to need it.
+    pub spare: usize,
+    pub favoured: bool,
+}
+
+impl Budget {
+    pub fn held(&self) -> usize {
+        self.held
+    }
+
+    pub fn free(&self) -> usize {
+        MAX_HELD.saturating_sub(self.held)
+    }
+
+    /// Takes in that a connection which held `counted` bytes now holds `bytes`.
+    pub fn count(&mut self, counted: &mut usize, bytes: usize) {
+        self.held = self.held - std::mem::replace(counted, bytes) + bytes;
+    }
+
+    /// The share of a connection that holds `own` bytes.
+    pub fn share(&self, id: u32, own: usize) -> Share {
+        Share {
+            room: (self.free().saturating_sub(own) / 2).max(LEAST_SHARE.saturating_sub(own)),
+            spare: self.free().saturating_sub(MAX_HELD / 2) / SPARE_PARTS,
+            favoured: self.favoured == Some(id),
+        }
+    }
+
+    /// Queues a connection that holds `own` bytes, and whose oldest reply needs `wanted` more.
+    pub fn wait(&mut self, id: u32, own: usize, wanted: usize) {
+        self.waiting.push_back((id, own + 2 * wanted));
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn end_favour(&mut self, id: u32) {
+        self.favoured.take_if(|favoured| *favoured == id);
+    }
+
+    /// Takes the waiters that can go on out of the queue, or else `all` of them.
+    pub fn wake(&mut self, all: bool) -> Vec<u32> {
+        let (mut woken, mut free) = (Vec::new(), self.free());
+        while let Some(&(id, needed)) = self.waiting.front() {
+            if needed <= free {
+                free -= needed;
+            } else if self.favoured.is_none() && self.free() > 0 {
+                self.favoured = Some(id);
+            } else if !all {
+                break;
+            }
+            self.waiting.pop_front();
+            woken.push(id);
+        }
+        woken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn greedy_connections_get_equal_parts_and_leave_one_free() {
+        let (mut budget, mut held) = (Budget::default(), [0; 7]);
+        for (id, own) in (0..MAX_HELD >> 16).map(|turn| (turn % 7, 1 << 16)) {
+            if budget.share(id as u32, held[id]).room >= own {
+                let more = held[id] + own;
+                budget.count(&mut held[id], more);
+            }
+        }
+        for bytes in held.into_iter().chain([budget.free()]) {
+            assert!(bytes.abs_diff(MAX_HELD / 8) <= 2 << 16, "{held:?}");
+        }
+    }
+
+    #[test]
+    fn one_waiter_at_a_time_is_favoured_and_none_once_the_budget_is_spent() {
+        let (mut budget, mut held) = (Budget::default(), 0);
+        budget.count(&mut held, MAX_HELD - 1);
+        (1..=3).for_each(|id| budget.wait(id, 0, 1 << 20));
+        assert_eq!((budget.wake(false), budget.wake(false)), (vec![1], vec![]));
+        budget.count(&mut held, MAX_HELD);
+        budget.end_favour(1);
+        assert_eq!((budget.wake(false), budget.share(4, 0).room), (vec![], LEAST_SHARE));
+        budget.count(&mut held, 0);
+        assert_eq!(budget.wake(false), [2, 3]);
+    }
+}

@@ -1,0 +1,116 @@
+//! A connection's unsent bytes. They are kept in chunks, so that no step copies or frees many.
+
+use std::collections::VecDeque;
+
+/// A chunk of this size takes no more replies.
+const CHUNK: usize = 256 << 10;
+/// The buffer that an idle connection keeps.
+const RESTING: usize = 64 << 10;
+
+/// Whole replies, and then the start of one more.
+#[derive(Default)]
+pub struct Output {
+    full: VecDeque<Vec<u8>>,
+    full_bytes: usize,
+    last: Vec<u8>,
+    /// How much of the first chunk has been sent.
+    sent: usize,
+    /// How many of the unsent bytes belong to whole replies.
+    whole: usize,
+}
+
+impl Output {
+    pub fn len(&self) -> usize {
+        self.full_bytes + self.last.len() - self.sent
+    }
+
+    pub fn whole(&self) -> usize {
+        self.whole
+    }
+
+    /// The length of the reply that is not whole.
+    pub fn partial(&self) -> usize {
+        self.len() - self.whole
+    }
+
+    /// The buffer to append to.
+    #[inline]
+    pub fn end(&mut self) -> &mut Vec<u8> {
+        if self.last.len() >= CHUNK {
+            self.full_bytes += self.last.len();
+            self.full.push_back(std::mem::take(&mut self.last));
+        }
+        &mut self.last
+    }
+
+    /// All that was appended is whole replies.
+    pub fn commit(&mut self) {
+        self.whole = self.len();
+    }
+
+    /// Takes back the reply that is not whole.
+    pub fn roll_back(&mut self) {
+        while self.partial() > self.last.len() {
+            self.last = self.full.pop_back().expect("the bytes are in some chunk");
+            self.full_bytes -= self.last.len();
+        }
+        self.last.truncate(self.last.len() - self.partial());
+    }
+
+    /// The next bytes to send.
+    pub fn unsent(&self) -> &[u8] {
+        let rest = &self.full.front().unwrap_or(&self.last)[self.sent..];
+        &rest[..rest.len().min(self.whole)]
+    }
+
+    /// Forgets the first `count` bytes of [`Output::unsent`].
+    pub fn mark_sent(&mut self, count: usize) {
+        self.sent += count;
+        self.whole -= count;
+        if let Some(chunk) = self.full.pop_front_if(|chunk| chunk.len() == self.sent) {
+            self.full_bytes -= chunk.len();
+            self.sent = 0;
+        } else if self.full.is_empty() && 2 * self.sent >= self.last.len() {
+            // Moving the rest only once it is the smaller part keeps the cost linear.
+            self.last.drain(..std::mem::take(&mut self.sent));
+            if self.last.is_empty() && self.last.capacity() > 2 * CHUNK {
+                self.last = Vec::new();
+            }
+        }
+    }
+
+    /// Gives back memory that long replies took.
+    pub fn shrink(&mut self) {
+        self.last.shrink_to(RESTING.max(2 * self.last.len()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_sends_what_one_buffer_would() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut output, mut twin, mut whole) = (Output::default(), Vec::new(), 0);
+        for step in 0..5000 {
+            match rng.u8(..8) {
+                0..3 => {
+                    let bytes = vec![step as u8; rng.usize(..CHUNK)];
+                    output.end().extend(&bytes);
+                    twin.extend(bytes);
+                }
+                3 => whole = (output.commit(), twin.len()).1,
+                4 => _ = (output.roll_back(), twin.truncate(whole)),
+                _ => {
+                    let unsent = output.unsent();
+                    assert!(twin.starts_with(unsent) && unsent.is_empty() == (whole == 0));
+                    let count = unsent.len().min(rng.usize(..2 * CHUNK));
+                    output.mark_sent(count);
+                    whole -= twin.drain(..count).len();
+                }
+            }
+            assert_eq!((output.len(), output.whole()), (twin.len(), whole));
+        }
+    }
+}

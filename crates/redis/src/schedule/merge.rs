@@ -1,0 +1,156 @@
+//! Turns writes that wait in line for one key into one write, and its result into theirs.
+//!
+//! Without this, a connection that pipelines writes to a hot key would get one through for each
+//! round trip. None of the writes has been answered and nothing of their connection stands between
+//! them, so they may take effect at one instant, in order.
+//!
+//! Writes that have ids are never summed, since the store must see each id to know it when it comes
+//! again. They go as the steps of one list, and so do changes to the fields of a hash.
+
+use std::cmp::Reverse;
+
+use hotshard_client::{Condition, Done, Error, Expiry, Job, MAX_LIST_BYTES, Outcome, Write};
+
+use super::{MAX_BLOCKED, Place, Schedule, Work};
+
+impl Schedule {
+    /// The job to run for a step: its own, or one for it and the writes in line behind it.
+    pub(super) fn take_job(&mut self, place: Place) -> Job {
+        let Some((members, mut write)) = self.merged(place) else {
+            return self.step(place).job.take().expect("a ready step has its job");
+        };
+        let Some(Job::Write { key, write: last }) = &mut self.step(members[members.len() - 1]).job
+        else {
+            unreachable!("a group holds writes");
+        };
+        if let (Write::Put { value, .. }, Write::Put { value: last, .. }) = (&mut write, last) {
+            std::mem::swap(value, last);
+        }
+        let job = Job::Write { key: key.clone(), write };
+        if let Work::Write { group, .. } = &mut self.step(place).work {
+            *group = members;
+        }
+        job
+    }
+
+    /// The writes from `place` on that can run as one, if there are several, and that one write.
+    fn merged(&self, place: Place) -> Option<(Vec<Place>, Write)> {
+        let (key, first) = self.mergeable(place)?;
+        let (mut followers, mut combined) = (Vec::new(), None);
+        let mut last = place;
+        // A lookup of the key between two writes would be a dependent before the later one.
+        while let Some(&next) = self.peek(last).dependents.first()
+            && self.peek(next).blockers == 1
+            && let Some((_, write)) = self.mergeable(next).filter(|(other, _)| *other == key)
+            && absorb(&mut combined, first, write)
+        {
+            followers.push(next);
+            last = next;
+        }
+        combined.map(|write| ([place].into_iter().chain(followers).collect(), write))
+    }
+
+    fn mergeable(&self, place: Place) -> Option<(&[u8], &Write)> {
+        let step = self.peek(place);
+        match (&step.job, &step.work) {
+            (Some(Job::Write { key, write }), Work::Write { alone: false, .. }) => {
+                Some((key, write))
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) fn complete_group(&mut self, group: &[Place], result: Result<Outcome, Error>) {
+        let writes = group.iter().filter_map(|&place| self.mergeable(place));
+        let writes: Vec<_> = writes.map(|(_, write)| write).collect();
+        if let Some(results) = split(&writes, result) {
+            for (&place, result) in group.iter().zip(results).rev() {
+                self.finish(place, Done::Write(result));
+            }
+            return;
+        }
+        for &place in group {
+            if let Work::Write { alone, .. } = &mut self.step(place).work {
+                *alone = true;
+            }
+        }
+        self.ready.push(Reverse(group[0]));
+    }
+}
+
+/// Adds `later` to the write that stands for `first` and those after it, if it can be added.
+fn absorb(combined: &mut Option<Write>, first: &Write, later: &Write) -> bool {
+    if is_step(first) && is_step(later) {
+        let Write::Atomic(steps) =
+            combined.get_or_insert_with(|| Write::Atomic(vec![first.clone()]))
+        else {
+            unreachable!("steps are merged only into a list");
+        };
+        steps.push(later.clone());
+        return true;
+    }
+    let both = combine(combined.as_ref().unwrap_or(first), later);
+    both.map(|both| *combined = Some(both)).is_some()
+}
+
+/// Whether it is merged as a step of a list. Those are short, so that a line of them fits in one.
+fn is_step(write: &Write) -> bool {
+    let changes_fields = matches!(
+        write,
+        Write::SetFields { .. } | Write::DeleteFields(_) | Write::IncrementField { .. }
+    );
+    write.id().is_some()
+        || (changes_fields && write.payload() <= MAX_LIST_BYTES / (2 * MAX_BLOCKED))
+}
+
+/// The one write with the effect of `earlier` and then `later`, if [`split`] can tell their results
+/// from its result. A put's value is left out: it is that of the last put.
+fn combine(earlier: &Write, later: &Write) -> Option<Write> {
+    match (earlier, later) {
+        // With one sign, no sum on the way can overflow unless the total does.
+        (Write::Increment(a), Write::Increment(b)) if a.signum() == b.signum() => {
+            a.checked_add(*b).map(Write::Increment)
+        }
+        (Write::Delete { return_old: false }, Write::Delete { return_old: false }) => {
+            Some(later.clone())
+        }
+        _ => plain_put(earlier).and(plain_put(later)).map(|expiry| put(&[], expiry)),
+    }
+}
+
+/// A put with no condition that returns nothing.
+pub fn put(value: &[u8], expiry: Expiry) -> Write {
+    Write::Put { value: value.to_vec(), condition: Condition::Always, expiry, return_old: false }
+}
+
+/// The expiry of a put that neither depends on what the key held nor reports it.
+fn plain_put(write: &Write) -> Option<Expiry> {
+    match write {
+        Write::Put { condition: Condition::Always, expiry, return_old: false, .. } => {
+            (*expiry != Expiry::Keep).then_some(*expiry)
+        }
+        _ => None,
+    }
+}
+
+/// The result of each of `writes`, given that of their combination. `None` means that nothing was
+/// applied although some of them may be, so they must run one by one.
+fn split(writes: &[&Write], result: Result<Outcome, Error>) -> Option<Vec<Result<Outcome, Error>>> {
+    let outcome = match result {
+        Err(Error::Overflow | Error::ListTooLong | Error::TooManyIds) => return None,
+        Err(error) => return Some(vec![Err(error); writes.len()]),
+        Ok(outcome) if is_step(writes[0]) => return Some(outcome.steps().collect()),
+        Ok(outcome) => outcome,
+    };
+    let mut results = vec![Ok(outcome.clone()); writes.len()];
+    let mut number = outcome.number;
+    for (index, write) in writes.iter().enumerate().rev() {
+        results[index] = Ok(Outcome { number, ..outcome.clone() });
+        match **write {
+            Write::Increment(amount) => number -= amount,
+            Write::Delete { .. } if index > 0 => results[index] = Ok(Outcome::default()),
+            _ => {}
+        }
+    }
+    Some(results)
+}

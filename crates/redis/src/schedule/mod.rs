@@ -1,0 +1,361 @@
+//! Runs one connection's jobs as early as their keys allow, and hands back results in order.
+//!
+//! A job waits only for earlier jobs that touch one of its keys, where one of the two is a write,
+//! and for room in the window and in the budget. Keys are compared by hash: a collision only makes a
+//! job wait. Reads of one key do not wait for each other, and `reads` puts them in order afterwards.
+
+mod merge;
+mod reads;
+mod start;
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::hash::BuildHasher;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hotshard_client::{Done, Error, Job, Lookups, Page, REQUEST_LIMIT, Write};
+
+pub use self::merge::put;
+use self::reads::Reads;
+pub use self::reads::{Due, Found};
+
+/// The weight of the jobs that may run, or hold their results, at once. It lets one connection fill
+/// the thread, at 2M lookups a second, with a round trip of 2 ms.
+const WINDOW: usize = 4096;
+/// A lookup weighs one and a write two, and each one more for this many bytes of its value.
+const WEIGHT_BYTES: usize = 4 << 10;
+/// The most keys in a batch of lookups, and their greatest weight.
+const BATCH_KEYS: usize = 128;
+const BATCH_WEIGHT: usize = 256;
+/// The most jobs that wait for their keys. It bounds a chain that must run one by one in 2 s.
+const MAX_BLOCKED: usize = 256;
+/// How long a scan goes on to further shards for the keys that it was asked for.
+const SCAN_TIME: Duration = Duration::from_millis(50);
+/// The tag of a round. A step's tag is the low bits of its place.
+const ROUND: u32 = 1 << 31;
+
+/// A job's place in its connection's order.
+type Place = u64;
+
+/// The jobs of one connection, from the oldest whose result has not been taken.
+#[derive(Default)]
+pub struct Schedule {
+    steps: VecDeque<Step>,
+    first: Place,
+    /// The lookups that later ones may still join.
+    gathering: Option<(Lookups, Due)>,
+    /// Steps that wait for nothing but room.
+    ready: BinaryHeap<Reverse<Place>>,
+    hasher: RandomState,
+    /// The latest unfinished write of each key.
+    writers: HashMap<u64, Place>,
+    reads: Reads,
+    /// The weight of all steps, and of those that have started.
+    queued: usize,
+    started: usize,
+    blocked: usize,
+    /// What the writes that return values hold, or may bring.
+    returned_bytes: usize,
+    /// The typical length of the latest values.
+    value_bytes: usize,
+    /// The last time at which lookups waited for the client to take earlier replies.
+    renewed: Option<Instant>,
+}
+
+struct Step {
+    /// Here until it is handed over. The writes of a merged group stay, for their amounts.
+    job: Option<Job>,
+    /// The result, of any job but a batch of lookups.
+    done: Option<Done>,
+    /// Whether its result can no longer change, so that the jobs that depend on it may run.
+    is_final: bool,
+    work: Work,
+    due: Due,
+    weight: usize,
+    /// What it added to `started` and to `returned_bytes`.
+    charged: usize,
+    returned_bytes: usize,
+    blockers: usize,
+    dependents: Vec<Place>,
+}
+
+enum Work {
+    Lookups {
+        keys: usize,
+    },
+    /// `group` lists the merged writes, this one first, while it runs for them all.
+    Write {
+        hash: u64,
+        group: Vec<Place>,
+        alone: bool,
+    },
+    /// `found` gathers the pages so far.
+    Scan {
+        wanted: u32,
+        found: Option<Page>,
+    },
+    Count,
+}
+
+/// The next result, in the order of the commands.
+pub enum Taken<'a> {
+    Found(Found<'a>),
+    Done(&'a Done),
+}
+
+/// Emptied batches, whose memory is used again.
+#[derive(Default)]
+pub struct Spares(Vec<Lookups>);
+
+impl Spares {
+    const MAX: usize = 256;
+    const MAX_BYTES: usize = 128 << 10;
+
+    fn take(&mut self) -> Lookups {
+        self.0.pop().unwrap_or_default()
+    }
+
+    fn keep(&mut self, mut lookups: Lookups, bytes: usize) {
+        if self.0.len() < Self::MAX && bytes <= Self::MAX_BYTES {
+            lookups.clear();
+            self.0.push(lookups);
+        }
+    }
+}
+
+impl Schedule {
+    /// Whether it should be given more commands. One command may overfill it.
+    pub fn has_room(&self) -> bool {
+        self.queued < WINDOW && self.blocked < MAX_BLOCKED
+    }
+
+    /// The bytes of the results that it holds, and that its running jobs may bring.
+    pub fn held(&self) -> usize {
+        self.reads.bytes() + self.returned_bytes
+    }
+
+    /// Adds the lookup of a key of valid length, in one batch with those just before it.
+    #[inline]
+    pub fn look_up(&mut self, key: &[u8], due: Due, spares: &mut Spares) {
+        let batch_keys = (BATCH_WEIGHT / self.key_weight()).clamp(1, BATCH_KEYS);
+        let apart = |(batch, its): &(Lookups, Due)| batch.len() >= batch_keys || *its != due;
+        if self.gathering.as_ref().is_some_and(apart) {
+            self.close_batch();
+        }
+        let (batch, _) = self.gathering.get_or_insert_with(|| (spares.take(), due));
+        batch.push(key).expect("commands check their keys");
+    }
+
+    /// Adds a write, which takes effect by `deadline` or never.
+    pub fn write(&mut self, key: &[u8], write: Write, deadline: Instant) {
+        self.close_batch();
+        let hash = self.hasher.hash_one(key);
+        let writer = self.writers.insert(hash, self.end());
+        let blockers = self.reads.before_write(hash).into_iter().chain(writer);
+        let weight = 2 + write.payload() / WEIGHT_BYTES;
+        let work = Work::Write { hash, group: Vec::new(), alone: false };
+        let job = Job::Write { key: key.to_vec(), write };
+        self.push(job, work, Due { at: deadline, firm: true }, weight, blockers);
+    }
+
+    /// Adds a scan or a count. It touches every key, so it weighs more than the window: it starts
+    /// after all earlier jobs, and no command is taken until it ends.
+    pub fn scan_or_count(&mut self, job: Job, deadline: Instant) {
+        self.close_batch();
+        let work = match job {
+            Job::Scan { count, .. } => Work::Scan { wanted: count, found: None },
+            _ => Work::Count,
+        };
+        self.push(job, work, Due { at: deadline, firm: true }, WINDOW + 1, []);
+    }
+
+    /// Takes in the result of a job.
+    pub fn complete(&mut self, tag: u32, done: Done, now: Instant) {
+        let place = self.first + u64::from(tag.wrapping_sub(self.first as u32) % ROUND);
+        match done {
+            Done::Lookups(lookups) if tag == ROUND => {
+                self.reads.round_answered(lookups);
+                self.settle();
+            }
+            Done::Lookups(lookups) => self.complete_batch(place, lookups),
+            Done::Write(result) => match &mut self.step(place).work {
+                Work::Write { group, .. } if !group.is_empty() => {
+                    let group = std::mem::take(group);
+                    self.complete_group(&group, result);
+                }
+                _ => self.finish(place, Done::Write(result)),
+            },
+            Done::Scan(result) => self.complete_page(place, result, now),
+            Done::Count(_) => self.finish(place, done),
+        }
+    }
+
+    /// Whether [`Schedule::pop`] has a result.
+    pub fn can_pop(&self) -> bool {
+        self.steps.front().is_some_and(|step| match step.work {
+            Work::Lookups { .. } => self.reads.can_deliver(),
+            _ => step.is_final,
+        })
+    }
+
+    /// Shows the oldest job's results to `take`, until that returns false, and forgets them.
+    pub fn pop(&mut self, spares: &mut Spares, mut take: impl FnMut(Taken<'_>) -> bool) {
+        match &self.steps[0].done {
+            Some(done) => _ = take(Taken::Done(done)),
+            None if self.reads.deliver(spares, |found| take(Taken::Found(found))) => {}
+            None => return,
+        }
+        let step = self.steps.pop_front().expect("it was there a moment ago");
+        self.first += 1;
+        self.queued -= step.weight;
+        self.started -= step.charged;
+        self.returned_bytes -= step.returned_bytes;
+    }
+
+    /// Saves the work of the next `keys` lookups, whose command has already failed.
+    pub fn abandon(&mut self, keys: usize) {
+        if keys > 0 {
+            self.reads.abandon(keys);
+            self.settle();
+        }
+    }
+
+    fn end(&self) -> Place {
+        self.first + self.steps.len() as u64
+    }
+
+    fn step(&mut self, place: Place) -> &mut Step {
+        &mut self.steps[(place - self.first) as usize]
+    }
+
+    fn peek(&self, place: Place) -> &Step {
+        &self.steps[(place - self.first) as usize]
+    }
+
+    fn key_weight(&self) -> usize {
+        1 + self.value_bytes / WEIGHT_BYTES
+    }
+
+    fn close_batch(&mut self) {
+        let Some((lookups, due)) = self.gathering.take() else { return };
+        let (place, keys) = (self.end(), lookups.len());
+        let mut blockers = Vec::<Place>::new();
+        let hashes = (0..keys).map(|index| self.hasher.hash_one(lookups.key(index)));
+        self.reads.add(place, due, hashes.inspect(|hash| blockers.extend(self.writers.get(hash))));
+        let weight = keys * self.key_weight();
+        self.push(Job::Lookups(lookups), Work::Lookups { keys }, due, weight, blockers);
+    }
+
+    fn push(
+        &mut self,
+        job: Job,
+        work: Work,
+        due: Due,
+        weight: usize,
+        after: impl IntoIterator<Item = Place>,
+    ) {
+        let place = self.end();
+        let mut blockers = 0;
+        for earlier in after {
+            let earlier = self.step(earlier);
+            if !earlier.is_final && earlier.dependents.last() != Some(&place) {
+                earlier.dependents.push(place);
+                blockers += 1;
+            }
+        }
+        match blockers {
+            0 => self.ready.push(Reverse(place)),
+            _ => self.blocked += 1,
+        }
+        self.queued += weight;
+        self.steps.push_back(Step {
+            job: Some(job),
+            done: None,
+            is_final: false,
+            work,
+            due,
+            weight,
+            charged: 0,
+            returned_bytes: 0,
+            blockers,
+            dependents: Vec::new(),
+        });
+    }
+
+    fn complete_batch(&mut self, place: Place, lookups: Lookups) {
+        let (mean, is_final) = self.reads.answered(place, lookups);
+        self.value_bytes = mean.max(self.value_bytes / 2);
+        if is_final {
+            self.release(place);
+        }
+        self.settle();
+    }
+
+    fn settle(&mut self) {
+        while let Some(place) = self.reads.settle() {
+            self.release(place);
+        }
+    }
+
+    /// A page ends with its shard, so a scan of a sparse store needs many to find its keys.
+    fn complete_page(&mut self, place: Place, result: Result<Page, Error>, now: Instant) {
+        let step = self.step(place);
+        let Work::Scan { wanted, found } = &mut step.work else {
+            unreachable!("only scans give pages")
+        };
+        let mut page = match result {
+            Ok(page) => page,
+            Err(error) => {
+                // The next call starts at the page that failed, and reports the error if it lasts.
+                let so_far = found.take().ok_or(error);
+                return self.finish(place, Done::Scan(so_far));
+            }
+        };
+        let all = found.get_or_insert_default();
+        all.cursor = page.cursor;
+        page.entries.iter_mut().for_each(|entry| entry.value = Vec::new());
+        all.entries.append(&mut page.entries);
+        let missing = wanted.saturating_sub(all.entries.len() as u32);
+        if all.cursor == 0 || missing == 0 || now + REQUEST_LIMIT > step.due.at + SCAN_TIME {
+            let all = std::mem::take(all);
+            return self.finish(place, Done::Scan(Ok(all)));
+        }
+        step.job = Some(Job::Scan { cursor: all.cursor, count: missing });
+        self.ready.push(Reverse(place));
+    }
+
+    fn finish(&mut self, place: Place, done: Done) {
+        let returned = match &done {
+            Done::Write(Ok(outcome)) => outcome.old.as_ref().map_or(0, Vec::len),
+            _ => 0,
+        };
+        let step = self.step(place);
+        step.done = Some(done);
+        let set_aside = std::mem::replace(&mut step.returned_bytes, returned);
+        self.returned_bytes = self.returned_bytes - set_aside + returned;
+        if let Work::Write { hash, .. } = self.peek(place).work
+            && self.writers.get(&hash) == Some(&place)
+        {
+            self.writers.remove(&hash);
+        }
+        self.release(place);
+    }
+
+    /// Marks a step as final, and lets the steps go that waited only for it.
+    fn release(&mut self, place: Place) {
+        self.step(place).is_final = true;
+        for dependent in std::mem::take(&mut self.step(place).dependents) {
+            let step = self.step(dependent);
+            step.blockers -= 1;
+            if step.blockers == 0 {
+                self.blocked -= 1;
+                // A write that was merged into this one has its result already.
+                if !self.peek(dependent).is_final {
+                    self.ready.push(Reverse(dependent));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,367 @@
+//! A connection's lookups, from their batches to answers that are fit to send.
+//!
+//! Batches run side by side, and so do the keys of one batch. That leaves two kinds of read unsettled:
+//!
+//! - One that *repeats* a read of its key which was still under way. Either may have run first. If
+//!   they agree it does not matter, but if they differ, the later answer may be the older one.
+//! - One whose value was *put off*, because it was past its batch's allowance of bytes.
+//!
+//! Reads are settled in their order. The first that cannot be starts a *round*: one more batch, for
+//! it and for all like it that have ended behind it. A round begins after every earlier read of its
+//! keys has ended, and before any later write to them, so its answers are in order.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::time::Instant;
+
+use foldhash::HashMap;
+use hotshard_client::{Content, Error, Lookups};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Place, Spares};
+
+/// The most bytes of values in a round. It is several of the largest, so that they overlap.
+const ROUND_BYTES: usize = 4 << 20;
+
+/// What a key holds, if anything.
+pub type Found<'a> = Result<Option<Content<'a>>, Error>;
+
+/// When a lookup must end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Due {
+    pub at: Instant,
+    /// Whether the client chose that time, so that nothing moves it.
+    pub firm: bool,
+}
+
+/// Reads are numbered from the start of their connection, and so are rounds.
+type Number = usize;
+
+#[derive(Default)]
+pub struct Reads {
+    reads: VecDeque<Read>,
+    /// The oldest read that has not been delivered, and the oldest that is not settled.
+    first: Number,
+    settled: Number,
+    /// The reads before this one belong to a command that has failed.
+    wanted_from: Number,
+    batches: VecDeque<Batch>,
+    /// How many of `batches` are settled.
+    settled_batches: usize,
+    /// For each key, the latest read that is not settled, unless a write has followed it.
+    latest: HashMap<u64, Number>,
+    rounds: VecDeque<Round>,
+    first_round: Number,
+    running: Option<Running>,
+    /// What the batches and rounds hold, or may bring.
+    bytes: usize,
+    round_bytes: usize,
+}
+
+struct Read {
+    hash: u64,
+    place: Place,
+    repeats: bool,
+    /// How far on the read that repeats this one is, or zero.
+    next: u32,
+    /// The digest of the last answer that its key was given, if it repeats a read.
+    earlier: Option<u64>,
+    /// What its value needs if that was put off, or zero.
+    put_off: u32,
+    source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Batch,
+    /// A round failed for it, so it has the batch's answer if that is in order, or else this error.
+    BatchOr(Error),
+    Round(Number, u32),
+    Failed(Error),
+}
+
+struct Batch {
+    place: Place,
+    first: Number,
+    end: Number,
+    due: Due,
+    repeats: bool,
+    /// Here once it has ended.
+    lookups: Option<Lookups>,
+    bytes: usize,
+}
+
+struct Round {
+    lookups: Lookups,
+    /// The read after the last that it answers.
+    end: Number,
+    bytes: usize,
+}
+
+/// The round that is under way: its reads with the places of their keys, and its allowance.
+struct Running {
+    reads: Vec<(Number, u32)>,
+    bytes: usize,
+}
+
+/// The read that waits for a round.
+pub struct Stuck {
+    pub place: Place,
+    pub due: Due,
+    pub bytes: usize,
+    /// Whether every read before it has been delivered.
+    pub is_first: bool,
+}
+
+impl Reads {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Adds a batch, by the hashes of its keys.
+    #[inline]
+    pub fn add(&mut self, place: Place, due: Due, hashes: impl Iterator<Item = u64>) {
+        let (first, mut any) = (self.end(), false);
+        for hash in hashes {
+            let number = self.end();
+            let earlier = self.latest.insert(hash, number);
+            if let Some(earlier) = earlier {
+                self.reads[earlier - self.first].next = (number - earlier) as u32;
+            }
+            let (repeats, source) = (earlier.is_some(), Source::Batch);
+            any |= repeats;
+            let read = Read { hash, place, repeats, next: 0, earlier: None, put_off: 0, source };
+            self.reads.push_back(read);
+        }
+        let (end, lookups) = (self.end(), None);
+        self.batches.push_back(Batch { place, first, end, due, repeats: any, lookups, bytes: 0 });
+    }
+
+    /// The batch that a new write to this key must wait for. Once that one is final, so is every
+    /// earlier read of the key.
+    pub fn before_write(&mut self, hash: u64) -> Option<Place> {
+        self.latest.remove(&hash).map(|number| self.reads[number - self.first].place)
+    }
+
+    /// Sets aside the allowance of a batch that starts. Returns false if nobody wants its answers.
+    pub fn start(&mut self, place: Place, allowance: usize) -> bool {
+        let at = self.batch_at(place);
+        self.batches[at].bytes = allowance;
+        self.bytes += allowance;
+        self.batches[at].end > self.wanted_from
+    }
+
+    /// Takes in a batch that has ended. Returns the mean length of its values, and whether its
+    /// answers are final already.
+    pub fn answered(&mut self, place: Place, lookups: Lookups) -> (usize, bool) {
+        let at = self.batch_at(place);
+        let batch = &mut self.batches[at];
+        let (mut held, mut put_off) = (0, 0);
+        for index in 0..lookups.len() {
+            held += length(lookups.content(index));
+            if let Some(bytes) = lookups.put_off(index) {
+                self.reads[batch.first - self.first + index].put_off = bytes as u32;
+                put_off += bytes;
+            }
+        }
+        self.bytes = self.bytes - std::mem::replace(&mut batch.bytes, held) + held;
+        let mean = (held + put_off) / lookups.len();
+        batch.lookups = Some(lookups);
+        (mean, !batch.repeats && put_off == 0)
+    }
+
+    /// Settles reads as far as the end of the next batch, and returns its place if it got there.
+    pub fn settle(&mut self) -> Option<Place> {
+        let batch = self.batches.get(self.settled_batches).filter(|_| self.running.is_none())?;
+        let (place, end) = batch.lookups.as_ref().map(|_| (batch.place, batch.end))?;
+        while self.settled < end {
+            let at = self.settled - self.first;
+            let Read { hash, next, earlier, put_off, source, .. } = self.reads[at];
+            let mut shown = None;
+            if next > 0 || earlier.is_some() {
+                shown = digest(self.found(self.settled_batches, self.settled));
+            }
+            if put_off > 0 || earlier.zip(shown).is_some_and(|(earlier, now)| earlier != now) {
+                let error = match source {
+                    Source::Batch if self.settled >= self.wanted_from => return None,
+                    Source::Batch => Some(Error::TryAgain),
+                    Source::BatchOr(error) => Some(error),
+                    Source::Round(..) | Source::Failed(_) => None,
+                };
+                if let Some(error) = error {
+                    (self.reads[at].source, shown) = (Source::Failed(error), None);
+                }
+            }
+            if next > 0 {
+                self.reads[at + next as usize].earlier = shown.or(earlier);
+            } else if let Entry::Occupied(latest) = self.latest.entry(hash)
+                && *latest.get() == self.settled
+            {
+                latest.remove();
+            }
+            self.settled += 1;
+        }
+        self.settled_batches += 1;
+        Some(place)
+    }
+
+    /// The read that [`Reads::settle`] stopped at, if a round may start for it.
+    pub fn stuck(&self) -> Option<Stuck> {
+        let batch = self.batches.get(self.settled_batches).filter(|_| self.running.is_none())?;
+        batch.lookups.as_ref()?;
+        let is_first = self.settled == self.first;
+        let bytes = self.needs(self.settled_batches, self.settled)?;
+        let stuck = Stuck { place: batch.place, due: batch.due, bytes, is_first };
+        (is_first || self.round_bytes < ROUND_BYTES).then_some(stuck)
+    }
+
+    /// Whether the next read to settle waits for room for its value.
+    pub fn is_put_off(&self) -> bool {
+        self.reads.get(self.settled - self.first).is_some_and(|read| read.put_off > 0)
+    }
+
+    /// Starts a round for the stuck read, and for as many more as fit in `room`.
+    pub fn start_round(&mut self, room: usize, mut lookups: Lookups) -> Lookups {
+        let mut running = Running { reads: Vec::new(), bytes: 0 };
+        let mut chosen = HashMap::<&[u8], u32>::default();
+        let ended = self.batches.iter().enumerate().skip(self.settled_batches);
+        let ended = ended.map_while(|(at, batch)| Some((at, batch, batch.lookups.as_ref()?)));
+        let reads = ended.flat_map(|(at, batch, keys)| {
+            let numbers = batch.first.max(self.settled)..batch.end;
+            numbers.map(move |number| (at, number, keys.key(number - batch.first)))
+        });
+        for (at, number, key) in reads {
+            // A key is looked up once, but counts for each of its reads, since each makes a reply.
+            let Some(bytes) = self.needs(at, number) else { continue };
+            if running.bytes + bytes > room.min(ROUND_BYTES) && !running.reads.is_empty() {
+                break;
+            }
+            let index = *chosen.entry(key).or_insert(lookups.len() as u32);
+            if index as usize == lookups.len() && lookups.push(key).is_err() {
+                break;
+            }
+            running.reads.push((number, index));
+            running.bytes += bytes;
+        }
+        lookups.allow(running.bytes);
+        self.bytes += running.bytes;
+        self.running = Some(running);
+        lookups
+    }
+
+    /// Takes in the round that has ended.
+    pub fn round_answered(&mut self, lookups: Lookups) {
+        let Running { reads, bytes } = self.running.take().expect("a round is under way");
+        let round = self.first_round + self.rounds.len();
+        // The round had the first batch's time. Later ones may have more, and get their own round.
+        let out_of_time = self.batches[self.settled_batches].end;
+        let mut held = 0;
+        for &(number, index) in &reads {
+            let (read, found) =
+                (&mut self.reads[number - self.first], lookups.content(index as usize));
+            match (lookups.put_off(index as usize), found) {
+                (Some(bytes), _) => read.put_off = bytes as u32,
+                (None, Ok(_)) => (read.source, read.put_off) = (Source::Round(round, index), 0),
+                (None, Err(error)) if number < out_of_time => read.source = Source::BatchOr(error),
+                (None, Err(_)) => {}
+            }
+            held += length(found);
+        }
+        self.bytes = self.bytes - bytes + held;
+        self.round_bytes += held;
+        let end = reads.last().map_or(0, |(number, _)| number + 1);
+        self.rounds.push_back(Round { lookups, end, bytes: held });
+    }
+
+    /// Fails the reads of the stuck batch that need a round.
+    pub fn give_up(&mut self) {
+        let unsettled =
+            self.settled - self.first..self.batches[self.settled_batches].end - self.first;
+        for read in self.reads.range_mut(unsettled).filter(|read| read.source == Source::Batch) {
+            read.source = Source::BatchOr(Error::TryAgain);
+        }
+    }
+
+    /// Saves the work of the next `count` reads to deliver.
+    pub fn abandon(&mut self, count: usize) {
+        self.wanted_from = self.first + count;
+    }
+
+    pub fn can_deliver(&self) -> bool {
+        self.first < self.settled
+    }
+
+    /// Shows the oldest batch's settled answers to `take`, until that returns false. Returns whether
+    /// the batch is over.
+    #[inline]
+    pub fn deliver(
+        &mut self,
+        spares: &mut Spares,
+        mut take: impl FnMut(Found<'_>) -> bool,
+    ) -> bool {
+        let (end, mut goes_on) = (self.batches[0].end, true);
+        while goes_on && self.first < end.min(self.settled) {
+            goes_on = take(self.found(0, self.first));
+            self.reads.pop_front();
+            self.first += 1;
+        }
+        while let Some(round) = self.rounds.pop_front_if(|round| round.end <= self.first) {
+            self.first_round += 1;
+            self.bytes -= round.bytes;
+            self.round_bytes -= round.bytes;
+            spares.keep(round.lookups, round.bytes);
+        }
+        let Some(batch) = self.batches.pop_front_if(|_| self.first == end) else { return false };
+        self.settled_batches -= 1;
+        self.bytes -= batch.bytes;
+        spares.keep(batch.lookups.expect("a settled batch has ended"), batch.bytes);
+        true
+    }
+
+    fn end(&self) -> Number {
+        self.first + self.reads.len()
+    }
+
+    fn batch_at(&self, place: Place) -> usize {
+        self.batches.partition_point(|batch| batch.place < place)
+    }
+
+    /// The answer so far of a read of the batch at `at`, which has ended.
+    #[inline]
+    fn found(&self, at: usize, number: Number) -> Found<'_> {
+        match self.reads[number - self.first].source {
+            Source::Batch | Source::BatchOr(_) => {
+                let Batch { first, lookups, .. } = &self.batches[at];
+                lookups.as_ref().expect("the batch has ended").content(number - first)
+            }
+            Source::Round(round, index) => {
+                self.rounds[round - self.first_round].lookups.content(index as usize)
+            }
+            Source::Failed(error) => Err(error),
+        }
+    }
+
+    /// The allowance that a read would need in a round, if it belongs in one. The store counts the
+    /// key too, and rounds up.
+    fn needs(&self, at: usize, number: Number) -> Option<usize> {
+        let (read, batch) = (&self.reads[number - self.first], &self.batches[at]);
+        let bytes = match (read.source, self.found(at, number)) {
+            (Source::Batch, _) if read.put_off > 0 => read.put_off as usize,
+            (Source::Batch, found @ Ok(_)) if read.repeats => length(found),
+            _ => return None,
+        };
+        let record = bytes + batch.lookups.as_ref()?.key(number - batch.first).len();
+        Some(record + record / 8 + 64)
+    }
+}
+
+fn length(found: Found<'_>) -> usize {
+    found.ok().flatten().map_or(0, |content| content.value.len())
+}
+
+/// Stands for all that a reply can show of a key. An error shows nothing.
+fn digest(found: Found<'_>) -> Option<u64> {
+    Some(found.ok()?.map_or(0, |Content { kind, value, expires }| {
+        xxh3_64_with_seed(value, expires.unwrap_or_default().0 << 1 | kind as u64)
+    }))
+}

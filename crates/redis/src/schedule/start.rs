@@ -1,0 +1,186 @@
+//! Which job starts next, and whether the window and the budget have room for it.
+
+use std::cmp::Reverse;
+use std::time::Instant;
+
+use hotshard_client::{
+    Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, MAX_VALUE, REQUEST_LIMIT, Write,
+};
+
+use super::{Due, Place, ROUND, Schedule, Spares, WINDOW, Work};
+use crate::budget::Share;
+use crate::limits::SWEEP;
+
+/// A batch expects each key to bring this many bytes, beyond twice a typical value.
+const KEY_BYTES: usize = 256;
+
+/// What would start next, were there room in the budget.
+#[derive(Clone, Copy)]
+struct Next {
+    place: Place,
+    is_round: bool,
+    /// Whether nothing of its connection comes before it.
+    is_first: bool,
+    /// The least room that it needs.
+    bytes: usize,
+    due: Due,
+}
+
+impl Next {
+    fn fits(&self, share: Share) -> bool {
+        self.bytes <= share.room || (self.is_first && share.favoured)
+    }
+}
+
+impl Schedule {
+    /// Whether [`Schedule::start`] has something to do.
+    pub fn can_start(&self, share: Share) -> bool {
+        self.next().is_some_and(|next| next.fits(share))
+    }
+
+    /// The bytes that the oldest job needs, if it waits for them.
+    pub fn first_wants(&self, share: Share) -> Option<usize> {
+        self.next().filter(|next| next.is_first && !next.fits(share)).map(|next| next.bytes)
+    }
+
+    /// The client has replies to take. If lookups wait for room meanwhile, that time is not held
+    /// against them, or a pipeline would fail just for the size of its values.
+    pub fn renew(&mut self, now: Instant, share: Share) {
+        if self.reads.is_put_off() || self.next().is_some_and(|next| !next.fits(share)) {
+            self.renewed = Some(now);
+        }
+    }
+
+    /// Hands every job that may run now to `submit`, with a tag for [`Schedule::complete`] and its
+    /// deadline.
+    pub fn start(
+        &mut self,
+        now: Instant,
+        mut share: Share,
+        spares: &mut Spares,
+        mut submit: impl FnMut(u32, Job, Instant),
+    ) {
+        self.close_batch();
+        while let Some(next) = self.next() {
+            let (deadline, held) = (self.deadline(next.due), self.held());
+            let least = if next.is_round { Default::default() } else { LEAST_WRITE_TIME };
+            // A job that waits for room is looked at again only at the next sweep.
+            if !next.fits(share) && (!next.is_first || now + SWEEP + least < deadline) {
+                return;
+            }
+            match (next.is_round, next.fits(share)) {
+                (true, true) => {
+                    let room =
+                        if share.favoured && next.is_first { usize::MAX } else { share.room };
+                    submit(
+                        ROUND,
+                        Job::Lookups(self.reads.start_round(room, spares.take())),
+                        deadline,
+                    );
+                }
+                (true, false) => {
+                    self.reads.give_up();
+                    self.settle();
+                }
+                (false, fits) => {
+                    self.ready.pop();
+                    let may_write = fits && now + least <= deadline;
+                    if let Some(job) = self.start_step(next, share, may_write) {
+                        submit(next.place as u32 % ROUND, job, deadline);
+                    }
+                }
+            }
+            share.room = share.room.saturating_sub(self.held().saturating_sub(held));
+        }
+    }
+
+    /// The step's job, unless it has ended without one.
+    fn start_step(&mut self, next: Next, share: Share, may_write: bool) -> Option<Job> {
+        let place = next.place;
+        let charge = self.charge(place);
+        self.step(place).charged += charge;
+        self.started += charge;
+        match self.peek(place).work {
+            Work::Write { .. } if !may_write => {
+                self.finish(place, Done::Write(Err(Error::TryAgain)));
+                None
+            }
+            Work::Lookups { keys } => {
+                let Job::Lookups(mut lookups) = self.take_job(place) else {
+                    unreachable!("a batch's job is its lookups");
+                };
+                let allowance = self.expected(keys).max(share.spare).min(share.room);
+                lookups.allow(allowance);
+                if self.reads.start(place, allowance) {
+                    return Some(Job::Lookups(lookups));
+                }
+                self.complete_batch(place, lookups);
+                None
+            }
+            _ => {
+                self.step(place).returned_bytes += next.bytes;
+                self.returned_bytes += next.bytes;
+                Some(self.take_job(place))
+            }
+        }
+    }
+
+    fn next(&self) -> Option<Next> {
+        let round = self.reads.stuck().map(|stuck| Next {
+            place: stuck.place,
+            is_round: true,
+            is_first: stuck.is_first && stuck.place == self.first,
+            bytes: stuck.bytes,
+            due: stuck.due,
+        });
+        let step = self.ready.peek().and_then(|&Reverse(place)| self.next_step(place));
+        round.into_iter().chain(step).min_by_key(|next| next.place)
+    }
+
+    fn next_step(&self, place: Place) -> Option<Next> {
+        let (step, is_first) = (self.peek(place), place == self.first);
+        let bytes = match (&step.job, &step.work) {
+            // The oldest batch starts with whatever room there is, since its values may be small.
+            (_, Work::Lookups { keys }) if !is_first => self.expected(*keys),
+            (Some(Job::Write { write, .. }), _) => most_returned(write),
+            _ => 0,
+        };
+        let has_room = is_first || self.started + self.charge(place) <= WINDOW;
+        has_room.then_some(Next { place, is_round: false, is_first, bytes, due: step.due })
+    }
+
+    fn deadline(&self, due: Due) -> Instant {
+        let renewed = self.renewed.filter(|_| !due.firm);
+        renewed.map_or(due.at, |renewed| due.at.max(renewed + REQUEST_LIMIT))
+    }
+
+    fn expected(&self, keys: usize) -> usize {
+        keys * (2 * self.value_bytes + KEY_BYTES)
+    }
+
+    /// What starting a step would add to the window.
+    fn charge(&self, place: Place) -> usize {
+        let step = self.peek(place);
+        match step.work {
+            _ if step.charged > 0 => 0,
+            Work::Lookups { keys } => keys * self.key_weight(),
+            _ => step.weight,
+        }
+    }
+}
+
+/// The most bytes of values that a write can return. It cannot be put off and run again, as a lookup
+/// can, so it sets that much aside.
+fn most_returned(write: &Write) -> usize {
+    let returns = |step: &&Write| {
+        matches!(
+            step,
+            Write::Put { return_old: true, .. }
+                | Write::Delete { return_old: true }
+                | Write::GetAndExpire(_)
+                | Write::GetFields(_)
+                | Write::Inspect
+        )
+    };
+    (write.steps().iter().filter(returns).count() * MAX_VALUE).min(MAX_LIST_BYTES)
+}
