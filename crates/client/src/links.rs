@@ -209,10 +209,8 @@ impl Links {
         if !dial.untried.is_empty() {
             return self.connect(dial);
         }
-        match self.resolver.start(name) {
-            Ok(()) => self.resolving.push(dial),
-            Err(error) => self.give_up(&dial, &error),
-        }
+        self.resolver.start(name);
+        self.resolving.push(dial);
     }
 
     fn dial_resolved(&mut self) {

@@ -1,8 +1,8 @@
 //! Turns host names into addresses without blocking the engine.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
-use std::{io, thread};
 
 use rustc_hash::FxHashSet;
 
@@ -11,8 +11,6 @@ use crate::shared::Shared;
 /// A `host:port` and what it stands for.
 pub(crate) type Resolved = (String, io::Result<Vec<SocketAddr>>);
 
-/// Each name is looked up on a short-lived thread, so a slow one holds up no other. A name has at
-/// most one such thread.
 pub(crate) struct Resolver {
     shared: Arc<Shared>,
     running: FxHashSet<String>,
@@ -27,19 +25,16 @@ impl Resolver {
     }
 
     /// Starts to look `name` up, unless that is under way. The engine is woken with the result.
-    pub fn start(&mut self, name: &str) -> io::Result<()> {
-        if self.running.contains(name) {
-            return Ok(());
+    pub fn start(&mut self, name: &str) {
+        if !self.running.insert(name.to_owned()) {
+            return;
         }
         let (owned, sender, shared) = (name.to_owned(), self.sender.clone(), self.shared.clone());
-        thread::Builder::new().name("hotshard-dns".into()).spawn(move || {
-            let addresses = owned.to_socket_addrs().map(Iterator::collect);
+        hotshard_link::resolve(name, move |addresses| {
             if sender.send((owned, addresses)).is_ok() {
                 shared.wake();
             }
-        })?;
-        self.running.insert(name.to_owned());
-        Ok(())
+        });
     }
 
     pub fn finished(&mut self) -> Option<Resolved> {

@@ -12,7 +12,7 @@ pub struct Config {
     /// This coordinator's place in `coordinators`, from zero.
     pub id: u64,
     /// The `host:port` of all 1, 3 or 5 coordinators, in the same order on each of them. A name is
-    /// resolved again for every connection.
+    /// looked up again at every connection, which uses the last answer and does not wait.
     pub coordinators: Vec<String>,
     /// Any address but loopback needs a secret.
     pub listen: SocketAddr,
@@ -20,7 +20,7 @@ pub struct Config {
     pub data: PathBuf,
     pub secret: Option<Secret>,
     /// The operator's word that `data` is just as this coordinator left it, so that it need not
-    /// wait for all the others. Vouching for an older copy can lose the map's newest changes.
+    /// wait for the others. Vouching for an older copy can lose the map's newest changes.
     pub vouch: bool,
     /// Used if this coordinator is the one that creates the cluster.
     pub cluster: ClusterConfig,

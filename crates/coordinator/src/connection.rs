@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 
 /// The kernel closes a connection whose far end has vanished after a few of these.
 const KEEPALIVE: Duration = Duration::from_secs(2);
@@ -25,7 +26,10 @@ impl Connection {
         remote: Role,
         secret: Option<&Secret>,
     ) -> io::Result<(Self, Identity)> {
-        let stream = TcpStream::connect(address).await?;
+        let (done, resolved) = oneshot::channel();
+        hotshard_link::resolve(address, move |addresses| drop(done.send(addresses)));
+        let addresses = resolved.await.map_err(io::Error::other)??;
+        let stream = TcpStream::connect(addresses.as_slice()).await?;
         let (connection, found) = Self::open(stream, Side::Dialer, local, secret).await?;
         if found.role != remote {
             return Err(io::Error::other(format!("it is a {:?}, not a {remote:?}", found.role)));

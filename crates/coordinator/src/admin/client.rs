@@ -171,7 +171,7 @@ impl Client {
     ) -> Result<T, Error> {
         let mut heard = vec![String::from("no answer"); self.coordinators.len()];
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let result = runtime.block_on(async {
+        runtime.block_on(async {
             let each = (0..self.coordinators.len()).map(|place| self.answers(place, &question));
             let mut answers = select_all(each.map(Box::pin));
             let mut deadline = Instant::now() + self.timeout;
@@ -196,10 +196,7 @@ impl Client {
             }
             let lines = self.coordinators.iter().zip(&heard);
             Err(Error::TimedOut(lines.map(|(address, why)| format!("{address}: {why}")).collect()))
-        });
-        // A name that is slow to resolve must not hold up the caller.
-        runtime.shutdown_background();
-        result
+        })
     }
 
     /// One coordinator's answers to the same question, without end.

@@ -9,6 +9,7 @@ mod measure;
 #[allow(dead_code, unused_imports)]
 #[path = "../../../control/tests/cluster/model/mod.rs"]
 mod model;
+mod names;
 mod node;
 mod replacement;
 mod stand_ins;
