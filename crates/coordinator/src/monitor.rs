@@ -11,7 +11,7 @@ use crate::Status;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Phase {
-    /// It takes no part until every other coordinator has told it what they know.
+    /// It takes no part until enough other coordinators have told it what they know.
     #[default]
     Asking,
     /// It follows the log, but grants no lease yet.

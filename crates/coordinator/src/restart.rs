@@ -1,21 +1,28 @@
 //! How a coordinator starts without trusting its folder, which may be an older copy or empty.
 //!
 //! Whatever it voted for or acknowledged before is known to the coordinator that asked it to. So it
-//! asks all the others, and then acts as if it had done the most that their answers allow:
+//! asks the others, and then acts as if it had done the most that their answers allow:
 //!
 //! - It has voted in the newest term, for nobody. It still follows that term's leader.
 //! - It has acknowledged the newest log, whose end is its *floor*. It votes for no log that ends
 //!   before the floor, its own included, and grants no lease until it has applied that far.
+//!
+//! Of five, it may do without one. The other three are a majority that goes on by itself, and must
+//! include the leader of their newest term, whose log has all that can still be committed. Two more
+//! rules keep the absent one from using what an earlier run told it: [`may_be_replaced`] and the
+//! candidate's ballot. `journal/coordinator-restarts.md` has the argument.
 //!
 //! A cluster's first start is no special case: every answer is an empty log.
 
 use std::io;
 use std::time::Duration;
 
+use hotshard_format::time::{Moment, less_drift};
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep_until};
 
-use crate::peer::Peer;
+use crate::Phase;
+use crate::peer::{Account, Peer, Roster};
 use crate::raft::{LogId, Vote};
 use crate::shared::Shared;
 
@@ -23,6 +30,9 @@ use crate::shared::Shared;
 const NOBODY: u64 = u64::MAX;
 /// How long a coordinator whose folder is vouched for still listens for answers.
 const VOUCHED_WAIT: Duration = Duration::from_secs(1);
+/// Where one answer may be missing, a run stops answering Raft this long after it was last confirmed,
+/// and one that does without an answer waits this long for that. It covers a slow roll call.
+const CONFIRMATION: Duration = Duration::from_millis(700);
 const REMINDER: Duration = Duration::from_secs(10);
 
 /// Waits for the others' answers, and stores what follows from them. Raft may start afterwards.
@@ -40,11 +50,11 @@ pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns whether all have answered.
+/// Returns whether enough have answered.
 async fn wait_for_answers(shared: &Shared, vouched: bool) -> bool {
     let mut changes = shared.roster.changes();
     let mut next = Instant::now() + VOUCHED_WAIT;
-    while !missing_answers(shared).is_empty() {
+    while !has_answers(shared) {
         tokio::select! {
             _ = changes.changed() => {}
             () = sleep_until(next) => {
@@ -53,13 +63,50 @@ async fn wait_for_answers(shared: &Shared, vouched: bool) -> bool {
                     tracing::warn!(?missing, "starting on the operator's word for the folder");
                     return false;
                 }
-                tracing::warn!(?missing, "waiting for every other coordinator; start or replace \
+                tracing::warn!(?missing, "waiting for the other coordinators; start or replace \
                     those that are gone, or vouch for this one's folder");
                 next += REMINDER;
             }
         }
     }
     true
+}
+
+fn has_answers(shared: &Shared) -> bool {
+    let (roster, all) = (&shared.roster, shared.roster.all());
+    let without = |absent: &Peer| suffice(roster.id, &all, absent.id);
+    missing_answers(shared).is_empty()
+        || can_spare_one(roster) && roster.others().iter().any(without)
+}
+
+/// Whether the others, less one, are a majority.
+fn can_spare_one(roster: &Roster) -> bool {
+    roster.voters() / 2 + 2 < roster.voters()
+}
+
+/// Whether a later run may have started without this one's knowledge. Then this one's word to a
+/// coordinator that the later one could not reach would be a second word from the same id.
+pub fn may_be_replaced(roster: &Roster, now: Moment) -> bool {
+    can_spare_one(roster) && roster.unconfirmed_for(now) >= less_drift(CONFIRMATION)
+}
+
+/// Whether the answers of all but the `absent` one are enough for coordinator `own`.
+fn suffice(own: u64, all: &[Peer], absent: u64) -> bool {
+    let group = || all.iter().filter(|peer| peer.id != absent);
+    let others = || group().filter(|peer| peer.id != own);
+    let Some(introduced) = others().map(|peer| peer.introduced).max().flatten() else {
+        return false;
+    };
+    let counts = |account: &&Account| {
+        account.health.phase != Phase::Asking
+            && group().all(|peer| account.runs.get(peer.id as usize) == Some(&peer.run))
+    };
+    let is_late = |peer: &Peer| peer.confirmed >= Some(introduced + CONFIRMATION);
+    let accounts = others().map(|peer| peer.present().filter(counts).filter(|_| is_late(peer)));
+    accounts.collect::<Option<Vec<&Account>>>().is_some_and(|accounts| {
+        let newest = accounts.iter().map(|account| account.term).max();
+        accounts.iter().any(|it| it.health.leading && Some(it.health.term) == newest)
+    })
 }
 
 /// Says, for each coordinator whose answer cannot be used yet, why not. An answer is of use only
@@ -89,9 +136,53 @@ fn newest(shared: &Shared) -> (u64, Option<LogId>) {
 /// Without this, an entry that was reported and then lost before it was committed would leave the
 /// floor above every log, and nobody could be elected.
 pub fn review_floor(shared: &Shared) {
-    if missing_answers(shared).is_empty() {
+    if has_answers(shared) {
         let (_, newest) = newest(shared);
         let mut floor = shared.floor.lock();
         *floor = floor.min(newest);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Health;
+
+    /// Coordinator 0 hears from 1, which leads, and from 2 and 3, twice and this far apart.
+    fn may_start(apart: Duration, edit: impl Fn(u64, &mut Account)) -> bool {
+        let rosters: Vec<Roster> =
+            (0..5).map(|id| Roster::new(id, &vec![String::new(); 5])).collect();
+        let own = &rosters[0];
+        (1..4).for_each(|id| own.recognise(id, rosters[id as usize].run));
+        for (at, id) in
+            [Moment(1), Moment(1) + apart].into_iter().flat_map(|at| (1..4).map(move |id| (at, id)))
+        {
+            let health =
+                Health { phase: Phase::Serving, leading: id == 1, term: 7, ..Health::default() };
+            let mut account =
+                Account { runs: own.runs(), caller_replaced: false, term: 7, last: None, health };
+            edit(id, &mut account);
+            own.record(id, at..at, Ok(account));
+        }
+        (1..5).any(|absent| suffice(0, &own.all(), absent))
+    }
+
+    #[test]
+    fn three_answers_do_only_with_their_leader_and_once_an_earlier_run_has_lapsed() {
+        let stranger = Some(Roster::new(0, &[String::new()]).run);
+        let unless = |edit: &dyn Fn(&mut Account)| {
+            may_start(CONFIRMATION, |id, account| {
+                if id == 2 {
+                    edit(account)
+                }
+            })
+        };
+        assert!(unless(&|account| account.runs[4] = stranger));
+        assert!(!unless(&|account| account.runs[3] = stranger));
+        assert!(!unless(&|account| account.runs[0] = stranger));
+        assert!(!unless(&|account| account.term = 8));
+        assert!(!unless(&|account| account.health.phase = Phase::Asking));
+        assert!(!may_start(CONFIRMATION, |_, account| account.health.leading = false));
+        assert!(!may_start(CONFIRMATION / 2, |_, _| {}));
     }
 }

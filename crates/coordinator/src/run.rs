@@ -69,7 +69,7 @@ async fn take_part(
 ) -> Result<(), Error> {
     restart::ask_the_others(shared, config.vouch).await?;
     let state = machine.state().clone();
-    let network = Network(shared.clone());
+    let network = Network::new(shared.clone());
     let raft = Raft::new(config.id, raft::config().into(), network, shared.log.clone(), machine)
         .await
         .map_err(|fatal| Error::Raft(fatal.to_string()))?;

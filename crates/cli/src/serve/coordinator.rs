@@ -29,7 +29,7 @@ pub struct Args {
     /// The memory servers. One that is new to the cluster is added
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', action = ArgAction::Set, required = true)]
     memory_servers: Vec<String>,
-    /// Start without hearing from every other coordinator. Only if --data is just as this one left it
+    /// Start without hearing from enough other coordinators. Only if --data is just as this one left it
     #[arg(long)]
     vouch: bool,
     #[command(flatten)]
@@ -106,7 +106,7 @@ impl Subject for Measured {
         let health = self.0.health();
         match (health.phase, health.leader) {
             (Phase::Serving, Some(_)) => Ok(()),
-            (Phase::Asking, _) => Err("waiting to hear from every other coordinator".to_owned()),
+            (Phase::Asking, _) => Err("waiting to hear from the other coordinators".to_owned()),
             (_, None) => Err("there is no leader".to_owned()),
             (Phase::CatchingUp, _) => Err("catching up".to_owned()),
         }

@@ -69,7 +69,7 @@ async fn status(shared: &Shared) -> io::Result<Answer> {
         let problem = match health.map(|health| health.phase) {
             Some(Phase::Serving) => None,
             Some(Phase::CatchingUp) => Some("is catching up"),
-            Some(Phase::Asking) => Some("is waiting to hear from all the others"),
+            Some(Phase::Asking) => Some("is waiting to hear from the others"),
             None => Some("does not answer"),
         };
         let name = |problem| format!("coordinator {} at {} {problem}", peer.id, peer.address);

@@ -1,6 +1,7 @@
 //! What coordinators say to each other. A link opens with a [`Hello`], and then carries one
 //! [`Call`] and its answer at a time.
 
+mod ballot;
 mod client;
 mod network;
 mod roll_call;
@@ -43,6 +44,7 @@ enum Call {
     Roll(Option<Gossip>),
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
+    /// Answered with Raft's response and the voter's [`Account::runs`].
     Vote(VoteRequest<Types>),
     Snapshot(Vote, SnapshotMeta, Image),
     HandOver(TransferLeaderRequest<Types>),

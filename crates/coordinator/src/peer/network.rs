@@ -1,5 +1,6 @@
 //! Raft's calls to the other coordinators.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,9 +11,11 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, OptionalSend, RaftNetworkFactory, RaftNetworkV2};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::Call;
+use super::ballot::Ballot;
 use super::client::Client;
 use crate::raft::{Snapshot, Types, Vote};
 use crate::shared::Shared;
@@ -27,21 +30,38 @@ const SNAPSHOT_BYTES_PER_SECOND: u64 = 1 << 20;
 
 type Called<T> = Result<T, RPCError<Types>>;
 
-pub struct Network(pub Arc<Shared>);
+pub struct Network {
+    shared: Arc<Shared>,
+    ballot: Arc<Mutex<Ballot>>,
+}
+
+impl Network {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, ballot: Arc::default() }
+    }
+}
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Caller;
 
     async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Caller {
-        Caller(Client::new(self.0.clone(), target))
+        Caller {
+            id: target,
+            client: Client::new(self.shared.clone(), target),
+            ballot: self.ballot.clone(),
+        }
     }
 }
 
-pub struct Caller(Client);
+pub struct Caller {
+    id: u64,
+    client: Client,
+    ballot: Arc<Mutex<Ballot>>,
+}
 
 impl Caller {
     async fn call<T: DeserializeOwned>(&mut self, call: Call, limit: Duration) -> Called<T> {
-        self.0.call(&call, limit).await.map_err(|error| Unreachable::new(&error).into())
+        self.client.call(&call, limit).await.map_err(|error| Unreachable::new(&error).into())
     }
 }
 
@@ -71,7 +91,14 @@ impl RaftNetworkV2<Types> for Caller {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Called<VoteResponse<Types>> {
-        self.call(Call::Vote(request), WITH_SYNC).await
+        let term = request.vote.leader_id.term;
+        let (response, runs): (VoteResponse<Types>, _) =
+            self.call(Call::Vote(request), WITH_SYNC).await?;
+        if response.vote_granted && !self.ballot.lock().count(term, self.id, runs) {
+            let why = io::Error::other("a voter has restarted during the election");
+            return Err(Unreachable::new(&why).into());
+        }
+        Ok(response)
     }
 
     async fn transfer_leader(

@@ -36,7 +36,7 @@ pub async fn call_roll(shared: Arc<Shared>, id: u64) -> Error {
             _ => {}
         }
         answered = outcome.is_ok();
-        roster.record(id, sent, outcome.map_err(|error| error.to_string()));
+        roster.record(id, sent..clock::now().moment, outcome.map_err(|error| error.to_string()));
         let asking = shared.monitor.health().phase == Phase::Asking;
         sleep(LEAST_GAP).await;
         let period = if asking && answered { ASKING_PERIOD } else { PERIOD };

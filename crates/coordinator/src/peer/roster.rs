@@ -5,6 +5,7 @@
 //! can neither vote, lead nor report, and its leases run out with its last confirmation.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use hotshard_control::Gossip;
@@ -29,6 +30,10 @@ pub struct Peer {
     pub account: Option<Account>,
     /// Why the last roll call failed, if it did.
     pub trouble: Option<String>,
+    /// From then on at the latest, `run` has taken this coordinator for the run that it is.
+    pub introduced: Option<Moment>,
+    /// When the newest roll call was sent whose answer did so, and came from one that takes part.
+    pub confirmed: Option<Moment>,
 }
 
 impl Peer {
@@ -44,8 +49,6 @@ pub struct Roster {
     /// By id, this coordinator included.
     peers: watch::Sender<Vec<Peer>>,
     retired: Mutex<Vec<VecDeque<Run>>>,
-    /// When the newest roll call was sent whose answer took this run for this coordinator.
-    confirmed: Mutex<Option<Moment>>,
     gossip: Mutex<Vec<Option<Gossip>>>,
     nudges: Vec<Notify>,
 }
@@ -60,13 +63,14 @@ impl Roster {
             run: (place == id).then_some(run),
             account: None,
             trouble: None,
+            introduced: None,
+            confirmed: None,
         };
         Self {
             id,
             run,
             peers: watch::Sender::new((0..).zip(addresses).map(peer).collect()),
             retired: Mutex::new(vec![VecDeque::new(); addresses.len()]),
-            confirmed: Mutex::new(None),
             gossip: Mutex::new(vec![None; addresses.len()]),
             nudges: addresses.iter().map(|_| Notify::new()).collect(),
         }
@@ -116,7 +120,7 @@ impl Roster {
         self.peers.send_modify(|peers| {
             let peer = &mut peers[id as usize];
             if let Some(earlier) = peer.run.replace(run) {
-                peer.account = None;
+                (peer.account, peer.introduced) = (None, None);
                 let retired = &mut self.retired.lock()[id as usize];
                 retired.truncate(RETIRED_RUNS - 1);
                 retired.push_front(earlier);
@@ -124,33 +128,32 @@ impl Roster {
         });
     }
 
-    /// Records the outcome of a roll call that was sent at `sent`.
-    pub fn record(&self, id: u64, sent: Moment, outcome: Result<Account, String>) {
-        // One that is still asking has yet to learn whether the others agree with it.
-        let confirms = |account: &Account| {
-            account.health.phase != Phase::Asking
-                && account.runs.get(self.id as usize) == Some(&Some(self.run))
-        };
-        if outcome.as_ref().is_ok_and(confirms) {
-            let mut confirmed = self.confirmed.lock();
-            *confirmed = confirmed.max(Some(sent));
-        }
+    /// Records the outcome of a roll call that took this time.
+    pub fn record(&self, id: u64, call: Range<Moment>, outcome: Result<Account, String>) {
         self.peers.send_modify(|peers| {
             let peer = &mut peers[id as usize];
-            match outcome {
-                Ok(account) => (peer.account, peer.trouble) = (Some(account), None),
-                Err(trouble) => peer.trouble = Some(trouble),
+            let account = match outcome {
+                Ok(account) => account,
+                Err(trouble) => return peer.trouble = Some(trouble),
+            };
+            if account.runs.get(self.id as usize) == Some(&Some(self.run)) {
+                peer.introduced.get_or_insert(call.end);
+                // One that is still asking has yet to learn whether the others agree with it.
+                if account.health.phase != Phase::Asking {
+                    peer.confirmed = Some(call.start);
+                }
             }
+            (peer.account, peer.trouble) = (Some(account), None);
         });
     }
 
-    /// How long ago this run was last known to be the one that counts.
+    /// How long ago this run was last known to be the one that counts. That takes enough others for
+    /// a majority, since a replacement hears from at least one of any such.
     pub fn unconfirmed_for(&self, now: Moment) -> Duration {
-        match *self.confirmed.lock() {
-            _ if self.voters() == 1 => Duration::ZERO,
-            Some(confirmed) => now - confirmed,
-            None => Duration::MAX,
-        }
+        let peers = self.peers.borrow();
+        let ages = || peers.iter().filter_map(|peer| Some(now - peer.confirmed?));
+        let is_enough = |age: &Duration| ages().filter(|it| it <= age).count() >= peers.len() / 2;
+        ages().chain([Duration::ZERO]).filter(is_enough).min().unwrap_or(Duration::MAX)
     }
 
     /// Sends `gossip` to every other coordinator, in place of any that is still unsent.

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io;
 
 use hotshard_control::Gossip;
+use hotshard_link::clock;
 use openraft::raft::StreamAppendError;
 use serde::Serialize;
 
@@ -11,6 +12,7 @@ use super::{Account, Answer, Call, Hello};
 use crate::connection::{Connection, framed};
 use crate::desk::Event;
 use crate::raft::{LogId, Raft, Snapshot};
+use crate::restart;
 use crate::shared::Shared;
 
 /// Answers calls until the link ends.
@@ -73,6 +75,9 @@ async fn pass_to_raft(shared: &Shared, caller: &Hello, call: Call) -> Answer<Vec
     counts()?;
     let answer = dispatch(shared, raft, call).await?;
     counts()?;
+    if restart::may_be_replaced(&shared.roster, clock::now().moment) {
+        return Err("too few of the others have confirmed it lately".into());
+    }
     Ok(answer)
 }
 
@@ -93,7 +98,7 @@ async fn dispatch(shared: &Shared, raft: &Raft, call: Call) -> Answer<Vec<u8>> {
         }
         Call::Vote(request) => {
             may_lead(request.last_log_id)?;
-            answer(raft.vote(request).await)
+            answer(raft.vote(request).await.map(|response| (response, shared.roster.runs())))
         }
         Call::Snapshot(vote, meta, snapshot) => {
             answer(raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await)

@@ -2,6 +2,7 @@
 
 mod admin;
 mod disks;
+mod five;
 mod full_size;
 mod group;
 mod leadership;
