@@ -5,7 +5,6 @@ use hotshard_format::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES};
 use hotshard_wire::region::FENCE_WORDS;
 use serde::{Deserialize, Serialize};
 
-const MAX_SHARDS: u32 = 1 << 20;
 /// A bucket has 16 slots. First tables are sized to be 75% full.
 const KEYS_PER_BUCKET: u64 = 12;
 
@@ -73,7 +72,7 @@ impl Config {
     /// Checks an operator's choices. A simulation may skip this to use tiny segments.
     pub fn check(&self) -> Result<(), ConfigError> {
         let ranges = [
-            ("shards", 1, MAX_SHARDS, self.shards),
+            ("shards", 1, Cursor::SHARDS, self.shards),
             ("segment_bytes", MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES, self.segment_bytes),
             ("first_buckets", 1, Cursor::BUCKETS, self.first_buckets),
             ("nodes", 1, FENCE_WORDS.into(), self.nodes),
@@ -94,7 +93,7 @@ mod tests {
     #[test]
     fn a_scan_can_name_every_bucket_of_a_first_table() {
         let last = Config::buckets_for(4_000_000_000, 1) - 1;
-        assert_eq!(Cursor::new(Default::default(), 2, last).bucket(2), last);
+        assert_eq!(Cursor(0).at(last, last + 1).bucket(last + 1), last);
         assert!(Config { first_buckets: last + 2, ..Config::default() }.check().is_err());
     }
 }

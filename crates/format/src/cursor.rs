@@ -4,29 +4,94 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::ShardId;
 
-/// A place in a scan. From the top: shard (20 bits), the tables' birth (its low 22), bucket (22).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+const BUCKET_BITS: u32 = 22;
+/// A table's size is kept as a small floating-point number, with five bits after the first.
+const SIZE_BITS: u32 = 10;
+const FRACTION_BITS: u32 = 5;
+const SHARD_SHIFT: u32 = BUCKET_BITS + SIZE_BITS;
+const SHARD_BITS: u32 = 20;
+const ONE_SHARD: u64 = 1 << (SHARD_SHIFT + SHARD_BITS);
+
+/// Some clients keep a cursor in a double, which must hold it exactly.
+const _: () = assert!(ONE_SHARD < 1 << f64::MANTISSA_DIGITS);
+
+/// A place in a scan. From the top: whether the scan ends with this shard (1 bit), the shard (20),
+/// the size of its table (10) and the bucket (22).
+///
+/// The size says whether the bucket still means anything. Keys keep their places when a table is
+/// rebuilt at the same size, and any other rebuild makes it larger, so no size ever comes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor(pub u64);
 
 impl Cursor {
     /// The most buckets in a table.
-    pub const BUCKETS: u32 = 1 << 22;
-    const FIELD: u64 = Self::BUCKETS as u64 - 1;
+    pub const BUCKETS: u32 = 1 << BUCKET_BITS;
+    /// The most shards in a cluster.
+    pub const SHARDS: u32 = 1 << SHARD_BITS;
 
-    pub fn start_of(shard: ShardId) -> Self {
-        Self::new(shard, 0, 0)
+    /// The start of a scan of this shard alone.
+    pub fn only(shard: ShardId) -> Self {
+        Self(Self::start_of(shard).0 | ONE_SHARD)
     }
 
-    pub fn new(shard: ShardId, born: u64, bucket: u32) -> Self {
-        Self(u64::from(shard.0) << 44 | (born & Self::FIELD) << 22 | u64::from(bucket))
+    pub fn start_of(shard: ShardId) -> Self {
+        Self(u64::from(shard.0) << SHARD_SHIFT)
+    }
+
+    /// The same scan at a bucket of its shard's table, which has so many `buckets`.
+    pub fn at(self, bucket: u32, buckets: u32) -> Self {
+        Self(
+            self.0 >> SHARD_SHIFT << SHARD_SHIFT | size(buckets) << BUCKET_BITS | u64::from(bucket),
+        )
     }
 
     pub fn shard(self) -> ShardId {
-        ShardId((self.0 >> 44) as u32)
+        ShardId(((self.0 & !ONE_SHARD) >> SHARD_SHIFT) as u32)
     }
 
-    /// The bucket to go on from. In tables of another birth slots have moved, so that is the first.
-    pub fn bucket(self, born: u64) -> u32 {
-        if (self.0 >> 22 ^ born) & Self::FIELD == 0 { (self.0 & Self::FIELD) as u32 } else { 0 }
+    pub fn ends_with_shard(self) -> bool {
+        self.0 & ONE_SHARD != 0
+    }
+
+    /// The bucket to go on from in a table of so many. If the table has grown, that is the first.
+    pub fn bucket(self, buckets: u32) -> u32 {
+        let bucket = self.0 as u32 % Self::BUCKETS;
+        if self == self.at(bucket, buckets) && bucket < buckets { bucket } else { 0 }
+    }
+
+    /// Whether a scan can tell that a table of `old` buckets was replaced by one of `new`.
+    pub fn notices_growth(old: u32, new: u32) -> bool {
+        size(new) > size(old)
+    }
+}
+
+fn size(buckets: u32) -> u64 {
+    let exponent = buckets.max(1).ilog2();
+    let fraction = (u64::from(buckets) << FRACTION_BITS >> exponent) % (1 << FRACTION_BITS);
+    u64::from(exponent) << FRACTION_BITS | fraction
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_cursor_survives_a_double_and_restarts_in_any_larger_table(
+            shard in prop_oneof![0..Cursor::SHARDS, Just(Cursor::SHARDS - 1)],
+            (magnitude, buckets, bucket, more) in (0..BUCKET_BITS, any::<u32>(), any::<u32>(), any::<u32>()),
+            only: bool,
+        ) {
+            let buckets = 1 + buckets % (2 << magnitude);
+            let start = if only { Cursor::only } else { Cursor::start_of }(ShardId(shard));
+            let cursor = Cursor(start.at(bucket % buckets, buckets).0 as f64 as u64);
+            prop_assert!(cursor.0 < 1 << 53);
+            prop_assert_eq!((cursor.shard().0, cursor.ends_with_shard()), (shard, only));
+            prop_assert_eq!((start.bucket(buckets), cursor.bucket(buckets)), (0, bucket % buckets));
+            let grown = (buckets + buckets.div_ceil(32) + more % buckets).min(Cursor::BUCKETS);
+            prop_assert!(grown == buckets || cursor.bucket(grown) == 0);
+        }
     }
 }

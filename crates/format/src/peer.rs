@@ -1,6 +1,7 @@
 //! What nodes say to each other. A frame is a [`Head`] and then messages.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::U64;
@@ -75,6 +76,9 @@ pub enum Message<'a> {
         slots: Vec<Slot>,
         next: Option<Cursor>,
     },
+    /// Asks which of these shards the steward holds and knows to have no key. It need not answer.
+    Survey(RequestId, Range<u32>),
+    Empty(RequestId, Vec<ShardId>),
     /// The request was not applied and never will be. It may be sent again, to any node.
     Refused(RequestId),
     /// The request ends with this error, and was not applied.
@@ -151,7 +155,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn whatever_parses_survives_a_round_trip(kind in prop_oneof![0u8..16, LOOKUP..=FOUND], noise: Vec<u8>) {
+        fn whatever_parses_survives_a_round_trip(kind in prop_oneof![0u8..20, LOOKUP..=FOUND], noise: Vec<u8>) {
             let bytes = [&[kind], &noise[..]].concat();
             if let Some((message, _)) = Message::decode(&bytes) {
                 let mut again = Vec::new();

@@ -1,5 +1,7 @@
 //! The work that callers give a node, and what they get back.
 
+use hotshard_format::ids::ShardId;
+use hotshard_format::peer::Cursor;
 use hotshard_format::record::Kind;
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::{Error, Outcome, Write};
@@ -43,9 +45,23 @@ pub struct Page {
     pub entries: Vec<Entry>,
     /// Where the next page starts, or zero after the last. A page may be empty before that.
     ///
-    /// The shard is in the top 20 bits, so `shard << 44` starts a scan at that shard, and no page
-    /// spans two shards.
+    /// It is below 2^53, so that a double holds it. Its bits mean nothing to a caller.
     pub cursor: u64,
+}
+
+impl Page {
+    /// The cursor that starts a scan of one shard, which ends with cursor zero like any other.
+    /// Several shards can so be scanned at once. [`Status::shards`](crate::Status) is their number.
+    pub fn cursor_of_shard(shard: u32) -> u64 {
+        Cursor::only(ShardId(shard)).0
+    }
+
+    /// Whether a page with so many keys, whose records take so many bytes, is to get no more.
+    pub(crate) fn is_full(keys: u32, bytes: u64, wanted: u32) -> bool {
+        const MOST_KEYS: u32 = 1024;
+        const MOST_BYTES: u64 = 1 << 20;
+        keys >= wanted.min(MOST_KEYS) || bytes >= MOST_BYTES
+    }
 }
 
 /// A key with what it holds.

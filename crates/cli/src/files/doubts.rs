@@ -3,6 +3,7 @@
 //! A row that cannot be used as it stands stops the load. One that may be meant gets a note.
 
 use anyhow::{Result, ensure};
+use hotshard_format::record::Kind;
 
 use super::Row;
 
@@ -79,6 +80,12 @@ pub fn note_row(row: &Row, line: u64, notes: &mut Notes) {
     if TOTALS.contains(&key) || key.starts_with(b"# ") {
         notes.add(the_key, "looks like a row of totals or a comment, and is stored as a key");
     }
+    if is_formatted_number(key) {
+        notes.add(the_key, "looks like an id that was formatted, and is stored as written");
+    }
+    if row.kind == Kind::Hash {
+        return;
+    }
     let the_value = || format!("line {line}: the value {}", quoted(value));
     if PLACEHOLDERS.contains(&value) {
         notes.add(the_value, "is what an export writes for a missing one, and is stored as text");
@@ -88,9 +95,6 @@ pub fn note_row(row: &Row, line: u64, notes: &mut Notes) {
     }
     if is_formatted_number(value) {
         notes.add(the_value, "is stored as text; a budget or a counter must be in plain digits");
-    }
-    if is_formatted_number(key) {
-        notes.add(the_key, "looks like an id that was formatted, and is stored as written");
     }
 }
 

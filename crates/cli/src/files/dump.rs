@@ -4,8 +4,11 @@
 //! file  = "hotshard dump\n" version:u16 block* end
 //! block = length:u32 checksum:u64 entry+        length counts the entries' bytes
 //! end   = 0:u32      checksum:u64
-//! entry = key_length:u16 value_length:u32 expires_at_ms:u64 key value        0 is never
+//! entry = kind:u8 key_length:u16 value_length:u32 expires_at_ms:u64 key value      0 is never
 //! ```
+//!
+//! Kind 0 is a string. Kind 1 is a hash, whose value is a name and a value for each field, each of
+//! them after its length in LEB128. In version 1 an entry has no kind, and is a string.
 //!
 //! A checksum is XXH3-64 of the block's entries, seeded with the checksum before it; the first seed
 //! is the version. So a block that is changed, lost, repeated or out of place is caught, and so is
@@ -14,6 +17,8 @@
 use std::io::{self, Read, Write};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use hotshard_format::fields::{Fields, FieldsBuf};
+use hotshard_format::record::{Kind, Record};
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Expiry;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -21,7 +26,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{Notes, Row, Rows};
 
 pub const MAGIC: &[u8; 14] = b"hotshard dump\n";
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
+/// By their numbers in an entry.
+const KINDS: [Kind; 2] = [Kind::String, Kind::Hash];
 
 /// A block is closed once it is this long. With the longest entry it stays under the limit.
 const FULL_BLOCK: usize = 256 << 10;
@@ -40,7 +47,9 @@ impl<W: Write> Writer<W> {
     }
 
     /// Adds an entry that came from the store, and so is within its limits.
-    pub fn add(&mut self, key: &[u8], value: &[u8], expires: Option<UnixMillis>) -> io::Result<()> {
+    pub fn add(&mut self, Record { key, kind, value, expires, .. }: Record) -> io::Result<()> {
+        self.block
+            .push(KINDS.iter().position(|it| *it == kind).expect("each kind has a number") as u8);
         self.block.extend((key.len() as u16).to_le_bytes());
         self.block.extend((value.len() as u32).to_le_bytes());
         self.block.extend(expires.map_or(0, |at| at.0).to_le_bytes());
@@ -71,6 +80,7 @@ impl<W: Write> Writer<W> {
 /// Gives out an entry only after its whole block has passed the checksum.
 pub struct Reader<R> {
     input: R,
+    version: u16,
     /// How much of the file has been read.
     offset: u64,
     block: Vec<u8>,
@@ -81,14 +91,15 @@ pub struct Reader<R> {
 
 impl<R: Read> Reader<R> {
     pub fn new(input: R) -> Result<Self> {
-        let checksum = VERSION.into();
-        let mut reader = Self { input, offset: 0, block: Vec::new(), taken: 0, checksum };
+        let (version, offset, block, taken, checksum) = Default::default();
+        let mut reader = Self { input, version, offset, block, taken, checksum };
         ensure!(&reader.array()? == MAGIC, "this is not a hotshard dump, or its start is damaged");
         let version = u16::from_le_bytes(reader.array()?);
         ensure!(
-            version == VERSION,
-            "the dump has version {version}, and this program reads version {VERSION}"
+            (1..=VERSION).contains(&version),
+            "the dump has version {version}, and this program reads versions 1 to {VERSION}"
         );
+        (reader.version, reader.checksum) = (version, version.into());
         Ok(reader)
     }
 
@@ -134,20 +145,27 @@ impl<R: Read> Rows for Reader<R> {
             return Ok(None);
         }
         let mut rest = &self.block[self.taken..];
-        let (key, value, expiry) = split_entry(&mut rest)
+        let row = split_entry(&mut rest, self.version)
             .with_context(|| format!("the dump has a bad entry before byte {}", self.offset))?;
         self.taken = self.block.len() - rest.len();
-        Row::new(key.into(), value.into(), expiry).map(Some)
+        row.within_limits().map(Some)
     }
 }
 
-fn split_entry<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8], Expiry)> {
+fn split_entry<'a>(rest: &mut &'a [u8], version: u16) -> Option<Row<'a>> {
     let mut take = |length: usize| rest.split_off(..length);
+    let kind = if version == 1 { Kind::String } else { *KINDS.get(usize::from(take(1)?[0]))? };
     let key_length = u16::from_le_bytes(take(2)?.try_into().ok()?);
     let value_length = u32::from_le_bytes(take(4)?.try_into().ok()?);
     let expiry = match u64::from_le_bytes(take(8)?.try_into().ok()?) {
         0 => Expiry::Never,
         at => Expiry::At(UnixMillis(at)),
     };
-    Some((take(key_length.into())?, take(value_length as usize)?, expiry))
+    let (key, value) = (take(key_length.into())?, take(value_length as usize)?);
+    let row = Row { key: key.into(), kind, value: value.into(), expiry };
+    (kind == Kind::String || is_whole_hash(value)).then_some(row)
+}
+
+fn is_whole_hash(value: &[u8]) -> bool {
+    !value.is_empty() && FieldsBuf::from_iter(Fields::new(value).iter()).into_bytes() == value
 }

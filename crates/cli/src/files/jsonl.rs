@@ -1,9 +1,12 @@
 //! JSON Lines: one object a line.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use hotshard_format::fields::FieldsBuf;
+use hotshard_format::record::Kind;
 use memchr::memchr;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -16,8 +19,8 @@ use super::{JOINT, MAX_ROW_BYTES, Notes, Row, Rows, quoted};
 struct Line<'a> {
     #[serde(borrow)]
     key: &'a RawValue,
-    #[serde(borrow)]
-    value: &'a RawValue,
+    value: Option<&'a RawValue>,
+    fields: Option<BTreeMap<String, &'a RawValue>>,
     ttl_seconds: Option<&'a RawValue>,
     expires_at_ms: Option<&'a RawValue>,
 }
@@ -77,7 +80,22 @@ fn parse(line: &[u8]) -> Result<Row<'_>> {
         |name, json: Option<_>| json.map_or(Ok(Cow::default()), |json| bytes(name, json));
     let expiry =
         expiry::parse(&optional(TTL, line.ttl_seconds)?, &optional(EXPIRES, line.expires_at_ms)?)?;
-    Row::new(bytes("key", line.key)?, bytes("value", line.value)?, expiry)
+    let (kind, value) = match (line.value, line.fields) {
+        (Some(value), None) => (Kind::String, bytes("value", value)?),
+        (None, Some(fields)) => (Kind::Hash, encode(fields)?.into()),
+        (None, None) => bail!("the value is null or missing; give a value, or fields for a hash"),
+        (Some(_), Some(_)) => bail!("give a value or fields, not both"),
+    };
+    Ok(Row { key: bytes("key", line.key)?, kind, value, expiry })
+}
+
+fn encode(fields: BTreeMap<String, &RawValue>) -> Result<Vec<u8>> {
+    ensure!(!fields.is_empty(), "a hash needs at least one field");
+    let mut encoded = FieldsBuf::new();
+    for (name, json) in fields {
+        encoded.push(&name, bytes("value", json).with_context(|| format!("the field {name:?}"))?);
+    }
+    Ok(encoded.into_bytes())
 }
 
 /// A string's text, or any other value exactly as it was written.

@@ -14,6 +14,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use hotshard_format::record::Kind;
 use hotshard_format::write::{Error, Expiry};
 use hotshard_format::{MAX_KEY, MAX_VALUE};
 
@@ -48,15 +49,17 @@ pub struct Options {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row<'a> {
     pub key: Cow<'a, [u8]>,
+    pub kind: Kind,
+    /// A string's bytes, or a hash's encoded fields.
     pub value: Cow<'a, [u8]>,
     pub expiry: Expiry,
 }
 
-impl<'a> Row<'a> {
-    fn new(key: Cow<'a, [u8]>, value: Cow<'a, [u8]>, expiry: Expiry) -> Result<Self> {
-        ensure!(key.len() <= MAX_KEY, Error::KeyTooLong);
-        ensure!(value.len() <= MAX_VALUE, Error::ValueTooLong);
-        Ok(Self { key, value, expiry })
+impl Row<'_> {
+    fn within_limits(self) -> Result<Self> {
+        ensure!(self.key.len() <= MAX_KEY, Error::KeyTooLong);
+        ensure!(self.value.len() <= MAX_VALUE, Error::ValueTooLong);
+        Ok(self)
     }
 
     /// Looks a row of text over for what its author cannot have meant.
@@ -65,7 +68,7 @@ impl<'a> Row<'a> {
             doubts::refuse_spoilt_key(&self.key)?;
             doubts::note_row(&self, line, notes);
         }
-        Ok(self)
+        self.within_limits()
     }
 }
 

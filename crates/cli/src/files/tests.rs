@@ -1,4 +1,6 @@
 use clap::Parser;
+use hotshard_format::fields::FieldsBuf;
+use hotshard_format::record::Record;
 use hotshard_format::time::UnixMillis;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -19,12 +21,18 @@ fn read(line: &str, content: impl AsRef<[u8]>) -> Result<Vec<Row<'static>>, Stri
 fn read_noting(line: &str, content: &[u8], notes: &mut Notes) -> Result<Vec<Row<'static>>> {
     let name = Path::new(line.split(' ').next().unwrap());
     let mut rows = open(content, name, &Flags::parse_from(line.split(' ')).options, notes)?;
-    let own = |it: Row| row(&it.key, &it.value, it.expiry);
+    let own = |it: Row| Row { kind: it.kind, ..row(&it.key, &it.value, it.expiry) };
     std::iter::from_fn(|| rows.next_row(notes).map(|it| it.map(own)).transpose()).collect()
 }
 
 fn row(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, expiry: Expiry) -> Row<'static> {
-    Row { key: key.as_ref().to_vec().into(), value: value.as_ref().to_vec().into(), expiry }
+    let (key, value) = (key.as_ref().to_vec().into(), value.as_ref().to_vec().into());
+    Row { key, kind: Kind::String, value, expiry }
+}
+
+fn hash(key: &str, fields: &[(&str, &str)], expiry: Expiry) -> Row<'static> {
+    let value = FieldsBuf::from_iter(fields.iter().copied()).into_bytes();
+    Row { kind: Kind::Hash, ..row(key, value, expiry) }
 }
 
 fn dump_of(rows: &[Row]) -> Vec<u8> {
@@ -32,7 +40,7 @@ fn dump_of(rows: &[Row]) -> Vec<u8> {
     let mut writer = dump::Writer::new(&mut file).unwrap();
     for row in rows {
         let expires = if let Expiry::At(at) = row.expiry { Some(at) } else { None };
-        writer.add(&row.key, &row.value, expires).unwrap();
+        writer.add(Record { key: &row.key, kind: row.kind, value: &row.value, expires }).unwrap();
     }
     writer.finish().unwrap();
     file
@@ -96,6 +104,17 @@ fn expiry_and_json_values_are_kept() {
 }
 
 #[test]
+fn a_hash_is_read_from_json_lines_and_from_a_dump() {
+    let expected = [hash("u", &[("age", "31"), ("likes", "é")], Expiry::At(UnixMillis(1 << 42)))];
+    let json =
+        r#"{"key": "u", "fields": {"likes": "é", "age": 31}, "expires_at_ms": 4398046511104}"#;
+    assert_eq!(read("a.jsonl", json).unwrap(), expected);
+    assert_eq!(read("a.dump", dump_of(&expected)).unwrap(), expected);
+    let torn = Row { kind: Kind::Hash, ..row("u", "\x03age\x05x", Expiry::Never) };
+    assert!(read("a.dump", dump_of(&[torn])).unwrap_err().contains("bad entry"));
+}
+
+#[test]
 fn a_bad_file_is_reported_with_its_line_and_cause() {
     let long_key = format!("key,value\n{},1\n", "k".repeat(MAX_KEY + 1));
     let endless = format!("key,value\na,\"{}", "x\n".repeat(MAX_ROW_BYTES));
@@ -117,7 +136,7 @@ fn a_bad_file_is_reported_with_its_line_and_cause() {
         ("a.csv", long_key.as_bytes(), "line 2: a key is at most"),
         ("a.csv", endless.as_bytes(), "line 2: it is over 8 MiB"),
         ("a.csv --no-header", b"a;1,5\n", "line 1: cannot tell"),
-        ("a.jsonl", b"\n{\"key\":\"a\"}\n", "line 2: missing field `value`"),
+        ("a.jsonl", b"\n{\"key\":\"a\"}\n", "line 2: the value is null or missing"),
         ("a.jsonl", b"{\"key\":\"a\",\"value\":1,\"ttl\":5}", "line 1: unknown field `ttl`"),
         ("a.jsonl", b"{\"key\":\"a\",\"value\":null}", "line 1: the value is null"),
         ("a.json", b"[\n{\"key\":\"a\",\"value\":1}\n]", "line 1: this is a JSON array"),
@@ -144,7 +163,13 @@ fn a_bad_file_is_reported_with_its_line_and_cause() {
         ("- --no-header", b"PAR1\x15\x04,\x15", "this is a Parquet file"),
         ("a.rdb", b"REDIS0011\xfa\tredis-ver", "this is a Redis or Valkey RDB file"),
         ("a.xlsx", b"PK\x03\x04\x14\0", "this is an xlsx"),
-        ("a.dump", b"hotshard dump\n\x02\0", "the dump has version 2"),
+        ("a.dump", b"hotshard dump\n\x03\0", "the dump has version 3"),
+        ("a.jsonl", b"{\"key\":1,\"fields\":{}}", "line 1: a hash needs at least one field"),
+        (
+            "a.jsonl",
+            b"{\"key\":1,\"fields\":{\"a\":null}}",
+            "line 1: the field \"a\": the value is null",
+        ),
     ];
     for (line, content, expected) in files {
         let error = read(line, content).unwrap_err();

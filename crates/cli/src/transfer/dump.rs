@@ -10,9 +10,8 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use hotshard_client::{Done, Entry, Job, REQUEST_LIMIT, Store};
-use hotshard_format::ids::ShardId;
-use hotshard_format::peer::Cursor;
+use hotshard_client::{Done, Entry, Job, Page, REQUEST_LIMIT, Store};
+use hotshard_format::record::Record;
 use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
 use tempfile::NamedTempFile;
@@ -108,8 +107,8 @@ fn write_pages(
     let mut progress = Progress::default();
     for page in pages {
         ensure!(!stop.is_requested(), "interrupted");
-        for Entry { key, value, expires, .. } in page? {
-            writer.add(&key, &value, expires)?;
+        for Entry { key, kind, value, expires } in page? {
+            writer.add(Record { key: &key, kind, value: &value, expires })?;
             progress.add(&key, &value);
         }
         progress.show(bar);
@@ -147,6 +146,18 @@ impl Shards {
     }
 }
 
+/// The next page of a shard, and since when it has been failing.
+struct Place {
+    cursor: u64,
+    failing_since: Option<Instant>,
+}
+
+impl Place {
+    fn at(cursor: u64) -> Self {
+        Self { cursor, failing_since: None }
+    }
+}
+
 /// Sends the pages of as many shards as it can get. It stops early only when nobody is listening.
 fn scan(
     store: &Store,
@@ -156,52 +167,46 @@ fn scan(
     bar: &ProgressBar,
 ) -> Result<Counts> {
     let mut pipeline = pipeline(store);
-    // By cursor, which is also the request's token: since when that page has been failing.
-    let mut asked = FxHashMap::<u64, Option<Instant>>::default();
+    // By shard, which is also the request's token.
+    let mut asked = FxHashMap::<u64, Place>::default();
     let (mut due, mut results) = (Vec::new(), Vec::new());
     loop {
         while asked.len() + due.len() < PAGES_IN_FLIGHT
             && let Some(shard) = shards.take()
         {
-            due.push((Cursor::start_of(ShardId(shard)).0, None));
+            due.push((shard.into(), Place::at(Page::cursor_of_shard(shard))));
         }
-        if due.iter().any(|(_, failing_since)| failing_since.is_some()) {
+        if due.iter().any(|(_, place)| place.failing_since.is_some()) {
             thread::sleep(PAUSE);
         }
-        for (cursor, failing_since) in due.drain(..) {
-            pipeline.submit(cursor, Job::Scan { cursor, count: PAGE_KEYS }, REQUEST_LIMIT);
-            asked.insert(cursor, failing_since);
+        for (shard, place) in due.drain(..) {
+            let job = Job::Scan { cursor: place.cursor, count: PAGE_KEYS };
+            pipeline.submit(shard, job, REQUEST_LIMIT);
+            asked.insert(shard, place);
         }
         if asked.is_empty() {
             return Ok(sieve.census.counts());
         }
         flush_and_wait(&mut pipeline);
         pipeline.drain(&mut results);
-        for (cursor, done) in results.drain(..) {
-            let Done::Scan(result) = done else { unreachable!("only scans are submitted") };
-            let (shard, mut failing_since) =
-                (Cursor(cursor).shard(), asked.remove(&cursor).flatten());
+        for (shard, done) in results.drain(..) {
+            let (Done::Scan(result), Some(mut place)) = (done, asked.remove(&shard)) else {
+                unreachable!("only scans are submitted")
+            };
             let entries = match result {
-                Ok(page) if page.cursor != 0 && Cursor(page.cursor).shard() == shard => {
-                    due.push((page.cursor, None));
-                    Ok(page.entries)
-                }
-                Ok(page) => {
-                    bar.inc(1);
-                    Ok(page.entries)
+                Ok(Page { entries, cursor }) => {
+                    bar.inc((cursor == 0).into());
+                    due.extend((cursor != 0).then(|| (shard, Place::at(cursor))));
+                    Ok(sieve.pass(entries))
                 }
                 Err(error) => {
-                    let allowed = allow_retry(error, &mut failing_since);
-                    due.push((cursor, failing_since));
-                    allowed
-                        .map(|()| Vec::new())
-                        .with_context(|| format!("cannot read shard {shard}"))
+                    let allowed = allow_retry(error, &mut place.failing_since);
+                    due.push((shard, place));
+                    let entries = allowed.map(|()| Vec::new());
+                    entries.with_context(|| format!("cannot read shard {shard}"))
                 }
             };
-            pages
-                .send(entries.map(|entries| sieve.pass(entries)))
-                .ok()
-                .context("the dump has stopped")?;
+            pages.send(entries).ok().context("the dump has stopped")?;
         }
     }
 }

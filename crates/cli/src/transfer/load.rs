@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use hotshard_client::Expiry;
+use hotshard_client::{Expiry, Fields, Kind};
 use indicatif::ProgressBar;
 
 use super::census::{Census, Fate};
@@ -27,6 +27,7 @@ const PACE_STEPS: u64 = 1000;
 const ROWS_BETWEEN_UPDATES: u64 = 4096;
 const CHECK_THREADS: usize = 8;
 const PREVIEW_ROWS: u64 = 10;
+const PREVIEW_FIELDS: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -151,7 +152,16 @@ fn describe(row: &Row) -> String {
         Expiry::At(at) => format!(", expires at {} ms", at.0),
         Expiry::Never | Expiry::Keep => String::new(),
     };
-    format!("{} = {}{expiry}\n", quoted(&row.key), quoted(&row.value))
+    let value = match row.kind {
+        Kind::String => quoted(&row.value),
+        Kind::Hash => {
+            let field = |(name, value)| format!("{}: {}", quoted(name), quoted(value));
+            let fields = Fields::new(&row.value);
+            let shown = Vec::from_iter(fields.iter().take(PREVIEW_FIELDS).map(field)).join(", ");
+            format!("hash {{{shown}{}}}", if fields.len() > PREVIEW_FIELDS { ", ..." } else { "" })
+        }
+    };
+    format!("{} = {value}{expiry}\n", quoted(&row.key))
 }
 
 fn load(args: &Args) -> Result<Summary> {

@@ -8,7 +8,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use hotshard_client::{
-    Condition, Done, Error, Expiry, Job, Outcome, Pipeline, REQUEST_LIMIT, Store, Write,
+    Condition, Done, Error, Expiry, Fields, Job, Kind, Outcome, Pipeline, REQUEST_LIMIT, Store,
+    Write,
 };
 use rustc_hash::FxHashMap;
 
@@ -31,15 +32,15 @@ fn weight(row: &Row) -> usize {
 #[derive(Default)]
 pub struct Batch {
     bytes: Vec<u8>,
-    /// Each row's hash, the lengths of its key and value, and its expiry.
-    rows: Vec<(u64, usize, usize, Expiry)>,
+    /// Each row's hash, the lengths of its key and value, its kind and its expiry.
+    rows: Vec<(u64, usize, usize, Kind, Expiry)>,
 }
 
 impl Batch {
     pub fn push(&mut self, hash: u64, row: &Row) {
         self.bytes.extend_from_slice(&row.key);
         self.bytes.extend_from_slice(&row.value);
-        self.rows.push((hash, row.key.len(), row.value.len(), row.expiry));
+        self.rows.push((hash, row.key.len(), row.value.len(), row.kind, row.expiry));
     }
 
     pub fn weight(&self) -> usize {
@@ -54,12 +55,12 @@ impl Batch {
 
     fn rows(&self) -> impl Iterator<Item = (u64, Row<'static>)> {
         let mut end = 0;
-        self.rows.iter().map(move |&(hash, key_length, value_length, expiry)| {
+        self.rows.iter().map(move |&(hash, key_length, value_length, kind, expiry)| {
             let mut next = |length| {
                 end += length;
                 self.bytes[end - length..end].to_vec().into()
             };
-            (hash, Row { key: next(key_length), value: next(value_length), expiry })
+            (hash, Row { key: next(key_length), kind, value: next(value_length), expiry })
         })
     }
 }
@@ -172,19 +173,26 @@ impl Writer {
 
 impl Flight {
     fn submit(&self, pipeline: &mut Pipeline, hash: u64, if_absent: bool) {
-        let Row { key, value, expiry } = &self.row;
-        let write = Write::Put {
-            value: value.to_vec(),
-            condition: if if_absent { Condition::Absent } else { Condition::Always },
-            expiry: *expiry,
-            return_old: if_absent && self.is_in_doubt,
+        let &Row { ref key, kind, ref value, expiry } = &self.row;
+        let condition = if if_absent { Condition::Absent } else { Condition::Always };
+        let write = match kind {
+            Kind::String => {
+                Write::Put { value: value.to_vec(), condition, expiry, return_old: false }
+            }
+            Kind::Hash => Write::PutHash { fields: Fields::new(value).into(), condition, expiry },
         };
+        // If the earlier try applied, this one finds the key there, and only its value tells whose it is.
+        let asks_value = if_absent && self.is_in_doubt;
+        let write = if asks_value { Write::Atomic(vec![Write::Inspect, write]) } else { write };
         pipeline.submit(hash, Job::Write { key: key.to_vec(), write }, REQUEST_LIMIT);
     }
 
-    /// A key that is found with the row's value after a try in doubt was stored by that try.
     fn fate(&self, outcome: &Outcome) -> Fate {
-        let stored = outcome.applied || outcome.old.as_deref() == Some(&self.row.value);
+        let is_ours = |found: Outcome| found.old.is_none_or(|old| *old == *self.row.value);
+        let stored = match outcome.steps().next() {
+            Some(inspected) => inspected.is_ok_and(is_ours),
+            None => outcome.applied,
+        };
         if stored { Fate::of_storing(self.row.expiry) } else { Fate::Existed }
     }
 }

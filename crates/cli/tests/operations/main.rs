@@ -5,6 +5,7 @@ mod maintenance;
 #[path = "../../../memory-server/tests/client/mod.rs"]
 mod memory_client;
 mod regions;
+mod scanning;
 mod settings;
 mod support;
 mod transfer;

@@ -8,6 +8,7 @@ use std::process::{Child, Command, Output};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use hotshard_client::{Config, Store};
 use hotshard_cluster::{Cluster, Role, Signal, Spec};
 use redis::Commands;
 use rustix::process::{Pid, kill_process};
@@ -128,6 +129,15 @@ impl Local {
 
     pub fn redis(&self, node: usize) -> redis::Connection {
         connect(self.redis_address(node))
+    }
+
+    /// A node in the test's own process, which keeps copies and stewards nothing.
+    pub fn embed(&self) -> Store {
+        let config =
+            Config { no_shards: true, ..Config::new(self.cluster.manifest().coordinators()) };
+        let store = Store::join(config).unwrap();
+        assert!(store.wait_ready(PATIENCE));
+        store
     }
 
     pub fn wait_serving(&mut self) {

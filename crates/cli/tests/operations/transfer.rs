@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use std::io::Write as _;
 use std::process::Stdio;
 
+use hotshard_client::Write::Describe;
+use hotshard_client::{FieldsBuf, UnixMillis};
 use hotshard_cluster::Role;
 use redis::Commands;
 
@@ -113,6 +115,27 @@ fn a_load_takes_no_shards_and_survives_the_death_of_a_node_and_a_server() {
     drop(input);
     assert!(loader.0.wait().unwrap().success());
     local.assert_holds(1, &content);
+}
+
+#[test]
+fn hashes_come_back_as_hashes() {
+    let local = Local::start();
+    let mut redis = local.redis(0);
+    let store = local.embed();
+    let hash = || {
+        let expires = store.write("profile:1", Describe).wait().unwrap().inspected_expiry();
+        (store.get_hash("profile:1").wait().unwrap(), expires)
+    };
+    let profile = FieldsBuf::from_iter([(&b"age"[..], &b"31"[..]), (&[0, 255], &[7; 300])]);
+    let profile = (profile, Some(UnixMillis(FAR_MILLIS)));
+    succeeds(local.command("load").arg(fixture("version-2.dump")));
+    assert_eq!(hash(), profile);
+
+    assert_eq!(local.json("dump all.dump")["keys"], 2);
+    assert_eq!(redis.del(&["profile:1", "budget:1"]), Ok(2));
+    assert_eq!(local.json("load all.dump --if-absent")["keys"], 2);
+    assert_eq!(hash(), profile);
+    assert_eq!(redis.get("budget:1"), Ok(250_000));
 }
 
 #[test]

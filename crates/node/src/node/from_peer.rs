@@ -47,6 +47,10 @@ impl Node {
             Message::Scan { request, cursor, count } => {
                 steward.scan(ctx, Asker { peer, request }, cursor, count)
             }
+            Message::Survey(request, shards) => {
+                steward.survey(ctx, Asker { peer, request }, shards)
+            }
+            Message::Empty(request, shards) => self.origin.surveyed(request, &shards),
             Message::Released(shard, epoch) => steward.released(shard, epoch),
             Message::Used(of, lookups) => steward.copy_used(ctx, of, lookups),
             Message::Invalidate(of) => {

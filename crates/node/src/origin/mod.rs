@@ -306,7 +306,7 @@ impl Origin {
             Message::Written(_, outcome) => self.written(ctx, request, Ok(outcome.into_owned())),
             Message::Failed(_, error) => self.written(ctx, request, Err(error)),
             Message::Page { whole, keys, slots, next, .. } => {
-                self.page(ctx, request, whole, keys, &slots, next);
+                self.page(ctx, request, scan::Reply { whole, keys, slots: &slots, next });
             }
             _ => self.retry(ctx, request),
         }

@@ -12,6 +12,8 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use wide::i32x4;
 
+use super::tally::Tally;
+
 /// The number of buckets that are loaded, walked and written together.
 pub const PAGE_BUCKETS: u32 = 64;
 pub const PAGE_BYTES: u64 = PAGE_BUCKETS as u64 * BUCKET_BYTES;
@@ -107,13 +109,15 @@ pub struct Index {
     /// The number of buckets in `pages`, and of the keys in them.
     paged: u32,
     keys: u32,
+    pub tally: Tally,
 }
 
 impl Index {
     /// An index of a table of this size, with nothing in memory.
     pub fn new(buckets: u32) -> Self {
         let pages = (0..buckets.div_ceil(PAGE_BUCKETS)).map(|_| None).collect();
-        Self { buckets, pages, loose: FxHashMap::default(), paged: 0, keys: 0 }
+        let tally = Tally::new(buckets.div_ceil(PAGE_BUCKETS));
+        Self { buckets, pages, loose: FxHashMap::default(), paged: 0, keys: 0, tally }
     }
 
     pub fn buckets(&self) -> u32 {
@@ -236,6 +240,7 @@ impl Index {
         let (bucket, at) = (self.bucket_mut(position / SLOTS).0, (position % SLOTS) as usize);
         let old = bucket.get(at);
         bucket.set(at, slot);
+        self.tally.follow(page_of(position), old.is_visible(), slot.is_visible());
         if self.has_page(position / SLOTS / PAGE_BUCKETS) {
             self.keys = self.keys + u32::from(!slot.is_empty()) - u32::from(!old.is_empty());
         }
@@ -268,6 +273,8 @@ impl Index {
         self.paged += buckets.len() as u32;
         self.keys += buckets.iter().map(Bucket::keys).sum::<u32>();
         self.pages[page as usize] = Some(Resident { buckets, needed });
+        self.tally
+            .learn(page, self.used_slots(page).filter(|slot| slot.is_visible()).count() as u32);
     }
 
     /// Drops what the primary table has too, given that the log has finished the batches before
@@ -385,6 +392,7 @@ mod tests {
                 };
                 index.set(position, slot);
                 table[position as usize * 16..][..16].copy_from_slice(&slot.to_bytes());
+                prop_assert!(index.tally.of_table().is_none_or(|keys| keys as usize == twin.len()));
             }
             for page in 0..index.pages() {
                 index.install_page(page, &table[(page * PAGE_BUCKETS) as usize * 256..]);

@@ -24,6 +24,7 @@ mod scan;
 mod segments;
 mod sketch;
 mod streams;
+mod tally;
 mod turn;
 mod walk;
 mod write_back;

@@ -56,6 +56,8 @@ struct Image {
     in_flight: u32,
     /// A key found no slot, so this draft is too small.
     overflowed: bool,
+    /// The size stays, and so must each slot's place: a scan notices only a change of size.
+    keeps_places: bool,
 }
 
 impl Image {
@@ -76,6 +78,11 @@ impl Image {
     /// Inserts the slots of one page of the old table. Each goes to two places far apart, so those
     /// of the next few are on their way while one is inserted.
     fn copy(&mut self, old: &Index, page: u32) {
+        if self.keeps_places {
+            let first = old.page_range(page).start * BUCKET_SLOTS as u32;
+            let slots = (first..).zip(old.page_range(page).flat_map(|bucket| old.slots(bucket)));
+            return slots.for_each(|(position, slot)| self.set(position, slot));
+        }
         let slots: Vec<Slot> = old.used_slots(page).collect();
         for (at, &slot) in slots.iter().enumerate() {
             slots.get(at + AHEAD).map(|later| self.index.search(later.tag()));
@@ -138,6 +145,9 @@ impl Rebuild {
         else {
             return;
         };
+        if image.keeps_places {
+            return image.set(position, new);
+        }
         if old.is_empty() {
             return if new.is_empty() {
             } else {
@@ -250,7 +260,12 @@ impl Steward {
         let image = rebuild.image.get_or_insert_with(|| {
             let (index, dirty) = (Index::new(draft.buckets), BTreeSet::new());
             let (made, copied, sent, in_flight) = Default::default();
-            Image { draft, index, made, copied, sent, dirty, in_flight, overflowed: false }
+            let (overflowed, keeps_places) = (false, draft.buckets == held.index.buckets());
+            assert!(
+                keeps_places || Cursor::notices_growth(held.index.buckets(), draft.buckets),
+                "a table that changes its size grows by enough for scans to notice"
+            );
+            Image { draft, index, made, copied, sent, dirty, in_flight, overflowed, keeps_places }
         });
         while !image.overflowed {
             if held.frozen.is_none() && pace.free_at() > ctx.now {

@@ -6,6 +6,7 @@ mod records;
 use std::io::BufRead;
 
 use anyhow::{Context, Result, bail, ensure};
+use hotshard_format::record::Kind;
 
 use self::header::Shape;
 use self::records::Records;
@@ -100,11 +101,8 @@ impl<R: BufRead> Reader<R> {
         );
         let optional =
             |column: Option<_>| column.and_then(|at| record.field(at)).unwrap_or_default();
-        Row::new(
-            key.into(),
-            value.into(),
-            expiry::parse(optional(shape.ttl), optional(shape.expires))?,
-        )
+        let expiry = expiry::parse(optional(shape.ttl), optional(shape.expires))?;
+        Ok(Row { key: key.into(), kind: Kind::String, value: value.into(), expiry })
     }
 }
 

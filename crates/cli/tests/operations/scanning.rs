@@ -1,0 +1,107 @@
+//! Scans, through the Redis port and the library.
+
+use std::collections::BTreeSet;
+
+use hotshard_client::Store;
+use hotshard_cluster::Role;
+use redis::Commands;
+
+use crate::support::{Local, eventually};
+
+/// Every key that a scan lists, in order. `between` runs after each page, with the keys so far.
+fn scan(store: &Store, mut between: impl FnMut(usize)) -> Vec<Vec<u8>> {
+    let (mut keys, mut cursor) = (Vec::new(), 0);
+    loop {
+        let mut answer = None;
+        eventually("a page comes", || {
+            answer = store.scan(cursor, 50).wait().ok();
+            answer.is_some()
+        });
+        let page = answer.unwrap();
+        keys.extend(page.entries.into_iter().map(|entry| entry.key));
+        if page.cursor == 0 {
+            keys.sort();
+            return keys;
+        }
+        cursor = page.cursor;
+        between(keys.len());
+    }
+}
+
+#[test]
+fn a_client_that_keeps_the_cursor_in_a_double_gets_every_key_once() {
+    let local = Local::with(|spec| spec.shards = 1024);
+    let content = local.fill(20_000);
+    let (mut nodes, mut keys, mut cursor) = ([0, 1, 2].map(|node| local.redis(node)), vec![], 0.0);
+    for call in 0..content.len() {
+        let (next, found): (u64, Vec<Vec<u8>>) =
+            redis::cmd("SCAN").arg(cursor as u64).query(&mut nodes[call % 3]).unwrap();
+        keys.extend(found);
+        cursor = next as f64;
+        assert!(next < 1 << 53, "{next}");
+        if next == 0 {
+            break;
+        }
+    }
+    keys.sort();
+    assert!(cursor == 0.0 && keys.iter().eq(content.keys()));
+}
+
+#[test]
+fn empty_shards_take_no_pages_of_their_own() {
+    const SHARDS: u32 = 8192;
+    for policy in ["planner", "pooled"] {
+        let local = Local::with(|spec| {
+            spec.shards = SHARDS;
+            spec.add_flags(Role::Coordinator, ["--policy", policy]);
+        });
+        let (store, mut content) = (local.embed(), local.fill(3));
+        for late in ["first", "second"] {
+            let mut pages = 1;
+            assert!(scan(&store, |_| pages += 1).iter().eq(content.keys()));
+            assert!(pages < SHARDS / 4, "{pages} pages");
+            assert_eq!(store.count().wait(), Ok(content.len() as u64));
+            // Its shard is known to be empty by now.
+            let () = local.redis(0).set(late, 1).unwrap();
+            content.insert(late.into(), "1".into());
+        }
+    }
+}
+
+#[test]
+fn a_scan_goes_on_where_it_was_in_a_table_that_was_repaired() {
+    let mut local = Local::with(|spec| (spec.shards, spec.expected_keys) = (1, Some(8000)));
+    let (store, content) = (local.embed(), local.fill(4000));
+    let mut killed = 0;
+    let keys = scan(&store, |listed| {
+        // One of the two servers that die in turn has a copy of the table.
+        if killed < 2 && listed > (killed + 1) * content.len() / 3 {
+            local.cluster.kill(Role::MemoryServer, killed).unwrap();
+            local.cluster.restart(Role::MemoryServer, killed).unwrap();
+            eventually("the loss is seen and repaired", || {
+                let status = local.json("status");
+                let is_new = |server: &serde_json::Value| server["id"].as_u64() > Some(2);
+                let new = status["server_list"].as_array().unwrap().iter().filter(|it| is_new(it));
+                new.count() > killed && status["healthy"] == true
+            });
+            killed += 1;
+        }
+    });
+    assert!(killed == 2 && keys.iter().eq(content.keys()), "{} keys", keys.len());
+}
+
+#[test]
+fn a_scan_misses_no_key_while_its_tables_grow() {
+    let local = Local::with(|spec| spec.shards = 2);
+    let (store, content) = (local.embed(), local.fill(300));
+    let (mut redis, mut added) = (local.redis(1), 0);
+    let keys = scan(&store, |_| {
+        if added < 6000 {
+            let pairs = Vec::from_iter((added..added + 1500).map(|n| (format!("new:{n}"), n)));
+            eventually("the keys are added", || redis.mset::<_, _, ()>(&pairs).is_ok());
+            added += pairs.len();
+        }
+    });
+    let keys = BTreeSet::from_iter(keys);
+    assert!(added == 6000 && content.keys().all(|key| keys.contains(key)));
+}

@@ -1,0 +1,231 @@
+//! Listing and counting keys: a walk gathers slots from the stewards, and then their records are read.
+
+mod walk;
+
+use std::time::Duration;
+
+use hotshard_format::Fingerprint;
+use hotshard_format::ids::{Incarnation, RequestId, ShardId};
+use hotshard_format::peer::{Cursor, Message};
+use hotshard_format::record::Record;
+use hotshard_format::write::{Error, Outcome};
+use rustc_hash::FxHashSet;
+
+pub(super) use self::walk::Reply;
+use self::walk::Walk;
+use super::lookup::inspect;
+use super::{Origin, Running, Work, failed, request_of, split};
+use crate::context::Context;
+use crate::pool::{Reader, Unreadable};
+use crate::{Done, Entry, Page};
+
+/// For how long a page is added to, at most. It then ends with the keys that it has.
+const GATHERING: Duration = Duration::from_millis(25);
+
+pub struct Scanning {
+    start: Cursor,
+    /// The keys wanted on the page, or zero for a count.
+    wanted: u32,
+    stage: Stage,
+    /// Tells the reads of this try at the page from those of earlier ones.
+    attempt: u32,
+}
+
+enum Stage {
+    /// Part zero is to be sent, and begins the page from its start.
+    Due,
+    /// Each strand of the walk is one part.
+    Walking(Walk),
+    Reading(Reading),
+}
+
+#[derive(Default)]
+struct Reading {
+    page: Page,
+    unread: usize,
+    /// Keys of the page that seem to have expired, which only their steward can tell for sure.
+    doubted: Vec<Vec<u8>>,
+    /// The steward that has been asked about the last of them.
+    steward: Option<Incarnation>,
+}
+
+impl Scanning {
+    pub fn page(cursor: u64, count: u32) -> Box<Self> {
+        Box::new(Self { start: Cursor(cursor), wanted: count.max(1), ..*Self::count() })
+    }
+
+    pub fn count() -> Box<Self> {
+        Box::new(Self { start: Cursor(0), wanted: 0, stage: Stage::Due, attempt: 0 })
+    }
+
+    pub fn failed(&self, error: Error) -> Done {
+        if self.wanted == 0 { Done::Count(Err(error)) } else { Done::Scan(Err(error)) }
+    }
+
+    pub fn unsend(&mut self, part: usize) {
+        match &mut self.stage {
+            Stage::Walking(walk) => walk.strands[part].steward = None,
+            _ => (self.stage, self.attempt) = (Stage::Due, self.attempt + 1),
+        }
+    }
+
+    pub fn parts_sent_to(&self, steward: Incarnation) -> Vec<usize> {
+        match &self.stage {
+            Stage::Walking(Walk { strands, .. }) => {
+                (0..strands.len()).filter(|&part| strands[part].steward == Some(steward)).collect()
+            }
+            Stage::Reading(reading) if reading.steward == Some(steward) => vec![0],
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Origin {
+    fn scanning(&mut self, job: u64) -> Option<&mut Scanning> {
+        match self.jobs.get_mut(job)? {
+            Running { work: Work::Scan(scanning), .. } => Some(scanning),
+            _ => None,
+        }
+    }
+
+    fn walk(&mut self, job: u64) -> Option<&mut Walk> {
+        if let Stage::Walking(walk) = &mut self.scanning(job)?.stage { Some(walk) } else { None }
+    }
+
+    fn reading(&mut self, job: u64) -> Option<&mut Reading> {
+        if let Stage::Reading(reading) = &mut self.scanning(job)?.stage {
+            Some(reading)
+        } else {
+            None
+        }
+    }
+
+    pub(super) fn send_scan(&mut self, ctx: &mut Context, request: RequestId) {
+        let ((job, part), shards) = (split(request), ctx.map.shards.len() as u32);
+        let Some(scanning) = self.scanning(job) else { return };
+        if shards == 0 {
+            return self.parked.push(request);
+        }
+        let Stage::Walking(walk) = &mut scanning.stage else {
+            scanning.stage = Stage::Walking(Walk::new(scanning.start, scanning.wanted, shards));
+            return self.begin_round(ctx, job);
+        };
+        let (count, strand) = (walk.missing(), &mut walk.strands[part]);
+        let steward = ctx.shard(strand.cursor.shard()).placement.steward;
+        let Some(session) = ctx.peers.responsive(steward, ctx.now) else {
+            return self.parked.push(request);
+        };
+        session.send(&Message::Scan { request, cursor: strand.cursor, count });
+        (strand.steward, strand.version) = (Some(steward), ctx.map.version);
+    }
+
+    fn begin_round(&mut self, ctx: &mut Context, job: u64) {
+        let Some(walk) = self.walk(job) else { return };
+        walk.begin_round();
+        // A survey only saves requests, so it is never repeated. It goes first, and so is answered
+        // before the round ends.
+        if let Some(shards) = walk.survey() {
+            let steward =
+                |strand: &walk::Strand| ctx.shard(strand.cursor.shard()).placement.steward;
+            for steward in walk.strands.iter().map(steward).collect::<FxHashSet<_>>() {
+                if let Some(session) = ctx.peers.responsive(steward, ctx.now) {
+                    session.send(&Message::Survey(request_of(job, 0), shards.clone()));
+                }
+            }
+        }
+        match walk.strands.len() {
+            0 => self.end_walk(ctx, job),
+            parts => (0..parts).for_each(|part| self.send_scan(ctx, request_of(job, part))),
+        }
+    }
+
+    /// Takes in the answer to a survey.
+    pub fn surveyed(&mut self, request: RequestId, empty: &[ShardId]) {
+        if let Some(walk) = self.walk(split(request).0) {
+            walk.take_empty(empty);
+        }
+    }
+
+    /// Takes in a steward's answer to one strand.
+    pub(super) fn page(&mut self, ctx: &mut Context, request: RequestId, reply: Reply) {
+        let (job, part) = split(request);
+        let Some(running) = self.jobs.get(job) else { return };
+        let until = running.arrived + GATHERING.min((running.deadline - running.arrived) / 2);
+        let Some(walk) = self.walk(job) else { return };
+        let has_time = ctx.now < until || walk.is_count();
+        if walk.take(part, reply, has_time) {
+            self.send_scan(ctx, request);
+        } else if walk.round_is_over() {
+            match walk.end_round() && has_time {
+                true => self.begin_round(ctx, job),
+                false => self.end_walk(ctx, job),
+            }
+        }
+    }
+
+    fn end_walk(&mut self, ctx: &mut Context, job: u64) {
+        let Some(Scanning { stage, attempt, .. }) = self.scanning(job) else { return };
+        let Stage::Walking(walk) = std::mem::replace(stage, Stage::Due) else { return };
+        if walk.is_count() {
+            return self.finish(job, |_| Done::Count(Ok(walk.haul.keys)));
+        }
+        let page = Page { entries: Vec::new(), cursor: walk.next.unwrap_or_default().0 };
+        *stage =
+            Stage::Reading(Reading { page, unread: walk.haul.slots.len(), ..Reading::default() });
+        let request = request_of(job, 0);
+        let reads = walk.haul.slots.iter().try_for_each(|&(slot, version)| {
+            ctx.read_known_record(slot, version, Reader::Scan(request, *attempt))
+        });
+        match reads {
+            Ok(()) => self.finish_page(ctx, request),
+            Err(Unreadable::ForNow) => self.retry(ctx, request),
+            Err(Unreadable::Lost) => self.finish(job, |work| failed(ctx, work, Error::DataLoss)),
+        }
+    }
+
+    /// Takes in one record of a page, or none if the bytes were not that record.
+    pub fn scanned(
+        &mut self,
+        ctx: &mut Context,
+        request: RequestId,
+        attempt: u32,
+        record: Option<Record<'_>>,
+    ) {
+        let scanning = self.scanning(split(request).0).filter(|one| one.attempt == attempt);
+        let Some(Scanning { stage: Stage::Reading(reading), .. }) = scanning else { return };
+        let Some(record) = record else { return self.retry(ctx, request) };
+        if record.has_expired(ctx.wall) {
+            reading.doubted.push(record.key.to_vec());
+        } else {
+            let (key, value) = (record.key.to_vec(), record.value.to_vec());
+            let Record { kind, expires, .. } = record;
+            reading.page.entries.push(Entry { key, kind, value, expires });
+        }
+        reading.unread -= 1;
+        self.finish_page(ctx, request);
+    }
+
+    /// Takes in the steward's view of the last doubted key.
+    pub(super) fn doubt_settled(&mut self, ctx: &mut Context, request: RequestId, found: Outcome) {
+        let Some(reading) = self.reading(split(request).0) else { return };
+        let (kind, expires) = (found.kind, found.inspected_expiry());
+        let entry = reading.doubted.pop().zip(found.old);
+        reading.page.entries.extend(entry.map(|(key, value)| Entry { key, kind, value, expires }));
+        self.finish_page(ctx, request);
+    }
+
+    /// Once all records are read, asks about the doubted keys in turn, and then ends the job.
+    fn finish_page(&mut self, ctx: &mut Context, request: RequestId) {
+        let job = split(request).0;
+        let Some(reading) = self.reading(job).filter(|one| one.unread == 0) else { return };
+        let Some(key) = reading.doubted.last() else {
+            let page = std::mem::take(&mut reading.page);
+            return self.finish(job, |_| Done::Scan(Ok(page)));
+        };
+        let shard = Fingerprint::of(key, ctx.map.settings.seed, ctx.map.settings.shards).shard();
+        reading.steward = inspect(ctx, shard, request, key);
+        if reading.steward.is_none() {
+            self.retry(ctx, request);
+        }
+    }
+}
