@@ -1,8 +1,15 @@
 //! Tallies the states that a run must be seen to reach, as the map and the planner show them.
 
-use hotshard_map::{Advice, Change, Delta, MemberState, SegmentState, Space};
+use hotshard_format::ids::{Incarnation, ServerId};
+use hotshard_map::{Advice, Change, Delta, Map, MemberState, Recovery, SegmentState, Shard, Space};
 
 use crate::world::World;
+
+/// A log has about half as many open segments while nothing holds its trim mark back.
+const LONG_LOG: usize = 8;
+
+/// A name in the tally, and whether it has just been reached.
+type Path = (&'static str, bool);
 
 impl World {
     /// Only the balancing of load takes a shard to a node that has as many as its steward.
@@ -20,32 +27,91 @@ impl World {
     }
 
     pub(crate) fn tally_changes(&mut self, delta: &Delta) {
+        let map = self.raft.state.map();
+        let mut paths = Vec::new();
         for change in &delta.changes {
             match change {
-                Change::Recovery(_, Some(row)) if row.done => self.tally.add("recoveries", 1),
-                Change::Recovery(_, Some(row))
-                    if row.tail.as_ref().is_some_and(|t| !t.records.is_empty()) =>
-                {
-                    self.tally.add("tails with records", 1);
+                Change::Shard(id, row) => {
+                    let before = self.map_before.shards.get(id.index());
+                    paths.extend(before.into_iter().flat_map(|old| shard_paths(old, row, map)));
                 }
-                Change::Shard(_, row) if row.tables.born == delta.version => {}
-                Change::Shard(_, row)
-                    if row.draft.as_ref().is_some_and(|d| d.born == delta.version) =>
-                {
-                    self.tally.add("drafts", 1);
+                Change::Recovery(id, Some(row)) => {
+                    let before = self.map_before.recoveries.get(id);
+                    paths.extend(recovery_paths(*id, before, row, map));
+                    let replies = row.tail.as_ref().is_some_and(|tail| !tail.replies.is_empty());
+                    paths.push((
+                        "tails with replies in a scan",
+                        replies && self.ledger.scan.is_some(),
+                    ));
                 }
-                Change::Shard(_, row) if row.tables.copies.is_empty() && !row.tables.are_lost() => {
-                    self.tally.add("shards with only stale tables", 1);
+                Change::Segment(_, Some(row)) => {
+                    paths.push(("segments kept", matches!(row.state, SegmentState::Kept(_))));
                 }
-                Change::Segment(_, Some(row)) if matches!(row.state, SegmentState::Kept(_)) => {
-                    self.tally.add("segments kept", 1);
+                Change::Segment(_, None) => paths.extend([
+                    ("segments freed", true),
+                    ("segments freed past lost tables", map.shards.iter().any(is_lost)),
+                ]),
+                Change::Server(id, Some(_)) => {
+                    paths.extend(server_paths(*id, &self.map_before, map))
                 }
-                Change::Segment(_, None) => self.tally.add("segments freed", 1),
-                Change::Globals(globals) if globals.space == Space::Full => {
-                    self.tally.add("full pools", 1)
+                Change::Globals(globals) => {
+                    paths.push(("full pools", globals.space == Space::Full))
                 }
                 _ => {}
             }
         }
+        paths.into_iter().for_each(|(name, reached)| self.tally.add(name, reached.into()));
+        delta.changes.iter().for_each(|change| self.map_before.change(change.clone()));
     }
+}
+
+fn is_lost(row: &Shard) -> bool {
+    row.tables.are_lost()
+}
+
+fn is_short(map: &Map) -> bool {
+    map.globals.space != Space::Ample
+}
+
+fn shard_paths(old: &Shard, row: &Shard, map: &Map) -> [Path; 5] {
+    let steward = old.placement.steward;
+    let handed_over = steward != row.placement.steward && map.members.contains_key(&steward);
+    let was_short = old.tables.all_copies().count() == 1;
+    [
+        ("drafts", old.draft.is_none() && row.draft.is_some()),
+        ("shards with only stale tables", row.tables.copies.is_empty() && !is_lost(row)),
+        ("tables lost before their repair", was_short && !is_lost(old) && is_lost(row)),
+        ("lost shards handed over", handed_over && is_lost(row)),
+        ("moves while space is short", handed_over && is_short(map)),
+    ]
+}
+
+fn recovery_paths(id: Incarnation, old: Option<&Recovery>, row: &Recovery, map: &Map) -> [Path; 5] {
+    let held = |state| map.all_segments().filter(move |(_, segment)| segment.state == state);
+    let decided = row.tail.as_ref().filter(|_| old.is_some_and(|old| old.tail.is_none()));
+    let tail_is_lost = held(SegmentState::Pinned(id)).any(|(_, segment)| segment.copies.is_empty());
+    let under_way = map.recoveries.values().filter(|row| !row.done).count();
+    [
+        ("recoveries", row.done),
+        ("tails with records", decided.is_some_and(|tail| !tail.records.is_empty())),
+        ("recoveries past a lost tail", row.done && tail_is_lost),
+        (
+            "long logs left behind",
+            old.is_none() && held(SegmentState::Open(id)).count() >= LONG_LOG,
+        ),
+        ("many recoveries while space is short", under_way >= 4 && is_short(map)),
+    ]
+}
+
+fn server_paths(id: ServerId, old: &Map, map: &Map) -> [Path; 2] {
+    let joined = !old.servers.contains_key(&id);
+    let repair_waits = map.all_segments().any(|(_, segment)| segment.copies.len() == 1);
+    let none_up = map.servers.values().all(|server| !server.up);
+    [
+        (
+            "servers added to a short pool in need of repair",
+            joined && repair_waits && is_short(old),
+        ),
+        ("rounds with every server down", none_up && map.globals.round.is_some()),
+    ]
 }

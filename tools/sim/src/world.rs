@@ -56,6 +56,8 @@ pub struct World {
     pub servers: Vec<Option<Server>>,
     pub coordinators: [Option<Coordinator>; COORDINATORS],
     pub raft: Raft,
+    /// The map as it was before the change that is being committed.
+    pub map_before: Map,
     pub faults: Faults,
     pub workload: Workload,
     pub repeats: Repeats,
@@ -77,6 +79,7 @@ impl World {
             servers: (0..setup.servers).map(|_| None).collect(),
             coordinators: [const { None }; COORDINATORS],
             raft: Raft::default(),
+            map_before: Map::default(),
             faults: Faults::new(plan.scenes.clone()),
             workload: Workload::new(plan.load),
             repeats: Repeats::new(plan),

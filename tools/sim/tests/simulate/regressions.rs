@@ -1,4 +1,5 @@
-//! One script for each bug that the simulator has found.
+//! One script for each bug that the simulator has found. Each names the state that its bug needed,
+//! and fails if its runs no longer reach that.
 
 use hotshard_control::Policy;
 use hotshard_sim::*;
@@ -13,13 +14,13 @@ fn lose_both_servers(seed: u64) -> Plan {
     (plan.setup.servers, plan.setup.shards, plan.setup.reckless) = (2, 4, true);
     let vanish = Fault::Crash { down: 600 * MILLI, silent: true };
     let acts = [(0, server(0), crash(10)), (5 * MILLI, server(1), vanish)];
-    plan.scenes = vec![at(100 + seed * 10, Who::AnyNode, &acts)];
+    plan.scenes = vec![at(100 + seed % 20 * 10, Who::AnyNode, &acts)];
     plan
 }
 
 #[test]
 fn an_index_that_outlives_its_tables_never_calls_a_lost_key_absent() {
-    assert_passes(20, |seed| {
+    assert_reaches(&["segments freed past lost tables", "DATALOSS"], 15, |seed| {
         let mut plan = lose_both_servers(seed);
         (plan.load.keys, plan.load.most_value_bytes, plan.load.rate) = (300, 4, 1000);
         plan
@@ -28,7 +29,7 @@ fn an_index_that_outlives_its_tables_never_calls_a_lost_key_absent() {
 
 #[test]
 fn a_node_can_leave_with_a_shard_that_lost_its_tables_during_a_rebuild() {
-    assert_passes(20, |seed| {
+    assert_reaches(&["tables lost before their repair", "lost shards handed over"], 6, |seed| {
         let mut plan = lose_both_servers(seed);
         (plan.setup.policy, plan.setup.first_buckets) = (Policy::Pooled, 200);
         plan.scenes.push(at(1400, Who::Owner, &[(0, Who::Subject, Fault::Leave)]));
@@ -38,7 +39,7 @@ fn a_node_can_leave_with_a_shard_that_lost_its_tables_during_a_rebuild() {
 
 #[test]
 fn a_node_can_leave_with_a_lost_shard_that_nobody_has_the_memory_to_own() {
-    assert_passes(3, |seed| {
+    assert_reaches(&["lost shards handed over", "departures"], 3, |seed| {
         let mut plan = lose_both_servers(seed);
         (plan.setup.node_memory, plan.setup.first_buckets) = (1 << 10, 200);
         plan.scenes.push(at(1400, Who::Owner, &[(0, Who::Subject, Fault::Leave)]));
@@ -72,14 +73,16 @@ fn scan_expiring_keys(seed: u64, acts: &[(Nanos, Who, Fault)]) -> Plan {
 #[test]
 fn a_scan_leaves_expiry_to_the_steward() {
     let slow_clock = [(0, Who::Subject, Fault::StepWall { millis: -1000 })];
-    assert_passes(2, |seed| scan_expiring_keys(seed, &slow_clock));
+    assert_reaches(&["whole scans", "expirations"], 2, |seed| {
+        scan_expiring_keys(seed, &slow_clock)
+    });
 }
 
 #[test]
 fn a_scan_ignores_the_replies_in_a_recovered_tail() {
     let acts =
         [(0, Who::Subject, Fault::Flood(21 * MILLI)), (20 * MILLI, Who::Subject, crash(100))];
-    assert_passes(20, |seed| {
+    assert_reaches(&["tails with replies in a scan"], 20, |seed| {
         let mut plan = scan_expiring_keys(seed, &acts);
         (plan.load.keys, plan.load.rate, plan.load.span) = (300, 20, SECOND);
         plan.setup.first_buckets = 32;
@@ -89,12 +92,12 @@ fn a_scan_ignores_the_replies_in_a_recovered_tail() {
 
 #[test]
 fn a_full_pool_goes_on_cleaning_recovering_and_repairing() {
-    assert_passes(12, overfull);
+    assert_reaches(&["full pools", "relocations", "recoveries"], 12, overfull);
 }
 
 #[test]
 fn a_write_that_waits_for_room_through_moves_is_refused_and_not_unknown() {
-    assert_passes(12, |seed| {
+    assert_reaches(&["moves while space is short", "OOM"], 12, |seed| {
         let mut plan = overfull(seed);
         (plan.setup.shards, plan.load.write_percent, plan.load.delete_percent) = (1, 70, 10);
         let reshape = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
@@ -105,7 +108,7 @@ fn a_write_that_waits_for_room_through_moves_is_refused_and_not_unknown() {
 
 #[test]
 fn a_recovery_ends_when_its_decided_tail_is_lost() {
-    assert_passes(4, |seed| {
+    assert_reaches(&["recoveries past a lost tail"], 4, |seed| {
         let mut plan = plan(seed);
         (plan.setup.servers, plan.setup.reckless) = (2, true);
         plan.scenes = vec![
@@ -137,12 +140,14 @@ fn long_tail(seed: u64, victim: Who, fault: Fault) -> Plan {
 #[test]
 fn a_silent_origin_does_not_make_a_tail_too_long_for_the_reserve() {
     let silence = cut(Hosts::NODES, Way::Out, 1000);
-    assert_passes(6, |seed| long_tail(seed, Who::Host(Host::Node(2)), silence));
+    assert_reaches(&["long logs left behind"], 6, |seed| {
+        long_tail(seed, Who::Host(Host::Node(2)), silence)
+    });
 }
 
 #[test]
 fn a_table_out_of_reach_does_not_make_a_tail_too_long_for_the_reserve() {
-    assert_passes(10, |seed| {
+    assert_reaches(&["long logs left behind"], 6, |seed| {
         let lost = Hosts::only(Host::Server(seed as usize % 5));
         let mut plan = long_tail(seed, Who::Subject, cut(lost, Way::Out, 500));
         (plan.setup.servers, plan.setup.region_bytes) = (5, 33 * SEGMENT);
@@ -150,12 +155,40 @@ fn a_table_out_of_reach_does_not_make_a_tail_too_long_for_the_reserve() {
     });
 }
 
-/// Seeds for three bugs that no script reaches: no room for the last of many recoveries, puts that
-/// take the room for repair, and an empty survey that passes for complete.
 #[test]
-fn full_pools_that_once_stopped_for_good_heal() {
-    let seeds = [47_305, 20_031, 26_167, 228_785, 230_176];
-    assert_passes(seeds.len() as u64, |nth| Plan::themed(Theme::Full, seeds[nth as usize]));
+fn the_last_of_many_recoveries_finds_room_in_a_full_pool() {
+    assert_reaches(&["many recoveries while space is short"], 8, |seed| {
+        let mut plan = overfull(seed);
+        (plan.setup.nodes, plan.setup.shards, plan.setup.region_bytes) = (8, 8, 112 * SEGMENT);
+        (plan.load.keys, plan.load.delete_percent) = (1000, 10);
+        let mut acts = vec![(0, Who::Subject, Fault::Flood(10 * MILLI))];
+        acts.extend((0..8).map(|n| (8 * MILLI, Who::Host(Host::Node(n)), crash(10))));
+        plan.scenes = vec![at(300 + seed % 10 * 100, Who::AnyNode, &acts)];
+        plan
+    });
+}
+
+#[test]
+fn puts_do_not_take_the_room_that_a_new_server_brings_for_repair() {
+    assert_reaches(&["servers added to a short pool in need of repair"], 12, |seed| {
+        let mut plan = overfull(seed);
+        let down = 10 + seed % 7 * 100;
+        let flood = ((down + 50) * MILLI, Who::Subject, Fault::Flood(60 * MILLI));
+        let acts = [(0, Who::AnyServer, crash(down)), flood];
+        plan.scenes = vec![at(800, Who::AnyNode, &acts)];
+        plan
+    });
+}
+
+#[test]
+fn a_survey_of_no_table_does_not_pass_for_complete() {
+    assert_reaches(&["rounds with every server down"], 8, |seed| {
+        let mut plan = overfull(seed);
+        plan.load.delete_percent = 20;
+        let acts = [0, 1, 2].map(|s| (0, server(s), Fault::Pause(1200 * MILLI)));
+        plan.scenes = vec![on(seed % 10 * 50, Cue::Relocate, &acts)];
+        plan
+    });
 }
 
 /// A server is paused, and a second dies before the tables are rebuilt. It stays dead for so long
@@ -194,7 +227,7 @@ fn shards_come_back_though_every_node_died_while_their_servers_were_missing() {
     assert_catches_up(|seed| {
         let mut plan = away_and_lost(seed);
         let acts = [0, 1, 2].map(|n| (0, Who::Host(Host::Node(n)), crash(100)));
-        plan.scenes.push(at(300 + 100 * seed, Who::AnyNode, &acts));
+        plan.scenes.push(at(300 + seed % 10 * 100, Who::AnyNode, &acts));
         plan
     });
 }
