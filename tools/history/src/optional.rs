@@ -7,10 +7,14 @@ use rustc_hash::FxHashMap;
 use crate::model::{State, Tables};
 use crate::step::Step;
 
-/// The optional steps, grouped so that equal ones are tried in one order only: earliest first.
+/// The optional steps, grouped so that equal ones are tried in one order only: of those that have
+/// been called, the first to lapse goes first, which loses nothing.
 pub struct Optional<'a> {
     tables: &'a Tables,
+    /// Within a group, steps are called and lapse in the same order.
     groups: Vec<Vec<Step>>,
+    /// The places of the groups whose steps are equal but for their times.
+    kinds: Vec<Vec<usize>>,
 }
 
 /// How many steps of each group an order has used.
@@ -26,24 +30,24 @@ fn last_chance(step: &Step) -> u64 {
 }
 
 impl<'a> Optional<'a> {
-    /// `steps` come in the order of their calls. Within a group they also lapse in that order, so
-    /// using the earliest that is left loses nothing.
+    /// `steps` come in the order of their calls.
     pub fn new(steps: impl Iterator<Item = Step>, tables: &'a Tables) -> Self {
-        let mut places: FxHashMap<_, Vec<usize>> = FxHashMap::default();
-        let mut groups: Vec<Vec<Step>> = Vec::new();
+        let mut places = FxHashMap::default();
+        let (mut groups, mut kinds): (Vec<Vec<Step>>, Vec<Vec<usize>>) = Default::default();
         for step in steps {
-            let alike = places.entry((step.verb, step.answer)).or_default();
+            let kind = *places.entry((step.verb, step.answer)).or_insert(kinds.len());
+            kinds.resize(places.len(), Vec::new());
             let follows =
                 |group: &[Step]| group.last().map(last_chance) <= Some(last_chance(&step));
-            match alike.iter().find(|&&place| follows(&groups[place])) {
+            match kinds[kind].iter().find(|&&place| follows(&groups[place])) {
                 Some(&place) => groups[place].push(step),
                 None => {
-                    alike.push(groups.len());
+                    kinds[kind].push(groups.len());
                     groups.push(vec![step]);
                 }
             }
         }
-        Self { tables, groups }
+        Self { tables, groups, kinds }
     }
 
     /// One step for each time at which some of these lapse.
@@ -89,11 +93,14 @@ impl Detours {
         if state.life.is_some_and(|life| life.earliest <= self.horizon) {
             self.reach(State::default(), used.clone(), work);
         }
-        for (place, group) in all.groups.iter().enumerate() {
-            *work += 1;
-            let step = group.get(used[place] as usize).filter(|step| step.call <= self.horizon);
-            if let Some(next) =
-                step.and_then(|step| step.apply(state, all.tables)).filter(|s| *s != state)
+        for kind in &all.kinds {
+            *work += kind.len() as u64;
+            let first =
+                |&place: &usize| Some((place, all.groups[place].get(used[place] as usize)?));
+            let called =
+                kind.iter().filter_map(first).filter(|(_, step)| step.call <= self.horizon);
+            if let Some((place, step)) = called.min_by_key(|(_, step)| last_chance(step))
+                && let Some(next) = step.apply(state, all.tables).filter(|next| *next != state)
             {
                 let mut used = used.clone();
                 used[place] += 1;
