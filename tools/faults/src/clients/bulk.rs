@@ -11,7 +11,7 @@ use hotshard_history::Action;
 use super::mix::COUNTERS;
 use super::recorder::Request;
 use super::resp::Fate;
-use super::{Kind, Log, Site};
+use super::{Kind, Log, Mix, Site};
 
 const CHUNK: usize = 200;
 /// How long one chunk may stay unserved, and how long filling a pool may take.
@@ -59,7 +59,7 @@ pub fn prepare(site: &Arc<Site>, log: &mut Log) -> Result<()> {
 /// Reads every key of the history once more, so that no lost write goes unseen.
 pub fn audit(site: &Arc<Site>, log: &mut Log) -> Result<()> {
     let keys = log.history.keys().into_iter().map(|key| String::from_utf8_lossy(key).into_owned());
-    let requests: Vec<_> = keys.map(|key| (key, Action::Get)).collect();
+    let requests: Vec<_> = keys.map(|key| (key.clone(), Mix::read_of(&key))).collect();
     serve_all(site, &requests, log)
 }
 

@@ -12,6 +12,7 @@ use hotshard_history::{Action, Condition, Expiry, Reply};
 use serde::Deserialize;
 
 use super::recorder::{Recorder, Request};
+use super::resp::Fate;
 use super::{Group, Site};
 
 const HOT_KEYS: u64 = 16;
@@ -19,6 +20,7 @@ const HOT_KEYS: u64 = 16;
 const SHIFT: u64 = 1_000_000_000;
 pub const COUNTERS: u64 = 4;
 const COLD_KEYS: u64 = 1000;
+const PROFILES: u64 = 64;
 const SMALL: usize = 40;
 /// Short, so that a stalled shard does not stop the reads of the other hot keys.
 const HOT_DEADLINE: Duration = Duration::from_millis(2);
@@ -30,12 +32,14 @@ pub enum Kind {
     /// Reads all hot keys, often enough for its node to get copies.
     HotReads,
     HotWrites,
-    /// Increments, spends and reads a few write-hot keys.
+    /// Increments, spends and reads a few write-hot keys, and repeats writes with ids.
     Counters,
     /// Increments one of those counters many times in a pipeline, which must apply in order.
     Pipelines,
     /// Every kind of put and delete, with and without expiry.
     Cold,
+    /// Changes and reads hashes, with single commands and atomic lists.
+    Profiles,
     /// Puts new keys, so that tables grow.
     Inserts,
     /// Reads ballast keys with a deadline of 10 ms.
@@ -50,12 +54,13 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const USUAL: [(Self, Group); 9] = [
+    pub const USUAL: [(Self, Group); 10] = [
         (Self::HotReads, Group { count: 1, depth: HOT_KEYS as usize, pause_ms: 2 }),
         (Self::HotWrites, Group { count: 1, depth: 1, pause_ms: 20 }),
         (Self::Counters, Group { count: 2, depth: 1, pause_ms: 1 }),
         (Self::Pipelines, Group { count: 1, depth: 6, pause_ms: 20 }),
         (Self::Cold, Group { count: 2, depth: 4, pause_ms: 2 }),
+        (Self::Profiles, Group { count: 1, depth: 2, pause_ms: 5 }),
         (Self::Inserts, Group { count: 1, depth: 4, pause_ms: 10 }),
         (Self::Auctions, Group { count: 1, depth: 20, pause_ms: 5 }),
         (Self::Overwrites, Group { count: 1, depth: 8, pause_ms: 5 }),
@@ -96,9 +101,11 @@ impl Mix {
             Kind::Pipelines => pipeline(recorder, &requests),
             Kind::Sweeps => self.sweep(recorder, requests, stop),
             _ => {
-                for ((reply, _), (key, _)) in recorder.send(&requests).into_iter().zip(requests) {
+                for ((reply, fate), request) in recorder.send(&requests).into_iter().zip(requests) {
                     if let Reply::Value(Some(value)) = reply {
-                        self.seen = Some((key, value));
+                        self.seen = Some((request.0, value));
+                    } else if fate != Fate::Served || self.rng.u8(..4) == 0 {
+                        self.site.repeats.add(request);
                     }
                 }
             }
@@ -127,12 +134,12 @@ impl Mix {
         match self.kind {
             Kind::HotReads => (self.hot_key(place % HOT_KEYS), Action::Get),
             Kind::HotWrites => (self.hot_key(draw % HOT_KEYS), Action::put(self.value(SMALL))),
-            Kind::Counters => match self.rng.u8(..6) {
-                0 => (self.key("counter", draw % COUNTERS), Action::Get),
-                1 => (self.key("budget", draw % COUNTERS), Action::Get),
-                2..4 => (self.key("counter", draw % COUNTERS), Action::Increment(1)),
-                _ => (self.key("budget", draw % COUNTERS), Action::Spend(1)),
-            },
+            Kind::Counters => self.count(draw % COUNTERS),
+            Kind::Profiles if self.rng.u8(..3) == 0 => {
+                let steps = (0..self.rng.u8(2..5)).map(|_| self.profile_step()).collect();
+                (self.key("profile", draw % PROFILES), Action::Atomic(steps))
+            }
+            Kind::Profiles => (self.key("profile", draw % PROFILES), self.profile_step()),
             Kind::Pipelines => (self.key("counter", 0), Action::Increment(1)),
             Kind::Cold => self.cold(draw % COLD_KEYS),
             Kind::Inserts | Kind::Bulk => {
@@ -144,6 +151,38 @@ impl Mix {
             }
             Kind::Sweeps => (self.key(&format!("sweep{}", self.id), place), self.swap(SMALL)),
         }
+    }
+
+    fn count(&mut self, number: u64) -> Request {
+        let (repeats, now) = (&self.site.repeats, self.site.now());
+        let (counter, budget) = (self.key("counter", number), self.key("budget", number));
+        match self.rng.u8(..7) {
+            0 => (counter, Action::Get),
+            1 if let Some(request) = repeats.take(&mut self.rng, now) => request,
+            1..3 => (budget, Action::Get),
+            3 => (counter, Action::Increment(1)),
+            4 => (counter, repeats.once(Action::Increment(1), now)),
+            _ => (budget, repeats.once(Action::Spend(1), now)),
+        }
+    }
+
+    fn profile_step(&mut self) -> Action {
+        let name = Vec::from(["age", "city"][self.rng.usize(..2)]);
+        match self.rng.u8(..16) {
+            0 => Action::Delete { return_old: false },
+            1..3 => Action::DeleteField(name),
+            3..7 => Action::IncrementField("clicks".into(), 1),
+            7..11 => {
+                let fields = vec![(name, self.value(SMALL))];
+                Action::SetFields { fields, replace: self.rng.bool() }
+            }
+            _ => Action::GetFields,
+        }
+    }
+
+    /// The read that shows all that a key holds.
+    pub fn read_of(key: &str) -> Action {
+        if key.contains(":profile:") { Action::GetFields } else { Action::Get }
     }
 
     fn cold(&mut self, number: u64) -> Request {

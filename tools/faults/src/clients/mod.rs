@@ -3,6 +3,7 @@
 mod bulk;
 mod mix;
 mod recorder;
+mod repeats;
 mod resp;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ pub use self::mix::{Kind, Mix};
 #[cfg(test)]
 pub use self::recorder::Sweep;
 pub use self::recorder::{Batch, Log, Recorder};
+use self::repeats::Repeats;
 
 /// The data, and the clients that each node gets.
 #[derive(Clone, Debug, Deserialize)]
@@ -53,6 +55,7 @@ pub struct Site {
     /// Starts every key. No key with it may exist yet.
     pub prefix: String,
     pub workload: Workload,
+    repeats: Repeats,
     seed: u64,
     start: Instant,
     next_client: AtomicU32,
@@ -67,7 +70,8 @@ impl Site {
     ) -> Arc<Self> {
         let prefix = format!("{:08x}:", fastrand::u32(..));
         let (start, next_client) = (Instant::now(), AtomicU32::new(0));
-        Arc::new(Self { nodes, password, prefix, workload, seed, start, next_client })
+        let repeats = Repeats::default();
+        Arc::new(Self { nodes, password, prefix, workload, repeats, seed, start, next_client })
     }
 
     /// Nanoseconds since the start.

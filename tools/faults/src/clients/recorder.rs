@@ -114,13 +114,16 @@ impl Recorder {
 
     /// Calls `sent` once the requests are on their way.
     pub fn send_then(&mut self, requests: &[Request], sent: impl FnOnce()) -> Vec<(Reply, Fate)> {
-        let mut bytes = Vec::new();
+        let (mut bytes, mut counts) = (Vec::new(), Vec::new());
         for (key, action) in requests {
-            resp::command(key, action).write_packed_command(&mut bytes);
+            let commands = resp::commands(key, action);
+            commands.iter().for_each(|command| command.write_packed_command(&mut bytes));
+            counts.push(commands.len());
         }
         let call = self.write(&bytes);
         sent();
-        let answers = requests.iter().map(|_| (self.read(), self.site.now())).collect();
+        let answer = |count| ((0..count).fold(None, |_, _| self.read()), self.site.now());
+        let answers = counts.into_iter().map(answer).collect();
         self.record(requests, call, answers)
     }
 

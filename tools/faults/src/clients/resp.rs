@@ -38,31 +38,52 @@ fn label(value: &[u8]) -> Vec<u8> {
     if expand(label) == value { label.to_vec() } else { [b"damaged ", value].concat() }
 }
 
-pub fn command(key: &str, action: &Action) -> Cmd {
-    let name = match action {
+/// The last command's reply is the action's.
+pub fn commands(key: &str, action: &Action) -> Vec<Cmd> {
+    let Action::Atomic(steps) = action else { return vec![command(key, action)] };
+    let steps = steps.iter().map(|step| command(key, step));
+    [cmd("MULTI")].into_iter().chain(steps).chain([cmd("EXEC")]).collect()
+}
+
+fn name(action: &Action) -> &'static str {
+    match action {
         Action::Get => "GET",
         Action::Put { .. } => "SET",
         Action::Delete { return_old: true } => "GETDEL",
         Action::Delete { return_old: false } => "DEL",
+        Action::DeleteIfEquals(_) => "DELIFEQ",
         Action::Increment(_) => "INCRBY",
-        Action::Spend(_) => "HS.SPEND",
         Action::Expire(_) => "PEXPIRE",
-        _ => unreachable!("no client sends {action}"),
-    };
-    let mut command = cmd(name);
-    command.arg(key);
+        Action::Once { action, .. } if matches!(**action, Action::Spend(_)) => "HS.SPEND",
+        Action::Once { .. } => "HS.INCRBY",
+        Action::GetFields => "HGETALL",
+        Action::SetFields { replace: true, .. } => "HSET",
+        Action::SetFields { replace: false, .. } => "HSETNX",
+        Action::DeleteField(_) => "HDEL",
+        Action::IncrementField(..) => "HINCRBY",
+        Action::Spend(_) | Action::Atomic(_) => unreachable!("no one command does {action}"),
+    }
+}
+
+fn command(key: &str, action: &Action) -> Cmd {
+    let mut command = cmd(name(action));
+    add_arguments(command.arg(key), action);
+    command
+}
+
+fn add_arguments<'a>(command: &'a mut Cmd, action: &Action) -> &'a mut Cmd {
     match action {
-        Action::Get | Action::Delete { .. } => &mut command,
+        Action::Get | Action::GetFields | Action::Delete { .. } | Action::Atomic(_) => command,
         Action::Put { value, condition, expiry, return_old } => {
             command.arg(expand(value));
             match condition {
-                Condition::Always => &mut command,
+                Condition::Always => &mut *command,
                 Condition::Absent => command.arg("NX"),
                 Condition::Present => command.arg("XX"),
                 Condition::Equals(old) => command.arg("IFEQ").arg(expand(old)),
             };
             match expiry {
-                Expiry::Never => &mut command,
+                Expiry::Never => &mut *command,
                 Expiry::Keep => command.arg("KEEPTTL"),
                 _ => command.arg("PX").arg(millis(*expiry)),
             };
@@ -71,9 +92,14 @@ pub fn command(key: &str, action: &Action) -> Cmd {
         Action::Increment(amount) => command.arg(amount),
         Action::Spend(amount) => command.arg(amount),
         Action::Expire(expiry) => command.arg(millis(*expiry)),
-        _ => unreachable!("no client sends {action}"),
-    };
-    command
+        Action::DeleteIfEquals(value) => command.arg(expand(value)),
+        Action::Once { id, action } => add_arguments(command, action).arg(id),
+        Action::SetFields { fields, .. } => fields
+            .iter()
+            .fold(command, |command, (name, value)| command.arg(name).arg(expand(value))),
+        Action::DeleteField(name) => command.arg(name),
+        Action::IncrementField(name, by) => command.arg(name).arg(by),
+    }
 }
 
 fn millis(expiry: Expiry) -> u64 {
@@ -81,20 +107,45 @@ fn millis(expiry: Expiry) -> u64 {
     nanos / 1_000_000
 }
 
+fn error_code<'a>(action: &Action, value: &'a Value) -> Option<&'a str> {
+    match (action, value) {
+        (_, Value::ServerError(error)) => Some(error.code()),
+        // That is how `HS.MGET` gives a key that has no answer.
+        (Action::Get, Value::Array(list)) if let [Value::SimpleString(code)] = &list[..] => {
+            Some(code)
+        }
+        _ => None,
+    }
+}
+
 /// `None` if the store should never say this to that action.
 pub fn reply(action: &Action, value: &Value) -> Option<(Reply, Fate)> {
-    if let Value::ServerError(error) = value {
-        return match error.code() {
+    if let Some(code) = error_code(action, value) {
+        return match code {
             "TRYAGAIN" => Some((Reply::Refused, Fate::Refused)),
             "DATALOSS" => Some((Reply::Refused, Fate::DataLoss)),
-            "UNKNOWN" if *action != Action::Get => Some((Reply::Unknown, Fate::Unknown)),
-            "OOM" if !matches!(action, Action::Get | Action::Delete { .. }) => {
+            "WRONGTYPE" => Some((Reply::WrongType, Fate::Served)),
+            "UNKNOWN" if !action.only_reads() => Some((Reply::Unknown, Fate::Unknown)),
+            "OOM" if !action.only_reads() && !matches!(action, Action::Delete { .. }) => {
                 Some((Reply::Refused, Fate::OutOfMemory))
             }
             _ => None,
         };
     }
     let reply = match (action, value) {
+        (Action::Once { action, .. }, _) => return reply(action, value),
+        (Action::Atomic(steps), Value::Array(values)) if steps.len() == values.len() => {
+            return list_reply(steps, values);
+        }
+        (Action::GetFields, Value::Array(values)) => {
+            let field = |pair: &[Value]| match pair {
+                [Value::BulkString(name), Value::BulkString(value)] => {
+                    Some((name.clone(), label(value)))
+                }
+                _ => None,
+            };
+            Reply::Fields(values.chunks(2).map(field).collect::<Option<_>>()?)
+        }
         (
             Action::Get
             | Action::Put { return_old: true, .. }
@@ -106,10 +157,17 @@ pub fn reply(action: &Action, value: &Value) -> Option<(Reply, Fate)> {
             _ => return None,
         },
         (Action::Put { .. }, Value::Okay | Value::Nil) => Reply::Applied(*value == Value::Okay),
-        (Action::Delete { .. } | Action::Expire(_), Value::Int(n @ 0..2)) => {
-            Reply::Applied(*n == 1)
-        }
-        (Action::Increment(_), Value::Int(number)) => Reply::Number(*number),
+        (
+            Action::Delete { .. } | Action::DeleteIfEquals(_) | Action::Expire(_),
+            Value::Int(n @ 0..2),
+        ) => Reply::Applied(*n == 1),
+        (
+            Action::Increment(_)
+            | Action::SetFields { .. }
+            | Action::DeleteField(_)
+            | Action::IncrementField(..),
+            Value::Int(number),
+        ) => Reply::Number(*number),
         (Action::Spend(_), Value::Array(pair)) => match pair[..] {
             [Value::Int(taken @ 0..2), Value::Int(left)] => {
                 Reply::Spent { applied: taken == 1, left }
@@ -119,6 +177,13 @@ pub fn reply(action: &Action, value: &Value) -> Option<(Reply, Fate)> {
         _ => return None,
     };
     Some((reply, Fate::Served))
+}
+
+/// A list is served or fails as a whole, so no step of one that was served can be refused.
+fn list_reply(steps: &[Action], values: &[Value]) -> Option<(Reply, Fate)> {
+    let served =
+        |(step, value)| reply(step, value).filter(|it| it.1 == Fate::Served).map(|it| it.0);
+    Some((Reply::Steps(steps.iter().zip(values).map(served).collect::<Option<_>>()?), Fate::Served))
 }
 
 #[cfg(test)]
