@@ -203,7 +203,7 @@ impl Search<'_> {
             choice.tried += 1;
             let Some(state) = self.steps[index].apply(choice.from.0, self.tables) else { continue };
             self.place(index);
-            if state.value == choice.state.value || !self.lookahead.strands(choice.state.value) {
+            if !self.lookahead.forbids(choice.state.value, state.value) {
                 return Some(state);
             }
             self.rewind(choice.placed);

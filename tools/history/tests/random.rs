@@ -258,6 +258,12 @@ fn long_histories_with_many_clients_and_unknown_outcomes_are_decided() {
 }
 
 #[test]
+fn a_counter_with_hundreds_of_clients_and_many_unknown_sums_is_decided() {
+    let operations = generate(&mut Rng::with_seed(3), 20_000, 3000, 100, counter);
+    assert_eq!(check(&operations).verdict(), Verdict::Linearizable);
+}
+
+#[test]
 fn one_stale_read_in_a_long_history_gets_a_short_counter_example() {
     for mix in [register, counter] {
         let mut operations = generate(&mut Rng::with_seed(2), 20_000, 80, 500, mix);
