@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use hotshard_link::{ListenError, Secret};
 
@@ -18,11 +19,15 @@ pub struct Config {
     pub advertise: Option<String>,
     /// The cluster secret. It is required unless `listen` is on loopback.
     pub secret: Option<Secret>,
-    /// The most bytes for index, value cache and copies together. The default is 1 GiB.
+    /// The most bytes for index, ids, value cache and copies together. The default is 1 GiB.
     pub memory_budget: u64,
     /// Steward no shards, and use the memory only for copies. Other nodes then never wait for this
     /// one, except that a write may wait for its copy to be dropped.
     pub no_shards: bool,
+    /// For how long at least an id of [`spend_once`](crate::Store::spend_once) or
+    /// [`increment_once`](crate::Store::increment_once) is remembered. The default is a minute. The
+    /// setting of the key's steward counts, so give every node the same.
+    pub remember_ids_for: Duration,
     /// Settings for unusual networks, and switches for benchmarks.
     pub tuning: Tuning,
 }
@@ -57,6 +62,7 @@ impl Config {
             secret: None,
             memory_budget: 1 << 30,
             no_shards: false,
+            remember_ids_for: crate::REMEMBER_IDS_FOR,
             tuning: Tuning::default(),
         }
     }

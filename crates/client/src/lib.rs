@@ -40,7 +40,7 @@ mod store;
 pub use config::{Config, JoinError};
 pub use hotshard_format::fields::{Fields, FieldsBuf};
 pub use hotshard_format::record::{Content, Kind};
-pub use hotshard_format::time::{LEAST_WRITE_TIME, REQUEST_LIMIT, UnixMillis};
+pub use hotshard_format::time::{LEAST_WRITE_TIME, REMEMBER_IDS_FOR, REQUEST_LIMIT, UnixMillis};
 pub use hotshard_format::write::{
     Condition, Error, Expiry, ExpiryGuard, Outcome, Write, WriteId, parse_counter,
 };

@@ -41,6 +41,7 @@ impl Store {
             coordinators: config.coordinators,
             memory_budget: config.memory_budget,
             no_shards: config.no_shards,
+            remember_ids_for: config.remember_ids_for,
             tuning: config.tuning,
         };
         let copies = Arc::new(Copies::new(config.memory_budget));

@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use crate::checksum::{Address, Checksums};
 use crate::encoding::append;
 use crate::ids::{BatchNumber, Epoch, Incarnation, RequestId, ShardId};
-use crate::record::Record;
+use crate::record::{Record, Role};
 use crate::slot::Slot;
 use crate::write::{Error, Outcome};
 
@@ -103,7 +103,8 @@ impl Builder {
         let start = self.bytes.len() as u32;
         self.starts.push(start);
         record.encode(&mut self.bytes, checksums);
-        Slot::in_batch(tag, start, record.length() as u32, record.expires.is_some())
+        let slot = Slot::in_batch(tag, start, record.length() as u32, record.expires.is_some());
+        if record.role == Role::Value { slot } else { slot.hidden() }
     }
 
     pub fn entry(&mut self, entry: &Entry<'_>) {

@@ -10,6 +10,7 @@ pub mod ids;
 pub mod peer;
 pub mod record;
 pub mod rules;
+pub mod seen;
 pub mod slot;
 pub mod time;
 pub mod write;
@@ -17,7 +18,9 @@ pub mod write;
 pub use slot::Fingerprint;
 
 /// The version of the slot, record and batch formats. The map records it.
-pub const POOL_FORMAT: u16 = 1;
+///
+/// Format 2 gives meanings to bits that format 1 left zero, so it reads that unchanged.
+pub const POOL_FORMAT: u16 = 2;
 
 /// The longest key.
 pub const MAX_KEY: usize = 4 << 10;

@@ -1,4 +1,5 @@
-//! A record: a 24-byte head, the key, the value, and zeros up to a multiple of 8 bytes.
+//! A record: a 24-byte head, the key, the value, the [ids](crate::seen) that the key has seen
+//! with their length before them if it has any, and zeros up to a multiple of 8 bytes.
 
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
@@ -6,13 +7,14 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::{Address, Checksums};
 use crate::fields::Fields;
+use crate::rules::{Rule, upheld};
 use crate::time::UnixMillis;
 use crate::write::Error;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct Head {
-    /// Covers the rest of the head, the key and the value.
+    /// Covers the rest of the head, and all that follows it.
     checksum: U64,
     /// Zero for never.
     expires: U64,
@@ -22,6 +24,20 @@ struct Head {
 }
 
 const HASH: u16 = 1;
+const HAS_IDS: u16 = 2;
+const TOMBSTONE: u16 = 4;
+const CHUNK: u16 = 8;
+
+/// What a record is for. Only stewards read any but a value, so the others' slots are hidden.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Role {
+    #[default]
+    Value,
+    /// Keeps the ids of a key that is absent, and expires with them.
+    Tombstone,
+    /// Has older ids of a key as its value.
+    Chunk,
+}
 
 /// What sort of value a key holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,36 +70,57 @@ impl<'a> Content<'a> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Record<'a> {
     pub key: &'a [u8],
+    pub role: Role,
     pub kind: Kind,
     pub value: &'a [u8],
     pub expires: Option<UnixMillis>,
+    pub ids: &'a [u8],
 }
 
 impl<'a> Record<'a> {
+    /// The record of a key that holds `content` and has no ids.
+    #[inline]
+    pub fn new(key: &'a [u8], Content { kind, value, expires }: Content<'a>) -> Self {
+        Self { key, role: Role::Value, kind, value, expires, ids: &[] }
+    }
+
     /// Reads the record at the start of `bytes`, if one was written at that address.
     #[inline]
     pub fn decode(bytes: &'a [u8], at: Address, checksums: &Checksums) -> Option<Self> {
-        let (head, keyed) = (Head::ref_from_prefix(bytes).ok()?.0, Self::decode_key(bytes)?);
-        let value = bytes[keyed.length()..].get(..head.value_length.get() as usize)?;
-        let record = Self { value, ..keyed };
+        let (head, mut record, rest) = Self::decode_head(bytes)?;
+        let (value, rest) = rest.split_at_checked(head.value_length.get() as usize)?;
+        record.value = value;
+        if head.flags.get() & HAS_IDS != 0 {
+            let (length, rest) = U32::ref_from_prefix(rest).ok()?;
+            record.ids = rest.get(..length.get() as usize)?;
+        }
         let content = checksums.of_content(&bytes[8..record.length()]);
         (head.checksum == content ^ checksums.of_address(at)).then_some(record)
     }
 
-    /// Reads a record as if its value were empty. Nothing is checked, so this is only for a reader
-    /// who knows by other means that the record is there.
+    /// Reads a record as if its value were empty, if it is a value's and has no ids, so that a put
+    /// may replace it unread. Nothing is checked, so this is only for a reader who knows by other
+    /// means that the record is there.
     #[inline]
     pub fn decode_key(bytes: &'a [u8]) -> Option<Self> {
-        let (head, rest) = Head::ref_from_prefix(bytes).ok()?;
-        let expires = (head.expires != 0).then_some(UnixMillis(head.expires.get()));
-        let kind = if head.flags.get() & HASH == 0 { Kind::String } else { Kind::Hash };
-        Some(Self { key: rest.get(..head.key_length.get().into())?, kind, value: &[], expires })
+        let (head, record, _) = Self::decode_head(bytes)?;
+        let has_ids = head.flags.get() & HAS_IDS != 0 && upheld(Rule::PutKeepsIds);
+        (record.role == Role::Value && !has_ids).then_some(record)
     }
 
-    /// The record of a key that holds `content`.
+    /// Also gives what follows the key.
     #[inline]
-    pub fn new(key: &'a [u8], Content { kind, value, expires }: Content<'a>) -> Self {
-        Self { key, kind, value, expires }
+    fn decode_head(bytes: &'a [u8]) -> Option<(&'a Head, Self, &'a [u8])> {
+        let (head, rest) = Head::ref_from_prefix(bytes).ok()?;
+        let (key, rest) = rest.split_at_checked(head.key_length.get().into())?;
+        let expires = (head.expires != 0).then_some(UnixMillis(head.expires.get()));
+        let kind = if head.flags.get() & HASH == 0 { Kind::String } else { Kind::Hash };
+        let role = match head.flags.get() & (TOMBSTONE | CHUNK) {
+            0 => Role::Value,
+            TOMBSTONE => Role::Tombstone,
+            _ => Role::Chunk,
+        };
+        Some((head, Self { key, role, kind, value: &[], expires, ids: &[] }, rest))
     }
 
     /// What readers see of it.
@@ -101,22 +138,31 @@ impl<'a> Record<'a> {
     /// The length without padding.
     #[inline]
     pub fn length(&self) -> usize {
-        size_of::<Head>() + self.key.len() + self.value.len()
+        let ids = if self.ids.is_empty() { 0 } else { size_of::<U32>() + self.ids.len() };
+        size_of::<Head>() + self.key.len() + self.value.len() + ids
     }
 
     /// Appends the record with a checksum that does not cover an address yet.
     pub(crate) fn encode(&self, out: &mut Vec<u8>, checksums: &Checksums) {
         let start = out.len();
+        let flags = (u16::from(self.kind == Kind::Hash) * HASH)
+            | (u16::from(!self.ids.is_empty()) * HAS_IDS)
+            | (u16::from(self.role == Role::Tombstone) * TOMBSTONE)
+            | (u16::from(self.role == Role::Chunk) * CHUNK);
         let head = Head {
             checksum: 0.into(),
             expires: self.expires.unwrap_or_default().0.into(),
             key_length: (self.key.len() as u16).into(),
-            flags: (if self.kind == Kind::Hash { HASH } else { 0 }).into(),
+            flags: flags.into(),
             value_length: (self.value.len() as u32).into(),
         };
         out.extend_from_slice(head.as_bytes());
         out.extend_from_slice(self.key);
         out.extend_from_slice(self.value);
+        if !self.ids.is_empty() {
+            out.extend_from_slice(U32::new(self.ids.len() as u32).as_bytes());
+            out.extend_from_slice(self.ids);
+        }
         let content = checksums.of_content(&out[start + 8..]);
         out[start..start + 8].copy_from_slice(&content.to_le_bytes());
         out.resize(out.len().next_multiple_of(8), 0);

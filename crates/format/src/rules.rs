@@ -61,6 +61,16 @@ pub enum Rule {
     WithholdLease,
     /// An origin says that a write's outcome is unknown only at the write's deadline.
     UnknownAtDeadline,
+    /// A key that is deleted or expires leaves its ids in a tombstone.
+    DeleteKeepsIds,
+    /// A put reads the whole record that it replaces if that has ids.
+    PutKeepsIds,
+    /// A key's record drops ids only once their chunk is in an earlier batch.
+    ChunkBeforeDrop,
+    /// A steward calls no id new until it has read all of the key's chunks.
+    LoadChunks,
+    /// Ids are dated and forgotten by the coordinators' clocks, and not by a node's own.
+    SharedClock,
 }
 
 /// Whether `rule` is in force.

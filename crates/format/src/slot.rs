@@ -117,7 +117,12 @@ impl Slot {
     /// Whether it is a key's: neither empty nor hidden. Lookups, scans and counts skip the others.
     #[inline]
     pub fn is_visible(self) -> bool {
-        !self.is_empty() && self.field(HIDDEN) == 0
+        !self.is_empty() && !self.is_hidden()
+    }
+
+    #[inline]
+    pub fn is_hidden(self) -> bool {
+        self.field(HIDDEN) == 1
     }
 
     #[inline]

@@ -57,6 +57,9 @@ pub const REQUEST_LIMIT: Duration = Duration::from_millis(1800);
 /// logged a pair lease before it ends, or never, and the steward's clock is known only roughly.
 pub const LEAST_WRITE_TIME: Duration = Duration::from_millis(500);
 
+/// For how long at least the id of a write is remembered, unless a node is told otherwise.
+pub const REMEMBER_IDS_FOR: Duration = Duration::from_secs(60);
+
 /// How long a pair lease lasts, and so the longest that a dead sharer can delay a write.
 pub const PAIR_LEASE: Duration = Duration::from_millis(100);
 

@@ -57,6 +57,16 @@ counters! {
     stored_bytes,
     /// Expired keys that were deleted
     expirations,
+    /// Writes that were not applied because their key had seen their id
+    ids_repeated,
+    /// Writes that were refused because no more ids could be remembered
+    ids_refused,
+    /// Chunks of ids that this node wrote to the pool
+    id_chunks_written,
+    /// Chunks of ids that this node read from the pool
+    id_chunks_read,
+    /// Chunks and tombstones that were deleted because their ids had expired
+    id_records_expired,
     /// Copies granted to sharers
     grants,
     /// Invalidation entries sent to sharers

@@ -11,11 +11,13 @@ pub struct Config {
     /// Where peers reach this node.
     pub address: String,
     pub coordinators: Vec<String>,
-    /// The most memory for index, value cache and copies together. With zero, the node is never
+    /// The most memory for index, ids, value cache and copies together. With zero, the node is never
     /// made a steward.
     pub memory_budget: u64,
     /// The node is never made a steward, and keeps only copies in its memory.
     pub no_shards: bool,
+    /// For how long at least the ids of the writes that this node orders are remembered.
+    pub remember_ids_for: Duration,
     pub tuning: Tuning,
 }
 
@@ -69,6 +71,7 @@ pub struct Status {
     pub shards: u32,
     pub counters: Counters,
     pub index_bytes: u64,
+    pub id_bytes: u64,
     pub cache_bytes: u64,
     pub copy_bytes: u64,
     pub has_copies: bool,

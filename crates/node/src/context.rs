@@ -22,6 +22,8 @@ pub struct Context {
     pub last_lap: Moment,
     /// The time by which expiry is judged.
     pub wall: UnixMillis,
+    /// The earlier and the later median of the coordinators' wall clocks, less `now`, in milliseconds.
+    pub wall_offsets: Option<[i64; 2]>,
     /// Zero while the node is not a member.
     pub me: Incarnation,
     pub seat: Seat,
@@ -45,6 +47,7 @@ impl Context {
             now: Moment::default(),
             last_lap: Moment::default(),
             wall: UnixMillis::default(),
+            wall_offsets: None,
             me: Incarnation::default(),
             seat: Seat::default(),
             lease: Moment::default(),

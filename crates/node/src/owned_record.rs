@@ -1,12 +1,15 @@
 //! A record held in a node's own memory.
 
-use hotshard_format::record::{Kind, Record};
+use hotshard_format::record::{Kind, Record, Role};
 use hotshard_format::time::UnixMillis;
 
 #[derive(Clone, Debug)]
 pub struct OwnedRecord {
-    key_then_value: Box<[u8]>,
+    /// The key, the value and the ids.
+    parts: Box<[u8]>,
     key_length: u16,
+    value_length: u32,
+    role: Role,
     kind: Kind,
     /// Zero for never.
     expires: UnixMillis,
@@ -15,18 +18,15 @@ pub struct OwnedRecord {
 impl OwnedRecord {
     #[inline]
     pub fn get(&self) -> Record<'_> {
-        let (key, value) = self.key_then_value.split_at(self.key_length.into());
-        Record {
-            key,
-            kind: self.kind,
-            value,
-            expires: (self.expires.0 != 0).then_some(self.expires),
-        }
+        let (key, rest) = self.parts.split_at(self.key_length.into());
+        let (value, ids) = rest.split_at(self.value_length as usize);
+        let expires = (self.expires.0 != 0).then_some(self.expires);
+        Record { key, role: self.role, kind: self.kind, value, expires, ids }
     }
 
     /// The memory that it takes outside itself.
     pub fn bytes(&self) -> u64 {
-        self.key_then_value.len().max(1).next_multiple_of(16) as u64
+        self.parts.len().max(1).next_multiple_of(16) as u64
     }
 }
 
@@ -34,8 +34,10 @@ impl From<Record<'_>> for OwnedRecord {
     #[inline]
     fn from(record: Record<'_>) -> Self {
         Self {
-            key_then_value: [record.key, record.value].concat().into(),
+            parts: [record.key, record.value, record.ids].concat().into(),
             key_length: record.key.len() as u16,
+            value_length: record.value.len() as u32,
+            role: record.role,
             kind: record.kind,
             expires: record.expires.unwrap_or_default(),
         }

@@ -40,7 +40,15 @@ fn dump_of(rows: &[Row]) -> Vec<u8> {
     let mut writer = dump::Writer::new(&mut file).unwrap();
     for row in rows {
         let expires = if let Expiry::At(at) = row.expiry { Some(at) } else { None };
-        writer.add(Record { key: &row.key, kind: row.kind, value: &row.value, expires }).unwrap();
+        writer
+            .add(Record {
+                key: &row.key,
+                kind: row.kind,
+                value: &row.value,
+                expires,
+                ..Record::default()
+            })
+            .unwrap();
     }
     writer.finish().unwrap();
     file

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ArgAction;
-use hotshard_client::{Config, Phase, Store, Tuning};
+use hotshard_client::{Config, Phase, REMEMBER_IDS_FOR, Store, Tuning};
 use hotshard_coordinator::admin::Request;
 use hotshard_metrics::{Samples, Subject};
 use hotshard_redis::{Password, Server, Stats, Tls};
@@ -31,12 +31,16 @@ pub struct Args {
     /// The address that other nodes dial [default: --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// The budget for index, cached values and copies. With 0, the node holds no shards
+    /// The budget for index, ids, cached values and copies. With 0, the node holds no shards
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = settings::bytes)]
     memory: u64,
     /// Steward no shards, and use that memory only for copies
     #[arg(long)]
     no_shards: bool,
+    /// For how long at least the id of a spend or an increment is remembered. Give every node the same
+    #[arg(long, value_name = "SECONDS", default_value_t = REMEMBER_IDS_FOR.as_secs())]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    remember_ids: u64,
     /// Take that memory at the start, so that no request waits for a page fault
     #[arg(long)]
     prefault: bool,
@@ -115,6 +119,7 @@ pub fn run(args: Args) -> Result<()> {
         secret: process.secret.clone(),
         memory_budget: args.memory,
         no_shards: args.no_shards,
+        remember_ids_for: Duration::from_secs(args.remember_ids),
         tuning: Tuning { gather: Duration::from_micros(args.gather_us), ..Tuning::default() },
         ..Config::new(&args.coordinators)
     })?;
@@ -177,6 +182,7 @@ impl Subject for Measured {
             "Cached values of owned shards",
             status.cache_bytes as f64,
         );
+        samples.gauge("node_id_bytes", "What finds the ids of busy keys", status.id_bytes as f64);
         samples.gauge("node_copy_bytes", "Copies of hot keys", status.copy_bytes as f64);
         for (name, help, total) in status.counters.list() {
             samples.counter(format!("node_{name}"), help, total);

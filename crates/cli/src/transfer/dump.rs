@@ -108,7 +108,7 @@ fn write_pages(
     for page in pages {
         ensure!(!stop.is_requested(), "interrupted");
         for Entry { key, kind, value, expires } in page? {
-            writer.add(Record { key: &key, kind, value: &value, expires })?;
+            writer.add(Record { key: &key, kind, value: &value, expires, ..Record::default() })?;
             progress.add(&key, &value);
         }
         progress.show(bar);

@@ -1,6 +1,7 @@
 //! What an operator does, done to real processes through the `hotshard` command.
 
 mod damage;
+mod library;
 mod maintenance;
 #[path = "../../../memory-server/tests/client/mod.rs"]
 mod memory_client;

@@ -43,6 +43,7 @@ impl Node {
                     self.ctx.lease = lease;
                 }
                 self.sharer.set_wall_offset(self.coordinators.wall_offset());
+                self.ctx.wall_offsets = self.coordinators.wall_offset().map(|offset| [offset; 2]);
             }
             ToNode::Deltas(deltas) => deltas.into_iter().for_each(|delta| self.apply(delta)),
             ToNode::Map(map) if cluster != 0 && map.settings.cluster != cluster => return None,

@@ -322,6 +322,7 @@ impl Node {
             shards: ctx.map.shards.len() as u32,
             counters: hotshard_map::Counters { lookups_local: self.sharer.hits(), ..ctx.counters },
             index_bytes: steward.index_bytes,
+            id_bytes: steward.id_bytes(),
             cache_bytes: steward.cache_bytes,
             copy_bytes: self.sharer.bytes(),
             has_copies: self.sharer.has_copies(),

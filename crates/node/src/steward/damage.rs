@@ -70,6 +70,7 @@ mod tests {
             coordinators,
             memory_budget: 0,
             no_shards: true,
+            remember_ids_for: hotshard_format::time::REMEMBER_IDS_FOR,
             tuning,
         });
         let mut steward = Steward::default();

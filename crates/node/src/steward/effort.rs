@@ -146,6 +146,7 @@ mod tests {
             coordinators: Vec::new(),
             memory_budget: 0,
             no_shards: false,
+            remember_ids_for: hotshard_format::time::REMEMBER_IDS_FOR,
             tuning: Tuning { bulk_bytes_per_second, ..Tuning::default() },
         });
         let mut effort = Effort::default();

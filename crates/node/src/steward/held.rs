@@ -13,6 +13,7 @@ use rustc_hash::FxHashSet;
 use super::Waiter;
 use super::cache::Cache;
 use super::clean::Cleaning;
+use super::ids::Histories;
 use super::index::{Index, Search};
 use super::rebuild::Rebuild;
 use super::reshape::{Advised, Frozen};
@@ -32,6 +33,7 @@ pub struct Held {
     /// The next page to load.
     pub load_cursor: u32,
     pub cache: Cache,
+    pub histories: Histories,
     /// Empty slots that logged writes will fill.
     pub reserved: FxHashSet<u32>,
     /// The shard has nothing in the log once the batches before this are finished.
@@ -67,6 +69,7 @@ impl Held {
             keep: false,
             load_cursor: 0,
             cache: Cache::default(),
+            histories: Histories::default(),
             reserved: FxHashSet::default(),
             needed: BatchNumber(0),
             released: false,

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::Asker;
+use super::ids::Chore;
 use crate::context::Context;
 use crate::owned_record::OwnedRecord;
 
@@ -67,10 +68,18 @@ pub struct Logged {
     pub readers: Vec<Asker>,
 }
 
-/// What the start of a record showed: its key and expiry, or `None` for a longer key than was sought.
+/// What the start of a record showed: its key and expiry, or `None` if all of it must be read.
 pub struct Glimpse {
     pub slot: Slot,
     pub seen: Option<(Key, Option<UnixMillis>)>,
+}
+
+/// What a lane's next step is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Task {
+    Tidy,
+    Chore,
+    Write,
 }
 
 #[derive(Default)]
@@ -78,6 +87,8 @@ pub struct Lane {
     pub queue: VecDeque<Queued>,
     /// Before any write, relocate records in victims and delete expired ones.
     pub tidy: bool,
+    /// Then read or write these chunks of ids.
+    pub chores: Vec<Chore>,
     /// The lane waits for a read, or is in the list of ready or of stalled lanes, or in the line.
     pub waiting: bool,
     /// The records read for this fingerprint's slots; `None` for one that is lost.
@@ -87,6 +98,17 @@ pub struct Lane {
 }
 
 impl Lane {
+    #[inline]
+    pub fn task(&self) -> Option<Task> {
+        if self.tidy {
+            Some(Task::Tidy)
+        } else if !self.chores.is_empty() {
+            Some(Task::Chore)
+        } else {
+            (!self.queue.is_empty()).then_some(Task::Write)
+        }
+    }
+
     /// Refuses the writes whose limit is no later than `due`, and returns the sum of their `bytes`.
     pub fn refuse_due(&mut self, ctx: &mut Context, due: Moment) -> usize {
         if !upheld(Rule::WriteLimit) || self.queue.iter().all(|queued| queued.limit > due) {
@@ -176,7 +198,7 @@ impl Lanes {
     /// Ends a lane that has nothing left to do.
     pub fn close(&mut self, of: Fingerprint) {
         if let Some(mut lane) = self.active.remove(&of).filter(|_| self.spare.len() < SPARE_LANES) {
-            debug_assert!(lane.queue.is_empty() && !lane.tidy);
+            debug_assert!(lane.task().is_none());
             lane.records.clear();
             lane.glimpse = None;
             // Clearing starts the next queue at the same, warm place.
@@ -190,6 +212,7 @@ impl Lanes {
     pub fn forget(&mut self, shard: ShardId) {
         for (_, lane) in self.active.iter_mut().filter(|(of, _)| of.shard() == shard) {
             lane.tidy = false;
+            lane.chores.clear();
             lane.logged = None;
         }
     }

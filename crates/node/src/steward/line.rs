@@ -25,10 +25,10 @@ struct Place {
 pub struct Line(VecDeque<Place>);
 
 impl Steward {
-    /// The cleaner's lanes go first, since they make the room that the others need.
-    pub(super) fn line_up(&mut self, of: Fingerprint, tidy: bool, now: Moment) {
+    /// Lanes with upkeep go first, since they make the room that the others need.
+    pub(super) fn line_up(&mut self, of: Fingerprint, is_upkeep: bool, now: Moment) {
         let place = Place { of, since: now, committed: self.log.committed };
-        if tidy { self.line.0.push_front(place) } else { self.line.0.push_back(place) }
+        if is_upkeep { self.line.0.push_front(place) } else { self.line.0.push_back(place) }
     }
 
     /// Advances the lanes that there is room for, and refuses those that have waited too long.

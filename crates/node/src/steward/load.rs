@@ -35,8 +35,9 @@ impl Steward {
         if !self.review.due(ctx.now, period) {
             return;
         }
-        let (budget, mut planned) = (ctx.config.memory_budget, self.choose_kept(ctx));
-        let (mut index_bytes, mut cache_bytes, mut inserts) = (0, 0, 0);
+        let (budget, kept) = (ctx.config.memory_budget, self.choose_kept(ctx));
+        let mut planned = kept;
+        let (mut index_bytes, mut id_bytes, mut cache_bytes, mut inserts) = (0, 0, 0, 0);
         self.loading.clear();
         self.urgent_waits = false;
         self.shards.for_each(|held| {
@@ -73,6 +74,7 @@ impl Steward {
                 self.loading.push(held.id);
             }
             index_bytes += held.index.bytes() + held.rebuild.as_ref().map_or(0, |one| one.bytes());
+            id_bytes += held.histories.bytes();
             cache_bytes += held.cache.bytes;
             inserts += u64::from(std::mem::take(&mut held.inserts));
         });
@@ -83,7 +85,9 @@ impl Steward {
         });
         (self.index_bytes, self.cache_bytes) = (index_bytes, cache_bytes);
         // A tenth of the budget is kept free, for tables that arrive between reviews.
-        let values = (budget - budget / 10).saturating_sub(planned.max(index_bytes));
+        let values = (budget - budget / 10).saturating_sub(planned.max(index_bytes) + id_bytes);
+        // Ids come before values, since a write is refused for want of room for them.
+        self.ids.set_limit(budget.saturating_sub(kept).min(budget / 2), id_bytes);
         (self.cache_budget, self.copy_budget) = (values / 3, values - values / 3);
         self.cache_room = self.cache_budget.saturating_sub(cache_bytes);
     }

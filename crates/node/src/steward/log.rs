@@ -123,7 +123,8 @@ impl Log {
         self.trim == self.open_number() && self.open.is_empty()
     }
 
-    fn open_number(&self) -> BatchNumber {
+    /// The first batch that still takes records.
+    pub fn open_number(&self) -> BatchNumber {
         BatchNumber(self.finished.0 + self.closed.len() as u64)
     }
 

@@ -9,6 +9,7 @@ mod damage;
 mod effort;
 mod growth;
 mod held;
+mod ids;
 mod index;
 mod lane;
 mod line;
@@ -46,6 +47,7 @@ use self::catch_up::CatchUp;
 use self::clean::Cleaner;
 use self::growth::Growth;
 use self::held::{STRIDE, Shards};
+use self::ids::Ids;
 use self::index::Retired;
 use self::lane::Lanes;
 use self::line::Line;
@@ -121,6 +123,7 @@ pub struct Steward {
     sketch: Sketch,
     hottest: Hottest,
     lanes: Lanes,
+    ids: Ids,
     /// More lanes were ready than the last poll advanced.
     pub behind: bool,
     unstall: Every,
@@ -162,6 +165,11 @@ pub struct Steward {
 impl Steward {
     pub fn has_shards(&self) -> bool {
         !self.shards.ids.is_empty()
+    }
+
+    /// The memory that finding ids in chunks takes.
+    pub fn id_bytes(&self) -> u64 {
+        self.ids.used()
     }
 
     /// Whether requests have come in since the last poll.
@@ -294,6 +302,7 @@ impl Steward {
             self.evictor = (self.evictor + 1) % self.shards.ids.len();
             if let Some(held) = self.shards.get_mut(self.shards.ids[self.evictor]) {
                 held.cache.evict(ctx, held.id, pressed, |seen| self.hottest.offer(seen));
+                held.histories.sweep(ctx, &self.ids);
             }
         }
     }

@@ -8,7 +8,8 @@ use hotshard_format::write::{Error, Write};
 
 use super::apply::put_length;
 use super::held::Held;
-use super::lane::{Glimpse, Key, Lanes, Queued};
+use super::ids::Done;
+use super::lane::{Glimpse, Key, Lanes, Queued, Task};
 use super::turn::{Fresh, Pause, Turn, longest_entry};
 use super::{Asker, Steward};
 use crate::context::Context;
@@ -91,10 +92,15 @@ impl Steward {
         let Some((lane, queued_bytes)) = self.lanes.with_queued_bytes(of) else { return };
         *queued_bytes -= lane.refuse_due(ctx, ctx.now);
         let mut pause = None;
-        while pause.is_none() && lane.logged.is_none() && (lane.tidy || !lane.queue.is_empty()) {
-            let (log, sketch) = (&mut self.log, &mut self.sketch);
+        while pause.is_none()
+            && lane.logged.is_none()
+            && let Some(task) = lane.task()
+        {
+            let (log, sketch, ids) = (&mut self.log, &mut self.sketch, &mut self.ids);
             let step = match self.shards.get_mut(of.shard()) {
-                Some(held) => Turn { ctx, held, log, sketch, lane, queued_bytes, of }.step(fresh),
+                Some(held) => {
+                    Turn { ctx, held, log, sketch, ids, lane, queued_bytes, of }.step(task, fresh)
+                }
                 None => Err(Pause::TurnAway(Unreadable::ForNow)),
             };
             let Err(Pause::TurnAway(why)) = step else {
@@ -105,10 +111,18 @@ impl Steward {
                 *queued_bytes -= queued.bytes();
                 queued.asker.turn_away(ctx, why);
             }
-            if let (true, Some(held)) =
-                (std::mem::take(&mut lane.tidy), self.shards.get_mut(of.shard()))
-            {
-                held.tidying -= 1;
+            let (tidy, chores) = (std::mem::take(&mut lane.tidy), std::mem::take(&mut lane.chores));
+            if let Some(held) = self.shards.get_mut(of.shard()) {
+                held.tidying -= u32::from(tidy);
+                for chore in chores {
+                    held.histories.finish(
+                        of,
+                        &chore,
+                        Done::Failed,
+                        &mut self.ids,
+                        ctx.map.settings.seed,
+                    );
+                }
             }
         }
         lane.waiting = pause.is_some();
@@ -118,11 +132,17 @@ impl Steward {
         match pause {
             Some(Pause::Stalled) => self.lanes.stalled.push(of),
             Some(Pause::Crowded) => {
-                let tidy = lane.tidy;
-                self.line_up(of, tidy, ctx.now);
+                let is_upkeep = lane.task() != Some(Task::Write);
+                self.line_up(of, is_upkeep, ctx.now);
             }
             None if lane.logged.is_none() => self.lanes.close(of),
             _ => {}
+        }
+        for (of, chore) in self.ids.chores.drain(..) {
+            self.lanes.open(of).chores.push(chore);
+        }
+        if std::mem::take(&mut self.ids.progressed) {
+            self.unstall.reset();
         }
     }
 }

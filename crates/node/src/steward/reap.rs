@@ -36,8 +36,8 @@ impl Steward {
         if !reaper.tick.due(ctx.now, TICK) {
             return;
         }
-        let expired = ctx.counters.expirations
-            - std::mem::replace(&mut reaper.expirations, ctx.counters.expirations);
+        let expirations = ctx.counters.expirations + ctx.counters.id_records_expired;
+        let expired = expirations - std::mem::replace(&mut reaper.expirations, expirations);
         reaper.checks = (expired as usize * 4).clamp(CHECKS.0, CHECKS.1);
         if reaper.queue.is_empty() && reaper.walking.is_none() && reaper.rest.due(ctx.now, REST) {
             reaper

@@ -4,6 +4,7 @@ use hotshard_control::Policy;
 use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
+use crate::ids::{busy_counters, chunks_without_slots, steward_in_the_past};
 use crate::script::{SEGMENT, at, crash, cut, on, plan};
 
 /// Far more than any rule needs. The search ends at the first failure.
@@ -91,6 +92,18 @@ fn evicted_with_writes_out(seed: u64) -> Plan {
     plan
 }
 
+/// A guest's direct reads are held up while tables grow, and the old ones' memory is used again.
+fn reads_of_outgrown_tables(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.policy, plan.setup.guest) = (Policy::Pooled, true);
+    (plan.setup.shards, plan.setup.first_buckets) = (8, 1);
+    (plan.load.keys, plan.load.filled_percent, plan.load.rate) = (1000, 10, 1000);
+    let guest = Who::Host(Host::Node(plan.setup.nodes - 1));
+    let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::Out, span: 200 * MILLI };
+    plan.scenes = (0..7).map(|nth| at(100 + 250 * nth, guest, &[(0, guest, hold)])).collect();
+    plan
+}
+
 macro_rules! rules {
     ($($test:ident: $rule:ident, $script:expr;)*) => {
         $(#[test]
@@ -116,7 +129,7 @@ rules! {
     commit_in_order: CommitInOrder, gap_in_the_log;
     forward_only: ForwardOnly, late_replay;
     steward_lease: StewardLease, themed(Theme::Zombies);
-    direct_read_check: DirectReadCheck, themed(Theme::Moves);
+    direct_read_check: DirectReadCheck, reads_of_outgrown_tables;
     write_through: WriteThrough, themed(Theme::Moves);
     barrier: Barrier, themed(Theme::Moves);
     recall: Recall, themed(Theme::Copies);
@@ -139,4 +152,9 @@ rules! {
     direct_lease: DirectLease, late_appends(Policy::Pooled);
     withhold_lease: WithholdLease, late_appends(Policy::Pooled);
     unknown_at_deadline: UnknownAtDeadline, evicted_with_writes_out;
+    delete_keeps_ids: DeleteKeepsIds, busy_counters;
+    put_keeps_ids: PutKeepsIds, themed(Theme::Calm);
+    chunk_before_drop: ChunkBeforeDrop, chunks_without_slots;
+    load_chunks: LoadChunks, busy_counters;
+    shared_clock: SharedClock, steward_in_the_past;
 }

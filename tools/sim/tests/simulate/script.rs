@@ -22,7 +22,7 @@ pub fn plan(seed: u64) -> Plan {
         guest: false,
         policy: Policy::Static,
         tuning: Default::default(),
-        id_memory: 0,
+        id_memory: 60 * SECOND,
         latency: 100 * MICRO,
         commit: 2 * MILLI,
         reaction: 20 * MICRO,

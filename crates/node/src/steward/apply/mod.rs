@@ -9,11 +9,15 @@ use std::borrow::Cow;
 use hotshard_format::MAX_LIST_BYTES;
 use hotshard_format::MAX_VALUE;
 use hotshard_format::fields::{Fields, FieldsBuf};
-use hotshard_format::record::{Content, Kind};
+use hotshard_format::record::{Content, Kind, Record, Role};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::seen::{Seen, Until};
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::{
     Condition, Error, Expiry, ExpiryGuard, Outcome, Write, parse_counter,
 };
+
+use super::ids::Recent;
 
 /// Each write to a hash goes through all of it. One list, or one group of writes, may go through
 /// this much, so that the steward's other keys do not wait long.
@@ -27,8 +31,9 @@ pub struct State<'a> {
     value: Option<Cow<'a, [u8]>>,
     kind: Kind,
     expires: Option<UnixMillis>,
+    pub ids: Recent,
     pub changed: bool,
-    /// The bytes of hashes that the writes have gone through.
+    /// The bytes of hashes and ids that the writes have gone through.
     pub work: usize,
 }
 
@@ -36,6 +41,8 @@ pub struct State<'a> {
 #[derive(Clone, Copy, Debug)]
 pub struct Terms {
     pub wall: UnixMillis,
+    /// How long its id is to be remembered.
+    pub until: Until,
     /// The most that a batch has room for, as this key's value and as one write's reply.
     pub room: usize,
 }
@@ -86,20 +93,56 @@ impl<'a> From<Content<'a>> for State<'a> {
     }
 }
 
-impl State<'_> {
+impl<'a> State<'a> {
+    /// What a value's record or a tombstone says, less the ids that may be forgotten at `wall`.
     #[inline]
-    pub fn content(&self) -> Option<Content<'_>> {
+    pub fn of(record: Record<'a>, wall: UnixMillis) -> Self {
+        let held =
+            if record.role == Role::Value { record.content().into() } else { Self::default() };
+        Self { ids: Recent::new(record.ids, wall), ..held }
+    }
+
+    #[inline]
+    fn content(&self) -> Option<Content<'_>> {
         Some(Content { kind: self.kind, value: self.value.as_ref()?, expires: self.expires })
     }
 
-    /// Applies a write. One that fails changes nothing.
+    /// The record that stores this, or none if the key needs no slot.
+    #[inline]
+    pub fn record<'r>(&'r self, key: &'r [u8]) -> Option<Record<'r>> {
+        let ids = self.ids.as_bytes();
+        if let Some(content) = self.content() {
+            return Some(Record { ids, ..Record::new(key, content) });
+        }
+        (!ids.is_empty() && upheld(Rule::DeleteKeepsIds)).then(|| {
+            let expires = Some(self.ids.until().wall());
+            Record { key, role: Role::Tombstone, expires, ids, ..Record::default() }
+        })
+    }
+
+    /// The first result of a write whose id the key has seen.
+    #[inline]
+    pub fn repeat(&mut self, write: &Write) -> Option<Result<Outcome, Error>> {
+        let seen = self.ids.find(write.id()?)?;
+        self.ids.repeats += 1;
+        Some(seen.result())
+    }
+
+    /// Applies a write, unless it is a repeat. One that fails changes nothing but the ids.
     pub fn apply(&mut self, write: Write, terms: Terms) -> Result<Outcome, Error> {
-        let existed = self.value.is_some();
+        if let Some(result) = self.repeat(&write) {
+            return result;
+        }
+        let (id, existed) = (write.id(), self.value.is_some());
         let mut outcome = Outcome { existed, kind: self.kind, ..Outcome::default() };
-        outcome.applied = self.change(write, terms, &mut outcome)?;
-        self.changed |= outcome.applied;
+        let applied = self.change(write, terms, &mut outcome);
+        self.changed |= applied == Ok(true) || id.is_some();
         self.expire(terms.wall);
-        Ok(outcome)
+        let result = applied.map(|applied| Outcome { applied, ..outcome });
+        if let Some(id) = id {
+            self.ids.push(Seen::new(id, &result, terms.until));
+        }
+        result
     }
 
     /// Deletes the key if its time has come, and says whether it did.
@@ -169,6 +212,7 @@ impl State<'_> {
         terms: Terms,
         out: &mut Outcome,
     ) -> Result<bool, Error> {
+        self.work += self.value.as_deref().map_or(0, <[u8]>::len) + self.ids.as_bytes().len();
         let mut draft = self.clone();
         for step in steps {
             out.push_step(&draft.apply(step, terms));

@@ -1,19 +1,23 @@
 //! One step of one lane: find the key's record, apply the queued writes, and log the result.
 
+mod combine;
+mod upkeep;
+
 use std::borrow::Cow;
 
 use hotshard_format::Fingerprint;
-use hotshard_format::batch::{Entry, MOST_FRAMING, MOST_REPLY, USUAL_REPLY, Update};
-use hotshard_format::record::Record;
+use hotshard_format::batch::{Entry, USUAL_REPLY, Update};
+use hotshard_format::ids::BatchNumber;
+use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, UnixMillis};
-use hotshard_format::write::{Error, Write};
-use hotshard_map::{SegmentState, Settings, Space};
+use hotshard_map::{Settings, Space};
 
-use super::apply::{MOST_WORK, State, Terms, growth, is_blind, returns_value};
+use super::apply::is_blind;
 use super::held::Held;
+use super::ids::Ids;
 use super::index::Candidates;
-use super::lane::{Change, Key, Lane, Logged, Queued, Replies};
+use super::lane::{Change, Key, Lane, Logged, Replies, Task};
 use super::log::Log;
 use super::sketch::Sketch;
 use super::streams::Stream;
@@ -38,12 +42,16 @@ pub type Fresh<'a> = Option<(Slot, Record<'a>)>;
 /// The replies to the writes of one change, and the earliest of their limits.
 type Applied = (Replies, Moment);
 
+/// A slot of the lane's tag: its position, its content, and its record unless that is lost.
+type Known<'a> = (u32, Slot, Option<Record<'a>>);
+
 /// One step of one lane.
 pub struct Turn<'a> {
     pub ctx: &'a mut Context,
     pub held: &'a mut Held,
     pub log: &'a mut Log,
     pub sketch: &'a mut Sketch,
+    pub ids: &'a mut Ids,
     pub lane: &'a mut Lane,
     pub queued_bytes: &'a mut usize,
     pub of: Fingerprint,
@@ -61,7 +69,7 @@ impl From<Unreadable> for Pause {
 }
 
 impl Turn<'_> {
-    pub fn step(&mut self, fresh: Fresh<'_>) -> Result<(), Pause> {
+    pub fn step(&mut self, task: Task, fresh: Fresh<'_>) -> Result<(), Pause> {
         if !self.held.takes_writes(self.ctx) || self.log.is_backed_up() {
             return Err(Pause::Stalled);
         }
@@ -69,16 +77,16 @@ impl Turn<'_> {
             self.held.fetch_buckets(self.ctx, self.of, Waiter::Lane)?;
             return Err(Pause::Reading);
         };
-        if self.lane.tidy
-            && !found.iter().any(|&(_, slot)| slot.is_expiring() || self.is_in_victim(slot))
-        {
-            self.tidied();
-            return Ok(());
-        }
-        if !self.log.admits(self.most_bytes(&found)) {
+        let most_bytes = match task {
+            Task::Tidy => self.plan_tidying(&found),
+            Task::Chore => self.plan_chore(),
+            Task::Write => Some(self.most_bytes(&found)),
+        };
+        let Some(most_bytes) = most_bytes else { return Ok(()) };
+        if !self.log.admits(most_bytes) {
             return Err(Pause::Stalled);
         }
-        if let [(position, slot)] = found[..]
+        if let (Task::Write, &[(position, slot)]) = (task, &found[..])
             && let Some((key, expires)) = self.check_key_only(slot)?
         {
             self.wait_for_window()?;
@@ -93,11 +101,10 @@ impl Turn<'_> {
             let fresh = fresh.filter(|(read, _)| *read == slot).map(|(_, record)| record);
             (position, slot, fresh.or_else(|| kept().map(OwnedRecord::get)))
         });
-        let result = if self.lane.tidy {
-            self.tidy(known);
-            Ok(())
-        } else {
-            self.combine(known)
+        let result = match task {
+            Task::Tidy => self.tidy(known),
+            Task::Chore => self.do_chore(known),
+            Task::Write => self.combine(known),
         };
         if self.lane.logged.is_none() {
             self.lane.records = records;
@@ -111,38 +118,6 @@ impl Turn<'_> {
         if self.log.is_crowded(self.ctx) { Err(Pause::Crowded) } else { Ok(()) }
     }
 
-    /// The most that this step can add to the log: one record, its update, and replies.
-    #[inline]
-    fn most_bytes(&self, found: &Candidates) -> usize {
-        let stored = found.iter().map(|(_, slot)| slot.size() as usize).max().unwrap_or(0);
-        if self.lane.tidy {
-            return stored + MOST_FRAMING;
-        }
-        let (ample, queue) = (self.ctx.map.globals.space == Space::Ample, &self.lane.queue);
-        let (mut written, mut grown, mut steps, mut olds, mut has_list) = (0, 0, 0, 0, false);
-        for queued in queue {
-            written = queued.length.max(written);
-            has_list |= matches!(queued.write, Write::Atomic(_));
-            for step in queued.write.steps() {
-                (grown, steps) = (grown + growth(step), steps + 1);
-                olds += usize::from(returns_value(step));
-            }
-        }
-        let longest = longest_entry(&self.ctx.map.settings);
-        let value =
-            if ample { (stored.max(written) + grown).min(longest).max(stored) } else { stored };
-        let replies = (steps + usize::from(has_list) * queue.len()) * MOST_REPLY + olds * value;
-        let last = if has_list { longest } else { value };
-        // In a shortage nothing is stored, but deletes must leave the cleaner room to move records to.
-        let record = if ample { value } else { longest };
-        record + MOST_FRAMING + replies.min(self.most_replies() + MOST_REPLY + last)
-    }
-
-    /// Writes are combined until their replies are this long.
-    fn most_replies(&self) -> usize {
-        self.ctx.map.settings.segment_bytes as usize / 8
-    }
-
     /// A put that is sure to replace the value needs only to know that the slot is its key's.
     ///
     /// The checksum goes unread, which is sound here: the lease has held since before the read, so
@@ -152,8 +127,8 @@ impl Turn<'_> {
             return Ok(None);
         };
         let length = Record { key: &first.key, ..Record::default() }.length() as u32;
-        if self.lane.tidy
-            || self.ctx.map.globals.space != Space::Ample
+        if self.ctx.map.globals.space != Space::Ample
+            || !slot.is_visible()
             || slot.size() <= length
             || self.held.cache.get(self.of.tag()).is_some()
         {
@@ -186,88 +161,6 @@ impl Turn<'_> {
         Ok(())
     }
 
-    fn is_in_victim(&self, slot: Slot) -> bool {
-        self.ctx.map.segment(slot.segment()).is_some_and(|row| row.state == SegmentState::Victim)
-    }
-
-    fn tidied(&mut self) {
-        self.lane.tidy = false;
-        self.held.tidying -= 1;
-    }
-
-    /// Logs the first relocation or expiry that is due.
-    fn tidy<'r>(&mut self, known: impl Iterator<Item = (u32, Slot, Option<Record<'r>>)>) {
-        for (position, slot, record) in known {
-            match record {
-                Some(record) if record.has_expired(self.ctx.wall) => {
-                    self.ctx.counters.expirations += 1;
-                    return self.log(
-                        position,
-                        slot,
-                        None,
-                        Change::Value(None),
-                        (Replies::new(), Moment::NEVER),
-                    );
-                }
-                Some(record) if self.is_in_victim(slot) => {
-                    self.ctx.counters.relocations += 1;
-                    return self.log(
-                        position,
-                        slot,
-                        Some(record),
-                        Change::Place,
-                        (Replies::new(), Moment::NEVER),
-                    );
-                }
-                None if self.is_in_victim(slot) => self.held.cleaning.give_up(),
-                _ => {}
-            }
-        }
-        self.tidied();
-    }
-
-    /// Applies the leading writes that have the same key, and logs what they leave.
-    fn combine<'r>(
-        &mut self,
-        mut known: impl ExactSizeIterator<Item = (u32, Slot, Option<Record<'r>>)> + Clone,
-    ) -> Result<(), Pause> {
-        let key = self.lane.queue[0].key.clone();
-        let (others, any_lost) =
-            (known.len(), known.clone().any(|(_, _, record)| record.is_none()));
-        let own = known.find(|(_, _, record)| record.is_some_and(|record| record.key == &key[..]));
-        let mut state = State::default();
-        let place = match own {
-            Some((position, slot, record)) => {
-                state = record.map(|record| record.content().into()).unwrap_or_default();
-                self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));
-                Some((position, slot))
-            }
-            None => self.vacancy(),
-        };
-        let (replies, limit) =
-            self.apply_queued(&key, &mut state, place.is_some(), own.is_none() && any_lost);
-        let Some((position, old)) = place.filter(|_| state.changed) else {
-            if replies.is_empty() {
-                return Err(Pause::Stalled);
-            }
-            replies.into_iter().for_each(|(asker, result)| asker.reply(self.ctx, result));
-            return Ok(());
-        };
-        let record = state.content().map(|content| Record::new(&key, content));
-        let hot = replies.len() > 1
-            || self.held.cache.get(self.of.tag()).is_some()
-            || self.sketch.sees(self.of);
-        let cached = hot && others == usize::from(own.is_some());
-        self.log(
-            position,
-            old,
-            record,
-            Change::Value(record.filter(|_| cached).map(Into::into)),
-            (replies, limit),
-        );
-        Ok(())
-    }
-
     fn vacancy(&mut self) -> Option<(u32, Slot)> {
         let reserved = &self.held.reserved;
         let vacancy =
@@ -276,51 +169,6 @@ impl Turn<'_> {
         self.held.full |= vacancy.is_none();
         self.held.inserts += u32::from(vacancy.is_some());
         vacancy.map(|(position, slot, _)| (position, slot))
-    }
-
-    /// `lost` says that the key's record may be one whose copies are both gone.
-    fn apply_queued(
-        &mut self,
-        key: &[u8],
-        state: &mut State<'_>,
-        has_place: bool,
-        lost: bool,
-    ) -> Applied {
-        let space = self.ctx.map.globals.space;
-        let (mut replies, mut bytes, mut limit) = (Replies::new(), 0, Moment::NEVER);
-        let room = longest_entry(&self.ctx.map.settings) - key.len();
-        let terms = Terms { wall: self.ctx.wall, room };
-        let may_begin = |next: &mut Queued| {
-            &next.key[..] == key
-                && (!next.write.stores()
-                    || space == Space::Full
-                    || space == Space::Ample && has_place)
-        };
-        while bytes < self.most_replies()
-            && state.work < MOST_WORK
-            && let Some(queued) = self.lane.queue.pop_front_if(may_begin)
-        {
-            *self.queued_bytes -= queued.bytes();
-            limit = limit.min(queued.limit);
-            let result = if space == Space::Full && queued.write.stores() {
-                Err(Error::OutOfMemory)
-            } else if lost && !state.changed && !is_blind(&queued.write) {
-                Err(Error::DataLoss)
-            } else {
-                state.apply(queued.write, terms)
-            };
-            bytes += MOST_REPLY
-                + result.as_ref().ok().and_then(|outcome| outcome.old.as_ref()).map_or(0, Vec::len);
-            replies.push((queued.asker, result));
-        }
-        let writes = u32::from(!replies.is_empty());
-        self.held.load.writes += writes;
-        self.held.load.lookups += replies.len() as u32 - writes;
-        self.ctx.counters.writes_served += replies.len() as u64;
-        if let Some(cached) = self.held.cache.get_mut(self.of.tag()) {
-            cached.requested(replies.len() as u32);
-        }
-        (replies, limit)
     }
 
     /// Appends the slot's next content and the replies to the open batch. A change of value also
@@ -332,7 +180,7 @@ impl Turn<'_> {
         record: Option<Record<'_>>,
         change: Change,
         (replies, limit): Applied,
-    ) {
+    ) -> BatchNumber {
         let (ctx, held, tag) = (&mut *self.ctx, &mut *self.held, self.of.tag());
         let stream = match change {
             Change::Place => Stream::Moved,
@@ -355,7 +203,9 @@ impl Turn<'_> {
         }
         self.log.close_if_long(ctx);
         ctx.counters.records += 1;
-        if !replies.is_empty() {
+        if !replies.is_empty()
+            || record.is_some_and(|it| it.role == Role::Chunk) && stream != Stream::Moved
+        {
             let bytes =
                 record.map_or(0, |record| record.length()) + USUAL_REPLY * (2 + replies.len());
             ctx.counters.stored_bytes += bytes as u64;
@@ -386,5 +236,6 @@ impl Turn<'_> {
             replies,
             readers,
         });
+        batch
     }
 }

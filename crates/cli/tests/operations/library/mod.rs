@@ -1,0 +1,29 @@
+//! What a bidder does through the library, while the cluster around it changes.
+
+mod hashes;
+mod ids;
+
+use hotshard_client::{Config, Entry, Store};
+
+use crate::support::{Local, PATIENCE, eventually};
+
+/// A node in this process that stewards nothing, so that faults never strike it.
+fn bidder(local: &Local) -> Store {
+    let coordinators = local.cluster.manifest().coordinators();
+    let store = Store::join(Config { no_shards: true, ..Config::new(coordinators) }).unwrap();
+    assert!(store.wait_ready(PATIENCE));
+    store
+}
+
+/// A whole scan.
+fn everything(store: &Store) -> Vec<Entry> {
+    let (mut entries, mut cursor) = (Vec::new(), Some(0));
+    eventually("the scan ends", || {
+        while let Some(Ok(page)) = cursor.map(|cursor| store.scan(cursor, 1000).wait()) {
+            entries.extend(page.entries);
+            cursor = Some(page.cursor).filter(|cursor| *cursor != 0);
+        }
+        cursor.is_none()
+    });
+    entries
+}

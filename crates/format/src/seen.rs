@@ -1,0 +1,195 @@
+//! The ids that a key has seen, each with the reply to its first write.
+//!
+//! A key's record ends with its newest ids, so that they commit with the change that they stand for,
+//! and go wherever the record goes. Older ones lie in numbered *chunks*: hidden records in the same
+//! shard, which expire with their last id. The record says which chunks are the key's.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::little_endian::{I64, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::ids::ShardId;
+use crate::slot::Fingerprint;
+use crate::time::UnixMillis;
+use crate::write::{Error, Outcome, WriteId};
+
+/// Seconds since 1970, from which on an id may be forgotten.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Until(u32);
+
+impl Until {
+    /// Later than any time.
+    pub const NEVER: Self = Self(u32::MAX);
+
+    /// No sooner than `span` after `wall`.
+    #[inline]
+    pub fn after(wall: UnixMillis, span: Duration) -> Self {
+        let seconds = (u128::from(wall.0) + span.as_millis()).div_ceil(1000);
+        Self(seconds.try_into().unwrap_or(u32::MAX))
+    }
+
+    #[inline]
+    pub fn wall(self) -> UnixMillis {
+        UnixMillis(u64::from(self.0) * 1000)
+    }
+
+    #[inline]
+    pub fn has_come(self, wall: UnixMillis) -> bool {
+        self.wall() <= wall
+    }
+}
+
+/// One id, and how its first write ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Seen {
+    id: [u8; 16],
+    number: I64,
+    until: U32,
+    /// [`APPLIED`] and [`EXISTED`], or else [`FAILED`] plus a place in [`ERRORS`].
+    ending: u8,
+}
+
+const APPLIED: u8 = 1;
+const EXISTED: u8 = 2;
+const FAILED: u8 = 4;
+/// The errors that come from what the key held, and so are a write's result as much as a sum is.
+const ERRORS: [Error; 3] = [Error::NotAnInteger, Error::Overflow, Error::WrongType];
+
+impl Seen {
+    /// `result` is that of a spend or an increment.
+    #[inline]
+    pub fn new(id: WriteId, result: &Result<Outcome, Error>, until: Until) -> Self {
+        let (number, ending) = match result {
+            Ok(it) => (it.number, u8::from(it.applied) * APPLIED + u8::from(it.existed) * EXISTED),
+            Err(error) => {
+                let place = ERRORS.iter().position(|known| known == error);
+                (0, FAILED + place.expect("a counter fails in no other way") as u8)
+            }
+        };
+        Self { id: id.0, number: number.into(), until: until.0.into(), ending }
+    }
+
+    #[inline]
+    pub fn id(&self) -> WriteId {
+        WriteId(self.id)
+    }
+
+    #[inline]
+    pub fn until(&self) -> Until {
+        Until(self.until.get())
+    }
+
+    /// The first write's result.
+    pub fn result(&self) -> Result<Outcome, Error> {
+        if let Some(place) = self.ending.checked_sub(FAILED) {
+            return Err(ERRORS[usize::from(place)]);
+        }
+        let (applied, existed) = (self.ending & APPLIED != 0, self.ending & EXISTED != 0);
+        Ok(Outcome { applied, existed, number: self.number.get(), ..Outcome::default() })
+    }
+
+    /// The ids in a chunk's value, or in what follows a record's [`Chunks`].
+    #[inline]
+    pub fn all_in(bytes: &[u8]) -> &[Self] {
+        <[Self]>::ref_from_bytes(bytes).expect("a checked record holds whole ids")
+    }
+
+    /// When all of these may be forgotten.
+    pub fn latest(ids: &[Self]) -> Until {
+        ids.iter().map(Self::until).max().unwrap_or_default()
+    }
+}
+
+/// Which chunks hold a key's older ids. A record's ids begin with this.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub struct Chunks {
+    first: U64,
+    count: U32,
+    ids: U32,
+    until: U32,
+}
+
+impl Chunks {
+    /// The chunks with these numbers, which hold at most `ids` ids.
+    #[inline]
+    pub fn new(numbers: Range<u64>, ids: u32, until: Until) -> Self {
+        let count = u32::try_from(numbers.end - numbers.start).expect("a key's chunks are bounded");
+        Self {
+            first: numbers.start.into(),
+            count: count.into(),
+            ids: ids.into(),
+            until: until.0.into(),
+        }
+    }
+
+    #[inline]
+    pub fn numbers(&self) -> Range<u64> {
+        self.first.get()..self.first.get() + u64::from(self.count.get())
+    }
+
+    /// At least the number of ids in them.
+    #[inline]
+    pub fn ids(&self) -> u32 {
+        self.ids.get()
+    }
+
+    /// When all of them may be forgotten.
+    #[inline]
+    pub fn until(&self) -> Until {
+        Until(self.until.get())
+    }
+}
+
+/// The key of a chunk's record. It is apart from users' keys by the record's role alone.
+pub fn chunk_key(key: &[u8], number: u64) -> Vec<u8> {
+    [key, &number.to_le_bytes()].concat()
+}
+
+/// Where the chunk with this key of its own lies: in its owner's shard, so with the same steward.
+pub fn chunk_fingerprint(shard: ShardId, chunk_key: &[u8], seed: u64) -> Fingerprint {
+    Fingerprint::new(shard, Fingerprint::of(chunk_key, seed, 1).tag())
+}
+
+impl WriteId {
+    /// A hash that only those who know the cluster's seed can aim.
+    #[inline]
+    pub fn short(self, seed: u64) -> u64 {
+        xxh3_64_with_seed(&self.0, seed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_result_of_a_counter_comes_back() {
+        let (id, until) = (WriteId::new("a").unwrap(), Until(7));
+        let outcomes =
+            [(true, true, i64::MIN), (true, false, 5), (false, true, 0), (false, false, 0)].map(
+                |(applied, existed, number)| Outcome {
+                    applied,
+                    existed,
+                    number,
+                    ..Outcome::default()
+                },
+            );
+        for result in outcomes.map(Ok).into_iter().chain(ERRORS.map(Err)) {
+            let seen = Seen::new(id, &result, until);
+            let [read] = Seen::all_in(seen.as_bytes()) else { panic!("not one id") };
+            assert_eq!((read.id(), read.result(), read.until()), (id, result, until));
+        }
+    }
+
+    #[test]
+    fn an_id_is_never_due_early() {
+        let until = Until::after(UnixMillis(1_001), Duration::from_secs(60));
+        assert!(!until.has_come(UnixMillis(61_000)) && until.has_come(UnixMillis(62_000)));
+        assert_eq!(Until::after(UnixMillis(1), Duration::MAX), Until::NEVER);
+    }
+}

@@ -1,0 +1,184 @@
+//! Decides, for each write of one group, whether its ids are known well enough to apply it.
+
+use hotshard_format::ids::{BatchNumber, ShardId};
+use hotshard_format::write::{Error, Write, WriteId};
+use hotshard_map::Space;
+
+use super::filter::MOST_CHUNKS;
+use super::history::{History, Verdict};
+use super::recent::Recent;
+use super::{Histories, Ids, forgetting_time, most_recent};
+use crate::context::Context;
+
+/// What writing a chunk and deleting it costs, in ids that are written once more with their record.
+/// A key that takes `g` ids for each record has the least cost with chunks of `√(2 g CHUNK_COST)`.
+const CHUNK_COST: usize = 256;
+
+pub enum Passage {
+    Apply,
+    /// Until a chunk has been read or written.
+    Wait,
+    Refuse(Error),
+}
+
+/// Holds one key's history from the start of a group of writes until [`Self::close`].
+pub struct Gate<'a> {
+    shard: ShardId,
+    key: &'a [u8],
+    history: Option<Box<History>>,
+    /// A write waits for room in the record.
+    is_full: bool,
+}
+
+impl<'a> Gate<'a> {
+    /// Also says whether it has changed the record's ids in a way that must be logged. The batches
+    /// before `closed` take no more records.
+    #[inline]
+    pub fn open(
+        ctx: &Context,
+        (shard, key): (ShardId, &'a [u8]),
+        recent: &mut Recent,
+        (histories, ids): (&mut Histories, &mut Ids),
+        closed: BatchNumber,
+    ) -> (Self, bool) {
+        let mut gate = Self { shard, key, history: None, is_full: false };
+        if histories.bytes() == 0 {
+            return (gate, false);
+        }
+        gate.history = histories.take(key, ids).filter(|it| it.fits(recent.chunks().numbers()));
+        let closed = if ctx.map.globals.space == Space::Ample { closed } else { BatchNumber(0) };
+        let at = (forgetting_time(ctx), ctx.map.settings.seed);
+        let changed = gate.history.as_mut().is_some_and(|it| it.update(recent, closed, at));
+        (gate, changed)
+    }
+
+    /// If the write may be applied, `recent` then knows each of its ids that the key has seen.
+    #[inline]
+    pub fn pass(
+        &mut self,
+        ctx: &Context,
+        write: &Write,
+        recent: &mut Recent,
+        ids: &mut Ids,
+    ) -> Passage {
+        let own = || write.steps().iter().filter_map(Write::id);
+        let (count, most) = (own().count(), most_recent(&ctx.map.settings));
+        if count == 0 {
+            return Passage::Apply;
+        }
+        if count > most / 2 {
+            return Passage::Refuse(Error::ListTooLong);
+        }
+        let unknown = self.check_chunks(ctx, own(), recent, ids);
+        let listed = recent.list().len();
+        let can_spill = listed < chunk_length(1, most) || self.has_room(ids);
+        let passage = match unknown {
+            Some(passage) => passage,
+            None if !can_spill => Passage::Refuse(Error::TooManyIds),
+            None if listed + count <= most => return Passage::Apply,
+            None if ctx.map.globals.space == Space::Full => Passage::Refuse(Error::OutOfMemory),
+            None => Passage::Wait,
+        };
+        // A repeat needs neither room nor any other chunk.
+        if own().all(|id| recent.find(id).is_some()) {
+            return Passage::Apply;
+        }
+        if let Passage::Wait = passage {
+            self.is_full = listed + count > most;
+        }
+        passage
+    }
+
+    /// Begins the reads that the writes further back in the queue will need, so that a burst of repeats
+    /// waits for one round trip and not for one each.
+    pub fn look_ahead<'w>(
+        &mut self,
+        ctx: &Context,
+        queue: impl Iterator<Item = &'w Write>,
+        ids: &mut Ids,
+    ) {
+        let (shard, key, seed) = (self.shard, self.key, ctx.map.settings.seed);
+        let Some(history) = self.history.as_mut().filter(|it| it.is_loaded() && !self.is_full)
+        else {
+            return;
+        };
+        for id in
+            queue.flat_map(Write::steps).filter_map(Write::id).take(most_recent(&ctx.map.settings))
+        {
+            history.check(id, seed, |number| ids.ask(shard, key, number, seed));
+        }
+    }
+
+    /// Gives `recent` those of the ids that are in chunks, or else says why it cannot yet.
+    #[inline]
+    fn check_chunks(
+        &mut self,
+        ctx: &Context,
+        own: impl Iterator<Item = WriteId>,
+        recent: &mut Recent,
+        ids: &mut Ids,
+    ) -> Option<Passage> {
+        let (shard, key, seed, chunks) =
+            (self.shard, self.key, ctx.map.settings.seed, recent.chunks());
+        if self.history.is_none() && !chunks.numbers().is_empty() {
+            if History::cost(chunks) > ids.room() {
+                return Some(Passage::Refuse(Error::TooManyIds));
+            }
+            let history = self.history.insert(Box::new(History::new(chunks)));
+            history.load(|number| ids.ask(shard, key, number, seed));
+        }
+        let history = self.history.as_mut()?;
+        history.used = ctx.now;
+        let mut is_open = false;
+        for id in own {
+            match history.check(id, seed, |number| ids.ask(shard, key, number, seed)) {
+                Verdict::New => {}
+                Verdict::Seen(seen) => recent.recall(seen),
+                Verdict::Open => is_open = true,
+            }
+        }
+        history.awaited |= is_open;
+        let lost = history.lost.then_some(Passage::Refuse(Error::DataLoss));
+        lost.or(is_open.then_some(Passage::Wait))
+    }
+
+    /// Whether the key may have another chunk.
+    #[inline]
+    fn has_room(&self, ids: &Ids) -> bool {
+        let (bytes, chunks) =
+            self.history.as_ref().map_or((0, 0..0), |it| (it.bytes(), it.numbers()));
+        bytes < ids.room() && chunks.end - chunks.start < MOST_CHUNKS
+    }
+
+    /// Begins a chunk if the record has enough ids for one. `is_drained` says that no write waits.
+    #[inline]
+    pub fn close(
+        mut self,
+        ctx: &Context,
+        recent: &Recent,
+        is_drained: bool,
+        (histories, ids): (&mut Histories, &mut Ids),
+    ) {
+        let (list, settings) = (recent.list(), &ctx.map.settings);
+        let is_due = self.is_full
+            || recent.added > 0 && list.len() >= chunk_length(recent.added, most_recent(settings));
+        let spills = is_due && ctx.map.globals.space == Space::Ample && self.has_room(ids);
+        if spills && self.history.is_none() && recent.chunks().numbers().is_empty() {
+            self.history.insert(Box::new(History::new(recent.chunks()))).used = ctx.now;
+        }
+        let Some(mut history) = self.history else { return };
+        if spills && history.is_loaded() && !history.is_spilling() {
+            ids.ask(self.shard, self.key, history.spill(list), settings.seed);
+        }
+        history.awaited |= self.is_full;
+        if is_drained {
+            history.forget_found();
+        }
+        histories.put(self.key, history, ids);
+    }
+}
+
+#[inline]
+fn chunk_length(added: usize, most: usize) -> usize {
+    (2 * added * CHUNK_COST).isqrt().min(most / 2)
+}

@@ -1,0 +1,106 @@
+//! The ids in a key's own record, as one group of writes changes them.
+
+use hotshard_format::seen::{Chunks, Seen, Until};
+use hotshard_format::time::UnixMillis;
+use hotshard_format::write::WriteId;
+use rustc_hash::FxHashMap;
+use zerocopy::{FromBytes, IntoBytes};
+
+const HEAD: usize = size_of::<Chunks>();
+/// Once the searches have compared each id this often, a table is cheaper than more of them.
+const SEARCHES: usize = 16;
+
+#[derive(Clone, Debug, Default)]
+pub struct Recent {
+    /// As a record has them, or empty for a key that has no ids.
+    bytes: Vec<u8>,
+    /// The number of ids that this group has added, and of those that it has met again.
+    pub added: usize,
+    pub repeats: usize,
+    searches: usize,
+    /// The ids that were found in chunks, and after many searches all the others too.
+    table: FxHashMap<WriteId, Seen>,
+}
+
+impl Recent {
+    /// The ids of a record, less those that may be forgotten at `wall`.
+    #[inline]
+    pub fn new(stored: &[u8], wall: UnixMillis) -> Self {
+        let mut recent = Self::default();
+        if let Ok((mut chunks, list)) = Chunks::read_from_prefix(stored) {
+            if chunks.until().has_come(wall) {
+                let end = chunks.numbers().end;
+                chunks = Chunks::new(end..end, 0, Until::default());
+            }
+            let list = Seen::all_in(list);
+            let old = list.iter().take_while(|seen| seen.until().has_come(wall)).count();
+            if old < list.len() || !chunks.numbers().is_empty() {
+                recent.bytes.reserve(stored.len() + size_of::<Seen>());
+                recent.bytes.extend_from_slice(chunks.as_bytes());
+                recent.bytes.extend_from_slice(list[old..].as_bytes());
+            }
+        }
+        recent
+    }
+
+    /// What the key's next record ends with.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    #[inline]
+    pub fn chunks(&self) -> Chunks {
+        Chunks::read_from_prefix(&self.bytes).map(|(chunks, _)| chunks).unwrap_or_default()
+    }
+
+    pub fn set_chunks(&mut self, chunks: Chunks) {
+        self.bytes.resize(self.bytes.len().max(HEAD), 0);
+        self.bytes[..HEAD].copy_from_slice(chunks.as_bytes());
+    }
+
+    /// Oldest first.
+    #[inline]
+    pub fn list(&self) -> &[Seen] {
+        Seen::all_in(self.bytes.get(HEAD..).unwrap_or_default())
+    }
+
+    /// When all of the key's ids may be forgotten.
+    pub fn until(&self) -> Until {
+        Seen::latest(self.list()).max(self.chunks().until())
+    }
+
+    /// Drops the ids up to this one. If it is not there, it and they have been forgotten already.
+    pub fn drop_through(&mut self, last: &Seen) {
+        if let Some(at) = self.list().iter().position(|seen| seen == last) {
+            self.bytes.drain(HEAD..HEAD + (at + 1) * size_of::<Seen>());
+        }
+    }
+
+    /// Makes an id from a chunk known to [`Self::find`].
+    pub fn recall(&mut self, seen: Seen) {
+        self.table.insert(seen.id(), seen);
+    }
+
+    #[inline]
+    pub fn find(&mut self, id: WriteId) -> Option<Seen> {
+        self.searches += 1;
+        if self.searches == SEARCHES {
+            let list = Seen::all_in(self.bytes.get(HEAD..).unwrap_or_default());
+            self.table.reserve(2 * list.len());
+            self.table.extend(list.iter().map(|seen| (seen.id(), *seen)));
+        }
+        let unlisted = if self.searches < SEARCHES { self.list() } else { &[] };
+        self.table.get(&id).or_else(|| unlisted.iter().find(|seen| seen.id() == id)).copied()
+    }
+
+    #[inline]
+    pub fn push(&mut self, seen: Seen) {
+        self.bytes.resize(self.bytes.len().max(HEAD), 0);
+        self.bytes.extend_from_slice(seen.as_bytes());
+        self.added += 1;
+        if self.searches >= SEARCHES {
+            self.table.insert(seen.id(), seen);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Keys that see enough ids to need chunks, which the random plans seldom have.
+
+use hotshard_control::Policy;
+use hotshard_sim::*;
+
+use crate::script::{assert_reaches, at, crash, plan};
+
+/// A few keys take all the writes, and their steward dies.
+pub fn busy_counters(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    plan.load = Load { keys: 12, rate: 800, write_percent: 90, delete_percent: 2, ..plan.load };
+    plan.scenes = vec![at(1200, Who::Owner, &[(0, Who::Subject, crash(100))])];
+    plan
+}
+
+/// The table is full, so a chunk waits for a larger one while its key is written again.
+pub fn chunks_without_slots(seed: u64) -> Plan {
+    let mut plan = busy_counters(seed);
+    (plan.setup.first_buckets, plan.setup.commit) = (1, 20 * MILLI);
+    plan
+}
+
+/// The steward that takes the ids believes that it is yesterday, and its heir does not.
+pub fn steward_in_the_past(seed: u64) -> Plan {
+    let mut plan = busy_counters(seed);
+    let step = Fault::StepWall { millis: -86_400_000 };
+    let acts = [(0, Who::Subject, step), (800 * MILLI, Who::Subject, crash(100))];
+    plan.scenes = vec![at(100, Who::Owner, &acts)];
+    plan
+}
+
+/// The random faults of any theme, with the load of [`busy_counters`] and ids that soon expire.
+fn busy_counters_in_any_weather(seed: u64) -> Plan {
+    let mut plan = Plan::themed(Theme::TURNS[seed as usize % Theme::TURNS.len()], seed);
+    if !plan.load.overfull {
+        plan.load = Load { keys: 12, rate: 600, write_percent: 80, ..plan.load };
+        plan.setup.id_memory = SECOND;
+    }
+    plan
+}
+
+#[test]
+fn ids_hold_while_chunks_are_written_read_and_moved() {
+    let paths = ["id_chunks_written", "id_chunks_read", "ids_repeated", "recoveries"];
+    assert_reaches(&paths, 12, |seed| {
+        let mut plan = chunks_without_slots(seed);
+        plan.setup.policy = [Policy::Static, Policy::Pooled][seed as usize % 2];
+        plan
+    });
+}
+
+#[test]
+fn ids_hold_under_any_faults_while_chunks_expire() {
+    let paths = ["id_chunks_read", "id_records_expired", "ids_repeated", "reshapes"];
+    assert_reaches(&paths, 40, busy_counters_in_any_weather);
+}
+
+#[test]
+fn a_steward_that_is_short_of_memory_refuses_and_forgets_nothing() {
+    assert_reaches(&["ids_refused", "ids_repeated", "id_chunks_written"], 12, |seed| {
+        let mut plan = busy_counters(seed);
+        plan.setup.node_memory = 6 << 10;
+        plan
+    });
+}
