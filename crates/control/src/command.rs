@@ -100,4 +100,9 @@ pub(crate) enum Step {
         server: ServerId,
         range: Range<u64>,
     },
+    /// Gives a server this many turns at new segments ahead of the others.
+    Favour {
+        server: ServerId,
+        turns: u64,
+    },
 }

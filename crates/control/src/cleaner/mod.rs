@@ -1,6 +1,7 @@
 //! When to begin a cleaning round and with which victims, and what stewards are told about space.
 //! Repair is the cleaning of segments that are short of a copy.
 
+mod balance;
 mod loss;
 mod marks;
 mod shortage;
@@ -21,6 +22,7 @@ use crate::command::Step;
 use crate::leader::{ServerWatch, View};
 use crate::pool::{Supply, usable};
 use crate::state::{Homes, Kind, Round, State, Tally};
+use balance::Balance;
 use marks::{Demand, Marks};
 use shortage::Shortage;
 use sites::Clearer;
@@ -79,6 +81,7 @@ impl Plan {
 pub(crate) struct Cleaner {
     demand: Demand,
     clearer: Clearer,
+    balance: Balance,
     /// The newest round's findings. Some may arrive after it has ended.
     gathering: Option<Findings>,
     findings: Option<(Awake, Findings)>,
@@ -97,6 +100,7 @@ impl Cleaner {
         Self {
             demand: Demand::new(view),
             clearer: Clearer::default(),
+            balance: Balance::default(),
             gathering: None,
             findings: None,
             running: None,
@@ -180,9 +184,14 @@ impl Cleaner {
             if let Some(findings) = self.gathering.take_if(|found| found.complete(&view.state)) {
                 (self.findings, self.wants_survey) = (Some((view.awake, findings)), false);
             }
-            self.wants_survey |= self.doubts_room_after_loss(supply, view, totals);
+            let findings = self.findings.as_ref().map(|(_, findings)| findings);
+            let calm = servers.is_calm(view);
+            self.balance.review(findings, calm, view);
+            self.wants_survey |= calm && self.balance.needs_survey(findings, view)
+                || self.doubts_room_after_loss(supply, view, totals);
             steps.extend(self.begin(supply, view, totals, servers));
         }
+        steps.extend(self.balance.favour(view));
         let (from, to) = (view.map.globals.space, self.space(supply, view, servers));
         if from != to {
             if to == Space::Full {
@@ -282,6 +291,7 @@ impl Cleaner {
         let mut marks = Marks::new(supply, &self.demand);
         let overdue = |homes| needs_repair(homes, view, servers);
         let repair = self.clearer.waits
+            || self.balance.is_wanted()
             || view.state.census.count(|kind, homes| kind == Kind::Segment && overdue(homes)) > 0;
         marks.low += self.clearer.needs as f64;
 
@@ -314,6 +324,7 @@ impl Cleaner {
         }
         selection
             .pick_for_repair(all.iter().filter(|each| each.in_site || overdue(each.homes)), marks);
+        selection.pick_for_repair(self.balance.victims(&all, view).into_iter(), marks);
         let (fruitless, gain) = (informed && selection.is_empty(), selection.gain);
         let Tally { segments_sealed: sealed, rounds_finished: finished, .. } = view.state.tally;
         // Puts that were let in during a round would hide what it gains.

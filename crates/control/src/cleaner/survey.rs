@@ -15,6 +15,8 @@ pub(super) struct Findings {
     movers: Vec<(u32, Incarnation)>,
     shards: u64,
     pub live_bytes: u64,
+    /// The part of that which was in the round's victims.
+    pub moved_bytes: u64,
     /// How many segments had ever been opened when the round began.
     pub opened: u64,
 }
@@ -31,6 +33,7 @@ impl Findings {
             movers: vec![Default::default(); state.map.segments.len()],
             shards: 0,
             live_bytes,
+            moved_bytes: live_bytes,
         }
     }
 
@@ -56,6 +59,11 @@ impl Findings {
     /// Who would have to empty a segment. Unless shards have moved, one steward has all its records.
     pub fn mover(&self, id: SegmentId) -> Option<Incarnation> {
         self.movers.get(id.index()).map(|(_, steward)| *steward)
+    }
+
+    /// What the walks found in a segment that is older than the round.
+    pub fn seen(&self, id: SegmentId) -> u32 {
+        self.live.get(id.index()).copied().unwrap_or(0)
     }
 
     /// The most that can be live in a sealed segment. One that was sealed after the round began may

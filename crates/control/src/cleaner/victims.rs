@@ -29,7 +29,7 @@ pub(super) struct Candidate {
     /// A copy is in the way of a table.
     pub in_site: bool,
     /// At most this much is live.
-    live: f64,
+    pub live: f64,
     /// What its extents add to the supply. That is one, unless it is short of a copy or in a site, or
     /// the servers are unevenly full.
     frees: f64,

@@ -14,7 +14,7 @@ use super::{ServerWatch, View};
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::pool::usable;
-use crate::state::Kind;
+use crate::state::{Homes, Kind};
 
 /// A turn rebuilds at most this many tables for each steward, and about this many bytes in all.
 const TURN: Duration = Duration::from_millis(200);
@@ -36,7 +36,11 @@ impl Spreader {
             return;
         }
         self.next_turn = view.awake + TURN;
-        if !is_calm(view, servers) {
+        // The last turn's rebuilds must be done, and a lost table has nowhere to move from.
+        let is_busy = |kind, homes: Homes| {
+            kind == Kind::Draft || kind == Kind::Tables && homes.short(view.map)
+        };
+        if !servers.is_calm(view) || view.state.census.count(is_busy) > 0 {
             return;
         }
         let mut loads = Loads::new(view);
@@ -60,19 +64,16 @@ impl Spreader {
     }
 }
 
-/// Whether nothing more urgent is going on, and the last turn's rebuilds are done.
-fn is_calm(view: View, servers: &ServerWatch) -> bool {
-    let (map, state) = (view.map, &view.state);
-    map.globals.space == Space::Ample
-        && map
-            .servers
-            .iter()
-            .all(|(id, row)| usable(row) && servers.unchanged_for(*id, view) >= SETTLED)
-        && state.holdings().all(|(steward, _)| state.may_propose(steward))
-        && state
-            .census
-            .count(|kind, homes| kind == Kind::Draft || kind == Kind::Tables && homes.short(map))
-            == 0
+impl ServerWatch {
+    /// Whether nothing is going on that is more urgent than evening out the servers.
+    pub fn is_calm(&self, view: View) -> bool {
+        let (map, state) = (view.map, &view.state);
+        map.globals.space == Space::Ample
+            && (map.servers.iter())
+                .all(|(id, row)| usable(row) && self.unchanged_for(*id, view) >= SETTLED)
+            && state.holdings().all(|(steward, _)| state.may_propose(steward))
+            && state.census.count(|_, homes| homes.short(map) && homes.readable(map)) == 0
+    }
 }
 
 /// One server's tables, each as a share of its region.

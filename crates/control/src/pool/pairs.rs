@@ -9,6 +9,8 @@ use super::{Pool, Supply};
 
 /// One copy of one segment, in the unit of an arena's credit.
 const ONE: i64 = 1 << 16;
+/// The most turns by which a server can be ahead of its share, or behind it.
+const MOST_TURNS: i64 = 4;
 
 impl Pool {
     /// Servers take turns in proportion to their free space. One that is far emptier than the
@@ -40,6 +42,16 @@ impl Pool {
             arena.credit -= ONE;
             Extent { server, offset: arena.holes.take_block().expect("it has a free block") }
         }))
+    }
+
+    /// Gives a server turns that it takes from the others in equal parts.
+    pub fn favour(&mut self, server: ServerId, turns: u64) {
+        let Some(credit) = self.arenas.get(&server).map(|arena| arena.credit) else { return };
+        let gift = (turns.min(MOST_TURNS as u64) as i64 * ONE).min(MOST_TURNS * ONE - credit);
+        let part = gift / (self.arenas.len() as i64 - 1).max(1);
+        for (id, arena) in &mut self.arenas {
+            arena.credit += if *id == server { gift } else { -part };
+        }
     }
 
     /// With fewer free blocks than this, a server is into its part of the reserve ahead of the others.
@@ -74,7 +86,7 @@ impl Pool {
         for each in &open {
             let arena = self.arena(each.0);
             let share = (2 * ONE as u128 * weight(each) / total) as i64;
-            arena.credit = (arena.credit + share).clamp(-4 * ONE, 4 * ONE);
+            arena.credit = (arena.credit + share).clamp(-MOST_TURNS * ONE, MOST_TURNS * ONE);
         }
         open.into_iter().map(|(id, ..)| id).collect()
     }

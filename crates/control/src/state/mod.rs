@@ -174,6 +174,7 @@ impl State {
             }
             Step::ServerGone(server) => self.remove_server(server),
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
+            Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {
                 if let Some(arena) = self.pool.arenas.get_mut(&server) {
                     arena.set_site(range);

@@ -1,8 +1,9 @@
 //! Cleaning, a full pool, and repair.
 
+use hotshard_control::{Progress, Request};
 use hotshard_map::Space;
 
-use crate::model::{Cluster, RECORD_BYTES, STEP, Shape, ms};
+use crate::model::{Cluster, RECORD_BYTES, STEP, Server, Shape, ms};
 
 /// A cluster of `shape` whose pool is `percent` full, and idle.
 fn filled(shape: &Shape, percent: u64) -> Cluster {
@@ -278,4 +279,46 @@ fn status_warns_while_the_pool_could_not_take_the_loss_of_a_server() {
     cluster.within(ms(20_000), |c| c.status().under_replicated == 0);
     assert_eq!(cluster.world.records.refused, 0);
     assert!(cluster.status().warnings[0].contains("none can be lost"));
+}
+
+/// Each server's live records, as a part of an even share.
+fn shares_of_records(cluster: &Cluster) -> Vec<f64> {
+    let (map, records) = (cluster.map(), &cluster.world.records);
+    let copies =
+        || records.homes.iter().flatten().flat_map(|(id, _)| &map.segment(*id).unwrap().copies);
+    let even = copies().count() as f64 / map.servers.len() as f64;
+    map.servers
+        .keys()
+        .map(|id| copies().filter(|copy| copy.server == *id).count() as f64 / even)
+        .collect()
+}
+
+#[test]
+fn an_added_server_gets_its_share_of_records_that_nobody_overwrites_and_then_nothing_moves() {
+    for (servers, percent) in [(2, 20), (3, 70), (12, 10), (12, 60)] {
+        let mut cluster =
+            filled(&Shape { servers, segments_per_server: 200, ..Shape::default() }, percent);
+        cluster.run(ms(10_000));
+        assert_eq!(cluster.world.records.moved, 0);
+        let new = Server {
+            address: "new".to_owned(),
+            incarnation: 9,
+            ..cluster.world.servers[0].clone()
+        };
+        cluster.world.servers.push(new);
+        cluster.within(ms(500), |c| {
+            let now = c.now;
+            c.control().request(Request::AddServer("new".to_owned()), now) == Ok(Progress::Done)
+        });
+        cluster.run(ms(60_000));
+        let (shares, records) = (shares_of_records(&cluster), &cluster.world.records);
+        assert!(shares.iter().all(|share| (0.8..1.25).contains(share)), "{shares:?}");
+        let least = 2 * records.stored() / (servers + 1);
+        assert!(records.moved < 2 * least as u64, "{} moved where {least} must", records.moved);
+        records.assert_none_freed(cluster.map());
+
+        let rounds = cluster.status().rounds;
+        cluster.run(ms(30_000));
+        assert_eq!(cluster.status().rounds, rounds);
+    }
 }

@@ -1,0 +1,122 @@
+//! Spreads live records over the memory servers, so that one that is new takes its share of the reads
+//! even if nothing is overwritten.
+//!
+//! While a server has too little, rounds also empty segments that lie elsewhere, and it is favoured
+//! for the new ones.
+
+use std::collections::BTreeMap;
+
+use hotshard_format::ids::{MapVersion, ServerId};
+use hotshard_map::SegmentState;
+
+use super::survey::Findings;
+use super::victims::Candidate;
+use crate::command::Step;
+use crate::leader::View;
+use crate::state::Homes;
+
+/// Spreading begins when a server has less than the first of these parts of its share, and ends when
+/// it has the second. It must also lack this many segments, since a few cannot be divided evenly.
+const UNEVEN: (f64, f64) = (0.8, 0.95);
+const LEAST_LACK: f64 = 2.0;
+/// The most that a round moves for each steward. Repair would have to wait for the round to end.
+const STEWARD_BYTES: f64 = (128 << 20) as f64;
+/// The favoured server gets an extra copy of one in this many new segments. With a copy of every one,
+/// it would take all the appends of the cluster.
+const FAVOUR_EVERY: u64 = 2;
+
+#[derive(Debug, Default)]
+pub(super) struct Balance {
+    /// The round whose findings it goes by.
+    reviewed: MapVersion,
+    /// By how many live segments each server is over its share.
+    excess: BTreeMap<ServerId, f64>,
+    favoured: Option<ServerId>,
+    /// How many segments had ever been opened when it was last favoured.
+    opened: u64,
+}
+
+impl Balance {
+    pub fn is_wanted(&self) -> bool {
+        self.favoured.is_some()
+    }
+
+    /// Whether there are records to share, and no findings since the last server came.
+    pub fn needs_survey(&self, findings: Option<&Findings>, view: View) -> bool {
+        let since = view.state.pool.arenas.values().map(|arena| arena.since).max();
+        findings.map(|found| found.round) < since && view.state.tally.segments_sealed > 0
+    }
+
+    /// Takes in the newest findings. Nothing is spread unless all is `calm`.
+    pub fn review(&mut self, findings: Option<&Findings>, calm: bool, view: View) {
+        let Some(findings) = findings.filter(|_| calm) else {
+            return *self = Self::default();
+        };
+        if std::mem::replace(&mut self.reviewed, findings.round) == findings.round {
+            return;
+        }
+        let (map, block) = (view.map, f64::from(view.map.settings.segment_bytes));
+        let mut held: BTreeMap<ServerId, (f64, f64)> = BTreeMap::new();
+        let mut sealed = 0.0;
+        for (id, row) in map.all_segments().filter(|(_, row)| row.born <= findings.round) {
+            let live = f64::from(findings.seen(id)) / block;
+            let movable = if row.state == SegmentState::Sealed { live } else { 0.0 };
+            sealed += movable;
+            for copy in &row.copies {
+                let (all, own_sealed) = held.entry(copy.server).or_default();
+                (*all, *own_sealed) = (*all + live, *own_sealed + movable);
+            }
+        }
+        // What the round moved, or clients wrote meanwhile, is not in the findings.
+        let newer = Vec::from_iter(map.all_segments().filter(|(_, row)| row.born > findings.round));
+        let moved = (findings.moved_bytes as f64 / block / newer.len() as f64).min(1.0);
+        for copy in newer.iter().flat_map(|(_, row)| &row.copies) {
+            held.entry(copy.server).or_default().0 += moved;
+        }
+        let live: f64 = held.values().map(|(all, _)| all).sum();
+        let size: u64 = map.servers.values().map(|row| row.region_bytes).sum();
+        let mut lacking = Vec::new();
+        for (&id, row) in &map.servers {
+            // No server can hold both copies of a record.
+            let share = live * (row.region_bytes as f64 / size as f64).min(0.5);
+            let (has, own_sealed) = held.get(&id).copied().unwrap_or_default();
+            self.excess.insert(id, has - share);
+            let enough = if self.favoured == Some(id) { UNEVEN.1 } else { UNEVEN.0 };
+            if has < enough * share && (share - has).min(sealed - own_sealed) >= LEAST_LACK {
+                lacking.push((has / share, id));
+            }
+        }
+        self.favoured = lacking.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, id)| id);
+    }
+
+    /// The segments to empty for the favoured server's sake.
+    pub fn victims<'a>(&self, all: &'a [Candidate], view: View) -> Vec<&'a Candidate> {
+        let Some(favoured) = self.favoured else { return Vec::new() };
+        let most = STEWARD_BYTES / f64::from(view.map.settings.segment_bytes);
+        let mut left = (-self.excess[&favoured]).min(most * view.state.holdings().count() as f64);
+        let mut excess = self.excess.clone();
+        let has_too_much = |homes: Homes, excess: &BTreeMap<_, f64>| {
+            homes.servers().filter_map(|id| excess.get(&id)).sum::<f64>() > 0.0
+        };
+        let take = |each: &&Candidate| {
+            let takes =
+                left > 0.0 && !each.homes.include(favoured) && has_too_much(each.homes, &excess);
+            if takes {
+                left -= each.live;
+                // One of its two copies goes to the favoured server, and the other to any.
+                each.homes
+                    .servers()
+                    .for_each(|id| *excess.entry(id).or_default() -= each.live / 2.0);
+            }
+            takes
+        };
+        all.iter().filter(take).collect()
+    }
+
+    pub fn favour(&mut self, view: View) -> Option<Step> {
+        let opened = view.state.tally.segments_opened;
+        let server = self.favoured.filter(|_| opened - self.opened >= FAVOUR_EVERY)?;
+        let turns = (opened - std::mem::replace(&mut self.opened, opened)) / FAVOUR_EVERY;
+        Some(Step::Favour { server, turns })
+    }
+}
