@@ -133,6 +133,7 @@ impl Engine {
             self.node.submit(ticket, job, deadline, now);
         }
         self.node_due = self.node.poll(clock::now(), &mut self.outputs);
+        self.outputs.jobs.time_finished(&self.shared.latencies);
         self.outputs.jobs.hand_back();
         self.status_is_stale = true;
         let end = Moment(clock::boot_nanos());

@@ -12,6 +12,7 @@ use hotshard_node::{Done, Job, Lookups, Ticket};
 use slab::Slab;
 
 use crate::mailbox::Mailbox;
+use crate::metrics::Latencies;
 
 /// Writes with this many bytes of values take turns, since a caller makes them faster than any
 /// network takes them, and the node would refuse a burst.
@@ -26,6 +27,7 @@ const LEFT: Duration = Duration::from_millis(500);
 /// A job on its way to the engine.
 pub(crate) struct Request {
     pub job: Job,
+    pub began: Moment,
     pub deadline: Moment,
     pub token: u64,
     pub mailbox: Arc<Mailbox>,
@@ -90,6 +92,7 @@ impl Kind {
 struct Running {
     kind: Kind,
     large_bytes: usize,
+    began: Moment,
     deadline: Moment,
     token: u64,
     mailbox: Arc<Mailbox>,
@@ -120,9 +123,10 @@ impl Jobs {
     pub fn start_next(&mut self, now: Moment) -> Option<(Ticket, Job, Moment)> {
         let request = self.next_held(now).or_else(|| self.next_arrived(now))?;
         let large_bytes = request.large_bytes();
-        let Request { job, deadline, token, mailbox } = request;
+        let Request { job, began, deadline, token, mailbox } = request;
         self.running_bytes += large_bytes;
-        let running = Running { kind: Kind::of(&job), large_bytes, deadline, token, mailbox };
+        let running =
+            Running { kind: Kind::of(&job), large_bytes, began, deadline, token, mailbox };
         Some((Ticket(self.running.insert(running) as u64), job, deadline))
     }
 
@@ -157,6 +161,18 @@ impl Jobs {
         let running = self.running.remove(ticket.0 as usize);
         self.running_bytes -= running.large_bytes;
         self.finished.push((running, done));
+    }
+
+    /// Records how long the finished jobs have taken.
+    pub fn time_finished(&self, latencies: &Latencies) {
+        let Some(now) = self.finished.first().map(|_| Moment(boot_nanos())) else { return };
+        for (job, _) in &self.finished {
+            match job.kind {
+                Kind::Lookups { .. } => latencies.lookups.record(now - job.began),
+                Kind::Write => latencies.writes.record(now - job.began),
+                Kind::Scan | Kind::Count => {}
+            }
+        }
     }
 
     /// Delivers the finished jobs, with one lock and at most one wake-up for each mailbox.
@@ -205,7 +221,13 @@ mod tests {
             let (value, condition, expiry) = (vec![0; bytes], Condition::Always, Expiry::Never);
             let write = Write::Put { value, condition, expiry, return_old: false };
             let job = Job::Write { key: Vec::new(), write };
-            Request { job, deadline: start + within, token: 0, mailbox: mailbox.clone() }
+            Request {
+                job,
+                began: start,
+                deadline: start + within,
+                token: 0,
+                mailbox: mailbox.clone(),
+            }
         };
         let started = |jobs: &mut Jobs, now| {
             iter::from_fn(|| jobs.start_next(now)).map(|(ticket, ..)| ticket).collect::<Vec<_>>()

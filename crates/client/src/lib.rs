@@ -30,6 +30,7 @@ mod helm;
 mod jobs;
 mod links;
 mod mailbox;
+mod metrics;
 mod pending;
 mod pipeline;
 mod requests;
@@ -47,7 +48,9 @@ pub use hotshard_format::write::{
 pub use hotshard_format::{MAX_ID, MAX_KEY, MAX_KEYS, MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
 pub use hotshard_link::{Secret, SecretError, ask_for_short_slices};
 pub use hotshard_map::Counters;
+pub use hotshard_metrics::Endpoint;
 pub use hotshard_node::{Answer, Done, Entry, Job, Lookups, Page, Phase, Status, Tuning};
+pub use metrics::Metrics;
 pub use pending::Pending;
 pub use pipeline::Pipeline;
 pub use requests::less_hand_back;

@@ -100,7 +100,13 @@ impl Pipeline {
         let least =
             if matches!(job, Job::Write { .. }) { LEAST_WRITE_TIME } else { Duration::ZERO };
         let deadline = now + within.clamp(least, crate::REQUEST_LIMIT);
-        self.unsent.push(Request { job, deadline, token, mailbox: self.mailbox.clone() });
+        self.unsent.push(Request {
+            job,
+            began: now,
+            deadline,
+            token,
+            mailbox: self.mailbox.clone(),
+        });
     }
 
     /// For benchmarks: does the local part of `submit` early, so that they can see what it answers.

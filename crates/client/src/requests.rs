@@ -66,7 +66,7 @@ impl Store {
             if self.shared().answer_locally(lookups, now) {
                 return Pending::ready(take(lookups));
             }
-            let mailbox = self.send(Job::Lookups(mem::take(lookups)), now.moment + REQUEST_LIMIT);
+            let mailbox = self.send(Job::Lookups(mem::take(lookups)), now.moment, REQUEST_LIMIT);
             Pending::sent(mailbox, convert, None)
         })
     }
@@ -110,8 +110,7 @@ impl Store {
         }
         let within = within.min(REQUEST_LIMIT);
         let give_up = Some((now.moment + within, lookups.clone()));
-        let deadline = now.moment + less_hand_back(within);
-        let mailbox = self.send(Job::Lookups(lookups), deadline);
+        let mailbox = self.send(Job::Lookups(lookups), now.moment, less_hand_back(within));
         Pending::sent(mailbox, |done| Ok(unwrap_done!(done, Lookups)), give_up)
     }
 
@@ -241,12 +240,13 @@ impl Store {
     }
 
     fn run<T>(&self, job: Job, convert: Convert<T>) -> Pending<T> {
-        Pending::sent(self.send(job, Moment(clock::boot_nanos()) + REQUEST_LIMIT), convert, None)
+        Pending::sent(self.send(job, Moment(clock::boot_nanos()), REQUEST_LIMIT), convert, None)
     }
 
-    fn send(&self, job: Job, deadline: Moment) -> Arc<Mailbox> {
+    fn send(&self, job: Job, began: Moment, within: Duration) -> Arc<Mailbox> {
         let mailbox = Arc::<Mailbox>::default();
-        let request = Request { job, deadline, token: 0, mailbox: mailbox.clone() };
+        let request =
+            Request { job, began, deadline: began + within, token: 0, mailbox: mailbox.clone() };
         self.shared().submit(iter::once(request));
         mailbox
     }

@@ -14,6 +14,7 @@ use hotshard_node::{Copies, Lookups, Phase, Status};
 use parking_lot::{Condvar, Mutex};
 
 use crate::jobs::Request;
+use crate::metrics::Latencies;
 
 /// Past this many requests waiting for the engine, more are refused as retryable.
 const MAX_QUEUED: usize = 1 << 16;
@@ -27,6 +28,7 @@ pub(crate) struct Shared {
     stopped: AtomicBool,
     waker: mio::Waker,
     queue: Apart<Mutex<Queue>>,
+    pub latencies: Latencies,
     status: Mutex<Status>,
     phase_changed: Condvar,
     pub last_dial_error: Mutex<Option<String>>,
@@ -61,6 +63,7 @@ impl Shared {
             stopped: AtomicBool::new(false),
             waker,
             queue: Apart(Mutex::default()),
+            latencies: Latencies::default(),
             status: Mutex::new(status),
             phase_changed: Condvar::new(),
             last_dial_error: Mutex::new(None),

@@ -12,7 +12,7 @@ use hotshard_node::{self as node, Copies, Node};
 use crate::engine::Engine;
 use crate::helm::Helm;
 use crate::shared::Shared;
-use crate::{Config, JoinError, Phase, Pipeline, Status, UnixMillis};
+use crate::{Config, JoinError, Metrics, Phase, Pipeline, Status, UnixMillis};
 
 /// A handle to the node in this process. Clones are cheap and share that node.
 ///
@@ -82,6 +82,11 @@ impl Store {
     /// The node's phase, counters and memory use, as it last published them. Asking never delays it.
     pub fn status(&self) -> Status {
         self.shared().status()
+    }
+
+    /// The node's metrics and health, to render or to serve over HTTP.
+    pub fn metrics(&self) -> Metrics {
+        Metrics(self.0.shared.clone())
     }
 
     /// The latest failure to connect to a coordinator, a memory server or another node.

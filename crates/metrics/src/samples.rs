@@ -3,11 +3,29 @@
 use std::fmt;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, text};
+use prometheus_client::encoding::{
+    DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet, text,
+};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+
+use crate::{Histogram, Subject};
+
+/// The content type of a page of metrics.
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The subject's health and all its metrics, as OpenMetrics text.
+pub fn render(subject: &dyn Subject) -> String {
+    let mut samples = Samples::default();
+    samples.gauge("healthy", "Whether /health says ok", subject.health().is_ok());
+    subject.measure(&mut samples);
+    let (mut registry, mut page) = (Registry::with_prefix("hotshard"), String::new());
+    registry.register_collector(Box::new(samples));
+    text::encode(&mut page, &registry).expect("writing to a string cannot fail");
+    page
+}
 
 /// Metrics under construction. Each name gets the prefix `hotshard_`, and a counter's also the
 /// suffix `_total`.
@@ -26,6 +44,7 @@ enum Values {
     Counter(u64),
     Gauge(f64),
     Labelled(&'static str, Vec<(String, f64)>),
+    Histogram { sum: f64, buckets: Vec<(f64, u64)> },
 }
 
 impl Samples {
@@ -51,21 +70,21 @@ impl Samples {
         self.0.push(Metric { name: name.into(), help, values });
     }
 
-    /// The OpenMetrics text.
-    pub(crate) fn render(self) -> Result<String, fmt::Error> {
-        let mut registry = Registry::with_prefix("hotshard");
-        registry.register_collector(Box::new(self));
-        let mut page = String::new();
-        text::encode(&mut page, &registry)?;
-        Ok(page)
+    /// The distribution of a time, in seconds.
+    pub fn histogram(&mut self, name: impl Into<String>, help: &'static str, times: &Histogram) {
+        let (sum, buckets) = times.read();
+        self.0.push(Metric { name: name.into(), help, values: Values::Histogram { sum, buckets } });
     }
 }
 
 impl Collector for Samples {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.0.iter().try_for_each(|Metric { name, help, values }| {
-            let counts = matches!(values, Values::Counter(_));
-            let kind = if counts { MetricType::Counter } else { MetricType::Gauge };
+            let kind = match values {
+                Values::Counter(_) => MetricType::Counter,
+                Values::Gauge(_) | Values::Labelled(..) => MetricType::Gauge,
+                Values::Histogram { .. } => MetricType::Histogram,
+            };
             values.encode(encoder.encode_descriptor(name, help, None, kind)?)
         })
     }
@@ -79,6 +98,10 @@ impl Values {
             Self::Labelled(label, values) => values.iter().try_for_each(|(text, value)| {
                 ConstGauge::new(*value).encode(encoder.encode_family(&[(*label, text.as_str())])?)
             }),
+            Self::Histogram { sum, buckets } => {
+                let count = buckets.iter().map(|&(_, count)| count).sum();
+                encoder.encode_histogram::<NoLabelSet>(*sum, count, buckets, None)
+            }
         }
     }
 }

@@ -11,9 +11,10 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 
-use crate::{Samples, Subject};
+use crate::{OPEN_METRICS, Subject, render};
 
 /// One more closes the oldest, so that idle connections cannot lock a health check out.
 const MAX_CONNECTIONS: usize = 64;
@@ -22,15 +23,45 @@ const CONNECTION_LIFE: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 const PLAIN: &str = "text/plain; charset=utf-8";
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Answers on `listener` for the rest of the process's life.
 pub fn serve(listener: net::TcpListener, subject: impl Subject) -> io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    listener.set_nonblocking(true)?;
-    let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
-    let run = move || runtime.block_on(accept(listener, Arc::new(subject)));
-    thread::Builder::new().name("hotshard-metrics".to_owned()).spawn(run).map(drop)
+    Endpoint::start(listener, subject).map(std::mem::forget)
+}
+
+/// A port that answers `/metrics` and `/health`. Dropping this closes it.
+#[derive(Debug)]
+#[must_use = "dropping an endpoint closes its port"]
+pub struct Endpoint {
+    /// The thread ends when its sender goes.
+    running: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
+}
+
+impl Endpoint {
+    pub fn start(listener: net::TcpListener, subject: impl Subject) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        // The caller may be in a runtime of its own, so this one only ever runs on its own thread.
+        let listener = {
+            let _context = runtime.enter();
+            TcpListener::from_std(listener)?
+        };
+        runtime.spawn(accept(listener, Arc::new(subject)));
+        let (open, closed) = oneshot::channel();
+        let run = move || _ = runtime.block_on(closed);
+        let thread = thread::Builder::new().name("hotshard-metrics".to_owned()).spawn(run)?;
+        Ok(Self { running: Some((open, thread)) })
+    }
+}
+
+impl Drop for Endpoint {
+    fn drop(&mut self) {
+        if let Some((open, thread)) = self.running.take() {
+            drop(open);
+            // A panic there was reported when it happened.
+            let _ = thread.join();
+        }
+    }
 }
 
 async fn accept(listener: TcpListener, subject: Arc<dyn Subject>) {
@@ -68,15 +99,7 @@ fn answer<Body>(request: &Request<Body>, subject: &dyn Subject) -> Response<Stri
             Ok(()) => response(StatusCode::OK, PLAIN, "ok\n"),
             Err(reason) => response(StatusCode::SERVICE_UNAVAILABLE, PLAIN, reason + "\n"),
         },
-        "/metrics" => {
-            let mut samples = Samples::default();
-            samples.gauge("healthy", "Whether /health says ok", subject.health().is_ok());
-            subject.measure(&mut samples);
-            match samples.render() {
-                Ok(page) => response(StatusCode::OK, OPEN_METRICS, page),
-                Err(error) => response(StatusCode::INTERNAL_SERVER_ERROR, PLAIN, error.to_string()),
-            }
-        }
+        "/metrics" => response(StatusCode::OK, OPEN_METRICS, render(subject)),
         _ => response(StatusCode::NOT_FOUND, PLAIN, "try /metrics or /health\n"),
     }
 }
@@ -93,6 +116,7 @@ mod tests {
     use hotshard_cluster::http_get;
 
     use super::*;
+    use crate::{Histogram, Samples};
 
     struct Unwell;
 
@@ -104,6 +128,12 @@ mod tests {
         fn measure(&self, samples: &mut Samples) {
             samples.counter("writes", "Writes", 7);
             samples.gauges("used", "Use", "server", [("a\"b\nc".to_owned(), 0.5)]);
+            let times = Histogram::default();
+            [25, 26, 3_000_000]
+                .map(Duration::from_micros)
+                .into_iter()
+                .for_each(|it| times.record(it));
+            samples.histogram("wait_seconds", "Waits", &times);
         }
     }
 
@@ -122,6 +152,28 @@ mod tests {
         for line in ["hotshard_healthy 0.0", "hotshard_writes_total 7", used, "# EOF"] {
             assert!(page.lines().any(|found| found == line), "{line} is not in:\n{page}");
         }
+    }
+
+    #[test]
+    fn a_histogram_counts_each_time_under_every_bound_that_it_meets() {
+        let page = render(&Unwell);
+        let buckets = [("0.000025", 1), ("0.00005", 2), ("2.0", 2), ("+Inf", 3)];
+        let buckets = buckets.map(|(bound, count)| format!("bucket{{le=\"{bound}\"}} {count}"));
+        for end in buckets.iter().map(String::as_str).chain(["sum 3.000051", "count 3"]) {
+            assert!(page.contains(&format!("hotshard_wait_seconds_{end}\n")), "{end}:\n{page}");
+        }
+    }
+
+    #[test]
+    fn an_endpoint_starts_and_frees_its_port_within_the_callers_runtime() {
+        let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+            let endpoint = Endpoint::start(listener, Unwell).unwrap();
+            assert_eq!(http_get(address, "/health").unwrap().0, 503);
+            drop(endpoint);
+        });
+        net::TcpListener::bind(address).unwrap();
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Structured logs on standard error, which no thread ever waits for.
 
+use std::io::IsTerminal;
 use std::{env, io, panic, process};
 
 use anyhow::{Context, Result};
@@ -35,6 +36,7 @@ pub fn start(format: LogFormat) -> Result<Logs> {
         .finish(io::stderr());
     let dropped = queue.error_counter();
     let layer = tracing_subscriber::fmt::layer().with_writer(queue);
+    let layer = if io::stderr().is_terminal() { layer } else { layer.with_ansi(false) };
     let layer = match format {
         LogFormat::Text => layer.boxed(),
         LogFormat::Json => layer.json().flatten_event(true).boxed(),

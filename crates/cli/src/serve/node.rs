@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ArgAction;
-use hotshard_client::{Config, Phase, REMEMBER_IDS_FOR, Store, Tuning};
+use hotshard_client::{Config, Metrics, REMEMBER_IDS_FOR, Store, Tuning};
 use hotshard_coordinator::admin::Request;
 use hotshard_metrics::{Samples, Subject};
 use hotshard_redis::{Password, Server, Stats, Tls};
@@ -125,7 +125,7 @@ pub fn run(args: Args) -> Result<()> {
     })?;
     let server = redis.map(|config| hotshard_redis::serve(store.clone(), config)).transpose()?;
     let redis = Arc::new(Mutex::new(Port { server, stopping: false }));
-    process.serve_metrics(Measured { store: store.clone(), redis: redis.clone() })?;
+    process.serve_metrics(Measured { node: store.metrics(), redis: redis.clone() })?;
     tracing::info!(address = %store.address(), budget = args.memory, "node started");
 
     let redis_runs = || redis.lock().server.as_ref().is_none_or(Server::is_running);
@@ -158,35 +158,17 @@ struct Port {
 }
 
 struct Measured {
-    store: Store,
+    node: Metrics,
     redis: Arc<Mutex<Port>>,
 }
 
 impl Subject for Measured {
     fn health(&self) -> Result<(), String> {
-        match self.store.status().phase {
-            Phase::Serving if !self.redis.lock().stopping => Ok(()),
-            Phase::Joining => Err(match self.store.last_dial_error() {
-                Some(error) => format!("joining; the last failure to connect: {error}"),
-                None => "joining".to_owned(),
-            }),
-            _ => Err("leaving".to_owned()),
-        }
+        if self.redis.lock().stopping { Err("leaving".to_owned()) } else { self.node.health() }
     }
 
     fn measure(&self, samples: &mut Samples) {
-        let status = self.store.status();
-        samples.gauge("node_index_bytes", "The index of owned shards", status.index_bytes as f64);
-        samples.gauge(
-            "node_cache_bytes",
-            "Cached values of owned shards",
-            status.cache_bytes as f64,
-        );
-        samples.gauge("node_id_bytes", "What finds the ids of busy keys", status.id_bytes as f64);
-        samples.gauge("node_copy_bytes", "Copies of hot keys", status.copy_bytes as f64);
-        for (name, help, total) in status.counters.list() {
-            samples.counter(format!("node_{name}"), help, total);
-        }
+        self.node.measure(samples);
         if let Some(stats) = self.redis.lock().server.as_ref().map(Server::stats) {
             measure_redis(&stats, samples);
         }

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::io::{self, Write};
+use std::net::TcpListener;
 
 use hotshard_cluster::{Role, Signal, http_get};
 use redis::Commands;
 use serde_json::Value;
 
-use crate::support::{Local, Running, eventually, hotshard, succeeds};
+use crate::support::{Local, PATIENCE, Running, eventually, hotshard, succeeds};
 
 /// The sum of a metric over all processes of a role.
 fn total(local: &Local, role: Role, name: &str) -> f64 {
@@ -32,6 +33,55 @@ fn every_process_counts_its_work_and_says_when_it_is_unwell() {
     let node = local.cluster.process(Role::Node, 0).metrics.unwrap();
     eventually("the node reports its lost lease", || http_get(node, "/health").unwrap().0 == 503);
     assert_eq!(local.json("status")["healthy"], false);
+}
+
+#[test]
+fn an_embedded_node_serves_its_metrics_without_being_kept_alive_by_them() {
+    let local = Local::start();
+    let store = local.embed();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let _endpoint = store.metrics().serve(listener).unwrap();
+    for key in ["a", "b", "c"] {
+        store.put(key, "1").wait().unwrap();
+    }
+    store.get_many(["a", "b", "d"], PATIENCE).wait().unwrap();
+    let lines = ["write_seconds_count 3", "lookup_seconds_count 1", "writes_total 3"];
+    let shows =
+        |page: String| lines.iter().all(|it| page.contains(&format!("hotshard_node_{it}\n")));
+    eventually("the counts are published", || shows(store.metrics().render()));
+    assert!(shows(http_get(address, "/metrics").unwrap().1));
+    assert_eq!(http_get(address, "/health").unwrap().0, 200);
+    drop(store);
+    assert_eq!(http_get(address, "/health").unwrap(), (503, "the node has stopped\n".to_owned()));
+}
+
+#[test]
+fn the_alert_rules_name_only_metrics_that_exist() {
+    let rules = include_str!("../../../../packaging/prometheus/alerts.yml");
+    let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    let names = Vec::from_iter(words.filter(|word| word.starts_with("hotshard_")));
+    assert!(!names.is_empty());
+    // Only a survey gives these, and a pool this empty needs none.
+    let surveyed = ["hotshard_cluster_live_bytes", "hotshard_cluster_room_after_loss_bytes"];
+    let local = Local::start();
+    for name in names.into_iter().filter(|name| !surveyed.contains(name)) {
+        let has = |page: String| page.lines().any(|it| it.split([' ', '{']).next() == Some(name));
+        eventually(name, || {
+            let mut processes = local.cluster.manifest().processes.iter();
+            processes.any(|it| has(http_get(it.metrics.unwrap(), "/metrics").unwrap().1))
+        });
+    }
+}
+
+#[test]
+fn logs_in_a_file_have_no_colour_codes() {
+    let local = Local::start();
+    for process in &local.cluster.manifest().processes {
+        let log = || fs::read_to_string(&process.log).unwrap();
+        eventually("the start is logged", || log().contains("started"));
+        assert!(!log().contains('\x1b'), "{:?}", log());
+    }
 }
 
 #[test]
@@ -79,7 +129,7 @@ fn json_logs_are_one_object_a_line() {
 fn a_node_serves_while_nobody_reads_its_log() {
     let mut local = Local::with(|spec| spec.nodes = 2);
     local.cluster.signal(Role::Node, 1, Signal::TERM).unwrap();
-    local.cluster.wait_exit(Role::Node, 1, crate::support::PATIENCE).unwrap();
+    local.cluster.wait_exit(Role::Node, 1, PATIENCE).unwrap();
 
     let (_unread, mut full) = io::pipe().unwrap();
     let capacity = rustix::pipe::fcntl_getpipe_size(&full).unwrap();

@@ -1,0 +1,40 @@
+# Run with: promtool test rules packaging/prometheus/alerts.test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: a repair that makes progress is no alarm, and one that stops is
+    interval: 1m
+    input_series:
+      - { series: hotshard_cluster_healthy, values: 1x20 }
+      - { series: hotshard_cluster_under_replicated, values: 0x5 900-100x6 300x7 }
+    promql_expr_test:
+      - { eval_time: 7m, expr: ALERTS, exp_samples: [] }
+      - { eval_time: 14m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 18m
+        expr: count by (alertname, alertstate) (ALERTS)
+        exp_samples: [{ labels: '{alertname="HotshardRepairStuck", alertstate="firing"}', value: 1 }]
+
+  - name: coordinators that stop leading
+    interval: 1m
+    input_series:
+      - { series: hotshard_cluster_healthy, values: 1x3 stale }
+    promql_expr_test:
+      - { eval_time: 3m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 6m
+        expr: count by (alertname, alertstate) (ALERTS)
+        exp_samples: [{ labels: '{alertname="HotshardNoLeader", alertstate="firing"}', value: 1 }]
+
+  - name: only the node with slow lookups is named
+    interval: 1m
+    input_series:
+      - { series: hotshard_cluster_healthy, values: 1x10 }
+      - { series: 'hotshard_node_lookup_seconds_bucket{instance="quick", le="0.005"}', values: 0+999x10 }
+      - { series: 'hotshard_node_lookup_seconds_bucket{instance="quick", le="0.01"}', values: 0+1000x10 }
+      - { series: 'hotshard_node_lookup_seconds_bucket{instance="quick", le="+Inf"}', values: 0+1000x10 }
+      - { series: 'hotshard_node_lookup_seconds_bucket{instance="slow", le="0.005"}', values: 0+900x10 }
+      - { series: 'hotshard_node_lookup_seconds_bucket{instance="slow", le="0.01"}', values: 0+1000x10 }
+      - { series: 'hotshard_node_lookup_seconds_bucket{instance="slow", le="+Inf"}', values: 0+1000x10 }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="HotshardLookupsSlow", instance="slow"}', value: 1 }]

@@ -1,0 +1,134 @@
+# Alert rules for one hotshard cluster. Add this file to `rule_files`, and scrape each process's
+# --metrics address, and each embedded node's endpoint, in jobs whose names begin with "hotshard".
+groups:
+  - name: hotshard-data
+    rules:
+      - alert: HotshardDataUnreadable
+        expr: hotshard_cluster_unreadable > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} segments and tables have no copy that can be read."
+          action: If a memory server is only out of reach, bring it back without restarting it.
+
+      - alert: HotshardRepairStuck
+        expr: |
+          hotshard_cluster_under_replicated > 0
+          and hotshard_cluster_under_replicated >= hotshard_cluster_under_replicated offset 5m
+          and hotshard_cluster_under_replicated offset 5m > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} segments and tables are short of a copy, and their number is not falling."
+          action: One more failure would lose data. Stop no memory server, and add one if the pool is short of room.
+
+      - alert: HotshardCannotLoseAServer
+        expr: hotshard_cluster_room_after_loss_bytes < 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Puts would stop if the largest memory server failed.
+          action: Add a memory server, or delete keys.
+
+      - alert: HotshardPoolFilling
+        expr: 2 * hotshard_cluster_live_bytes / hotshard_cluster_pool_bytes > 0.75
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Live records take {{ $value | humanizePercentage }} of the pool, so cleaning costs more."
+          action: Add a memory server, or delete keys.
+
+      - alert: HotshardDamagedRecords
+        expr: increase(hotshard_node_damaged_records_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has found copies of records that fail their checksums."
+          action: The node's log names the memory server. Drain it, and test its RAM.
+
+  - name: hotshard-service
+    rules:
+      - alert: HotshardNoLeader
+        expr: absent(hotshard_cluster_healthy)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No coordinator that is scraped leads.
+          action: Without a majority of coordinators, every request is refused. Restart those that are down.
+
+      - alert: HotshardClusterUnhealthy
+        expr: hotshard_cluster_healthy == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A node or a memory server has a problem.
+          action: "`hotshard status` lists the problems."
+
+      - alert: HotshardProcessDown
+        expr: up{job=~"hotshard.*"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+          action: Restart it, or if it is gone for good, take it out of the targets.
+
+      - alert: HotshardProcessUnhealthy
+        expr: hotshard_healthy == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs but cannot do its job."
+          action: Its /health page gives the reason.
+
+      - alert: HotshardNodesEvicted
+        expr: increase(hotshard_node_rejoins_total[10m]) > 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps being evicted."
+          action: Look for stalls of its host, and for faults in its network.
+
+      - alert: HotshardWritesUnknown
+        expr: rate(hotshard_node_writes_unknown_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Writers on {{ $labels.instance }} are not being told the outcome."
+          action: Look for a node or a memory server that this node reaches only part of the time.
+
+      - alert: HotshardWritesRefused
+        expr: rate(hotshard_node_writes_refused_total[2m]) / rate(hotshard_node_writes_total[2m]) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of its writes."
+          action: Look for a busy node in `hotshard top`, and for a pool that is short of room.
+
+  # These limits suit an auction of 10 ms.
+  - name: hotshard-speed
+    rules:
+      - alert: HotshardLookupsLate
+        expr: |
+          rate(hotshard_node_lookups_unavailable_total[2m]) / (
+              rate(hotshard_node_lookups_local_total[2m])
+            + rate(hotshard_node_lookups_owner_total[2m])
+            + rate(hotshard_node_lookups_direct_total[2m])
+            + rate(hotshard_node_lookups_shared_total[2m])
+          ) > 0.001
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the lookups on {{ $labels.instance }} miss their deadlines."
+          action: Look for a busy node in `hotshard top`.
+
+      - alert: HotshardLookupsSlow
+        expr: histogram_quantile(0.99, rate(hotshard_node_lookup_seconds_bucket[2m])) > 0.005
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The 99th percentile of lookups on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+          action: Look for a busy node in `hotshard top`.
+
+      - alert: HotshardNodeBusy
+        expr: hotshard_cluster_node_busy > 0.6
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node {{ $labels.node }} is near its limit."
+          action: If all nodes are busy, add nodes.
