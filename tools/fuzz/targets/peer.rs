@@ -1,0 +1,3 @@
+#![cfg_attr(fuzzing, no_main)]
+
+hotshard_fuzz::target!(hotshard_fuzz::wire::peer);
