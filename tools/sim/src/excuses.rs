@@ -32,8 +32,6 @@ pub struct Excuses {
     pub double_loss: bool,
     /// After such a double loss, the map had something with no copy left.
     pub data_lost: bool,
-    /// The nodes have too little memory for all the ids that a run may send.
-    pub tight_memory: bool,
 }
 
 impl Excuses {
@@ -94,7 +92,6 @@ impl Excuses {
             }
             Error::Unknown => beyond_promise || short && ever_crashed,
             Error::OutOfMemory => any(|trouble| trouble == Trouble::Short(Space::Full)),
-            Error::TooManyIds => self.tight_memory,
             _ => false,
         }
     }

@@ -19,6 +19,8 @@ use crate::world::{Event, World};
 
 /// The longest deadline.
 pub const PATIENT: Nanos = REQUEST_LIMIT.as_nanos() as Nanos;
+/// With this much memory, a node has room for all the ids that a run can send.
+const ROOM_FOR_IDS: u64 = 1 << 20;
 /// How late a running node may end a job.
 const GRACE: Nanos = 25 * MILLI;
 
@@ -157,8 +159,9 @@ impl World {
         self.tally.add(name, 1);
         self.ledger.errors += 1;
         self.judge_losses();
-        let excused =
-            for_lack_of_time && (open.excused || self.phase(open.node) != Some(Phase::Serving));
+        let hurried = open.excused || self.phase(open.node) != Some(Phase::Serving);
+        let excused = for_lack_of_time && hurried
+            || error == Error::TooManyIds && self.setup.node_memory < ROOM_FOR_IDS;
         if !excused && !self.faults.excuses.explain(error, open.call, self.now()) {
             let (node, call) = (open.node, open.call as f64 / 1e9);
             let detail =

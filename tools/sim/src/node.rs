@@ -105,10 +105,9 @@ impl World {
             coordinators: (0..COORDINATORS).map(|c| Host::Coordinator(c).to_string()).collect(),
             memory_budget: if is_guest && !no_shards { 0 } else { self.setup.node_memory },
             no_shards,
-            remember_ids_for: std::time::Duration::from_nanos(self.setup.id_memory),
+            remember_ids_for: Duration::from_nanos(self.setup.id_memory),
             tuning: self.setup.tuning,
         };
-        self.faults.excuses.tight_memory = self.setup.node_memory < 1 << 20;
         let copies = Arc::new(Copies::new(config.memory_budget));
         self.nodes[n] = Some(NodeProcess {
             node: Node::new(config, copies.clone(), self.dice.any()),

@@ -9,8 +9,8 @@ use hotshard_history::Action;
 
 use super::recorder::Request;
 
-/// For how long after its first use an id may be repeated.
-const OLDEST: u64 = 0;
+/// A third of the time for which the store remembers an id, since a paused node may hold a repeat.
+const OLDEST: u64 = 20_000_000_000;
 const MOST_WAITING: usize = 10_000;
 
 #[derive(Default)]
