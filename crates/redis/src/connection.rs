@@ -179,6 +179,11 @@ impl Connection {
             || (self.writable && self.has_unsent())
     }
 
+    /// About how many bytes its next turn would move.
+    pub fn bulk(&self) -> usize {
+        self.schedule.value_bytes().max(self.replies.output.whole()).min(TURN_BYTES)
+    }
+
     /// Whether it has ended in good order.
     pub fn is_over(&self, now: Instant) -> bool {
         self.finished_at.is_some_and(|at| self.exhausted || now - at >= LINGER)

@@ -3,7 +3,7 @@
 //! A turn reads once from each connection that has something to say, hands all their jobs to the
 //! node in one flush, and writes once to each connection that has replies.
 
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -30,6 +30,10 @@ const PAUSE: Duration = SWEEP.saturating_mul(2);
 const SWEEPS_TO_SHRINK: u64 = 20;
 /// The most clients accepted in a turn, so that a flood of them does not hold up the others.
 const TURN_ACCEPTS: usize = 16;
+/// Connections that would move at least this many bytes take turns, and a turn takes on only so many
+/// bytes of theirs. However many they are, the others then wait no longer than for a few.
+const BULKY: usize = 32 << 10;
+const TURN_BULK: usize = 2 << 20;
 
 /// What the thread shares with its handle.
 #[derive(Default)]
@@ -51,6 +55,8 @@ pub struct EventLoop<B> {
     last_id: u32,
     /// The connections that the turn serves.
     listed: Vec<u32>,
+    /// Those that wait for a later turn, with their bulk. They count as listed.
+    bulky: VecDeque<(u32, usize)>,
     completions: Vec<(u64, Done)>,
     sweeps: u64,
 }
@@ -67,6 +73,7 @@ impl<B: Backend> EventLoop<B> {
             connections: HashMap::default(),
             last_id: 0,
             listed: Vec::new(),
+            bulky: VecDeque::new(),
             completions: Vec::new(),
             sweeps: 0,
         }
@@ -78,7 +85,8 @@ impl<B: Backend> EventLoop<B> {
         let (mut now, mut give_up) = (Instant::now(), None);
         let mut next_sweep = now;
         while give_up.is_none_or(|at| now < at && !self.connections.is_empty()) {
-            let idle = self.listed.is_empty() && !self.accepting && self.shared.backend.arm();
+            let busy = !self.listed.is_empty() || !self.bulky.is_empty() || self.accepting;
+            let idle = !busy && self.shared.backend.arm();
             let wait = if idle { next_sweep - now } else { Duration::ZERO };
             match self.poll.poll(&mut events, Some(wait)) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
@@ -133,6 +141,7 @@ impl<B: Backend> EventLoop<B> {
     /// All deadlines of a turn count from `now`, so a pause in the middle of it extends none.
     fn turn(&mut self, now: Instant) {
         self.take_completions(now);
+        self.ration_bulk();
         for id in &self.listed {
             if let Some(connection) = self.connections.get_mut(id) {
                 connection.receive(&mut self.shared, now);
@@ -154,6 +163,19 @@ impl<B: Backend> EventLoop<B> {
         });
         self.wake_waiters(false);
         self.shared.stats.clients = self.connections.len() as u64;
+    }
+
+    fn ration_bulk(&mut self) {
+        self.listed.retain(|id| {
+            let bulk = self.connections.get(id).map_or(0, Connection::bulk);
+            self.bulky.extend((bulk >= BULKY).then_some((*id, bulk)));
+            bulk < BULKY
+        });
+        let mut taken = 0;
+        while let Some((id, bulk)) = self.bulky.pop_front_if(|_| taken < TURN_BULK) {
+            self.listed.push(id);
+            taken += bulk;
+        }
     }
 
     /// Has the next turn serve the connections that the budget now has room for, or `all` that wait.

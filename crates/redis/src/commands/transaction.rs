@@ -106,7 +106,8 @@ pub fn exec(context: &mut Context<'_>, _: Words<'_>) -> Handled {
     if let Some(key) = &key {
         context.add_write(key, Write::Atomic(steps));
     }
-    context.expect(Shape::Transaction(replies), key.is_some().into());
+    let bytes = replies.iter().map(Reply::bytes).sum();
+    context.expect(Shape::Transaction(replies, bytes), key.is_some().into());
     Ok(())
 }
 

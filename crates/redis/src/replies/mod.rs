@@ -27,6 +27,7 @@ pub struct Reply {
 }
 
 impl Reply {
+    #[inline]
     pub fn bytes(&self) -> usize {
         size_of::<Self>() + self.shape.bytes()
     }
@@ -87,7 +88,7 @@ impl Replies {
     /// Takes the result of the next job of any other kind.
     pub fn take(&mut self, done: &Done, wall: impl Fn() -> UnixMillis) {
         match done {
-            Done::Write(Ok(outcome)) if matches!(self.waiting[0].shape, Shape::Transaction(_)) => {
+            Done::Write(Ok(outcome)) if matches!(self.waiting[0].shape, Shape::Transaction(..)) => {
                 self.open_transaction();
                 outcome.steps().for_each(|step| match self.waiting[0].shape {
                     Shape::Read(_) => self.take_found(found_by(&step), &wall),
@@ -135,7 +136,7 @@ impl Replies {
 
     /// Starts the list that answers `EXEC`, and puts the replies of its commands in its place.
     fn open_transaction(&mut self) {
-        let Reply { shape: Shape::Transaction(replies), protocol, .. } = self.pop() else {
+        let Reply { shape: Shape::Transaction(replies, _), protocol, .. } = self.pop() else {
             unreachable!("the oldest reply is a transaction's");
         };
         Encoder { bytes: self.output.end(), protocol }.array(replies.len());

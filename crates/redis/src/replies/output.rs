@@ -13,6 +13,8 @@ pub struct Output {
     full: VecDeque<Vec<u8>>,
     full_bytes: usize,
     last: Vec<u8>,
+    /// A chunk that has been sent, to fill again.
+    spare: Vec<u8>,
     /// How much of the first chunk has been sent.
     sent: usize,
     /// How many of the unsent bytes belong to whole replies.
@@ -38,7 +40,7 @@ impl Output {
     pub fn end(&mut self) -> &mut Vec<u8> {
         if self.last.len() >= CHUNK {
             self.full_bytes += self.last.len();
-            self.full.push_back(std::mem::take(&mut self.last));
+            self.full.push_back(std::mem::replace(&mut self.last, std::mem::take(&mut self.spare)));
         }
         &mut self.last
     }
@@ -67,9 +69,13 @@ impl Output {
     pub fn mark_sent(&mut self, count: usize) {
         self.sent += count;
         self.whole -= count;
-        if let Some(chunk) = self.full.pop_front_if(|chunk| chunk.len() == self.sent) {
+        if let Some(mut chunk) = self.full.pop_front_if(|chunk| chunk.len() == self.sent) {
             self.full_bytes -= chunk.len();
             self.sent = 0;
+            if chunk.capacity() <= 2 * CHUNK {
+                chunk.clear();
+                self.spare = chunk;
+            }
         } else if self.full.is_empty() && 2 * self.sent >= self.last.len() {
             // Moving the rest only once it is the smaller part keeps the cost linear.
             self.last.drain(..std::mem::take(&mut self.sent));
@@ -82,6 +88,7 @@ impl Output {
     /// Gives back memory that long replies took.
     pub fn shrink(&mut self) {
         self.last.shrink_to(RESTING.max(2 * self.last.len()));
+        self.spare = Vec::new();
     }
 }
 

@@ -28,8 +28,9 @@ pub enum Shape {
     Number,
     /// Whether the spend applied, and what is left.
     Spent,
-    /// The replies to the commands of a transaction, whose results are the steps of one write.
-    Transaction(Vec<Reply>),
+    /// The replies to the commands of a transaction, whose results are the steps of one write, and
+    /// the bytes that they hold.
+    Transaction(Vec<Reply>, usize),
     /// The keys of a page that match the pattern and hold one of these kinds.
     Keys(Option<Vec<u8>>, &'static [Kind]),
     Size,
@@ -69,6 +70,7 @@ pub enum HashView {
 
 impl Shape {
     /// The bytes that it holds.
+    #[inline]
     pub fn bytes(&self) -> usize {
         match self {
             Self::Ready(bytes) | Self::Keys(Some(bytes), _) => bytes.len(),
@@ -79,7 +81,7 @@ impl Shape {
                 HashView::Fields(names, _) => names.fields().as_bytes().len(),
                 _ => 0,
             },
-            Self::Transaction(replies) => replies.iter().map(Reply::bytes).sum(),
+            Self::Transaction(_, bytes) => *bytes,
             _ => 0,
         }
     }

@@ -38,7 +38,16 @@ impl Encoder<'_> {
         let value = value.as_ref();
         // Room for the lengths and line ends too, or the last of them could move a long value.
         self.bytes.reserve(value.len() + 16);
-        self.header(b'$', value.len());
+        // Short values come many to a reply, and a copy of a fixed length needs no call.
+        let digit = |digit: usize| b'0' + digit as u8;
+        match value.len() {
+            ones @ ..10 => self.bytes.extend_from_slice(&[b'$', digit(ones), b'\r', b'\n']),
+            short @ ..100 => {
+                let line = [b'$', digit(short / 10), digit(short % 10), b'\r', b'\n'];
+                self.bytes.extend_from_slice(&line);
+            }
+            long => self.header(b'$', long),
+        }
         self.bytes.extend_from_slice(value);
         self.end_line();
     }

@@ -4,6 +4,7 @@
 //! and for room in the window and in the budget. Keys are compared by hash: a collision only makes a
 //! job wait. Reads of one key do not wait for each other, and `reads` puts them in order afterwards.
 
+mod latest;
 mod merge;
 mod reads;
 mod start;
@@ -134,6 +135,11 @@ impl Schedule {
     /// The bytes of the results that it holds, and that its running jobs may bring.
     pub fn held(&self) -> usize {
         self.reads.bytes() + self.returned_bytes
+    }
+
+    /// The typical length of the values that it has looked up of late.
+    pub fn value_bytes(&self) -> usize {
+        self.value_bytes
     }
 
     /// Adds the lookup of a key of valid length, in one batch with those just before it.

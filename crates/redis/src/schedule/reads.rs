@@ -11,13 +11,13 @@
 //! keys has ended, and before any later write to them, so its answers are in order.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::time::Instant;
 
 use foldhash::HashMap;
 use hotshard_client::{Content, Error, Lookups};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::latest::{Latest, Number};
 use super::{Place, Spares};
 
 /// The most bytes of values in a round. It is several of the largest, so that they overlap.
@@ -34,9 +34,6 @@ pub struct Due {
     pub firm: bool,
 }
 
-/// Reads are numbered from the start of their connection, and so are rounds.
-type Number = usize;
-
 #[derive(Default)]
 pub struct Reads {
     reads: VecDeque<Read>,
@@ -48,8 +45,7 @@ pub struct Reads {
     batches: VecDeque<Batch>,
     /// How many of `batches` are settled.
     settled_batches: usize,
-    /// For each key, the latest read that is not settled, unless a write has followed it.
-    latest: HashMap<u64, Number>,
+    latest: Latest,
     rounds: VecDeque<Round>,
     first_round: Number,
     running: Option<Running>,
@@ -59,9 +55,10 @@ pub struct Reads {
 }
 
 struct Read {
-    hash: u64,
     place: Place,
     repeats: bool,
+    /// Whether a write to its key follows it, so that no later read overlaps it.
+    precedes_write: bool,
     /// How far on the read that repeats this one is, or zero.
     next: u32,
     /// The digest of the last answer that its key was given, if it repeats a read.
@@ -124,14 +121,21 @@ impl Reads {
         let (first, mut any) = (self.end(), false);
         for hash in hashes {
             let number = self.end();
-            let earlier = self.latest.insert(hash, number);
+            let earlier = self.open_read(hash);
+            self.latest.push(hash, self.settled);
             if let Some(earlier) = earlier {
                 self.reads[earlier - self.first].next = (number - earlier) as u32;
             }
-            let (repeats, source) = (earlier.is_some(), Source::Batch);
-            any |= repeats;
-            let read = Read { hash, place, repeats, next: 0, earlier: None, put_off: 0, source };
-            self.reads.push_back(read);
+            any |= earlier.is_some();
+            self.reads.push_back(Read {
+                place,
+                repeats: earlier.is_some(),
+                precedes_write: false,
+                next: 0,
+                earlier: None,
+                put_off: 0,
+                source: Source::Batch,
+            });
         }
         let (end, lookups) = (self.end(), None);
         self.batches.push_back(Batch { place, first, end, due, repeats: any, lookups, bytes: 0 });
@@ -140,7 +144,9 @@ impl Reads {
     /// The batch that a new write to this key must wait for. Once that one is final, so is every
     /// earlier read of the key.
     pub fn before_write(&mut self, hash: u64) -> Option<Place> {
-        self.latest.remove(&hash).map(|number| self.reads[number - self.first].place)
+        let at = self.open_read(hash)? - self.first;
+        self.reads[at].precedes_write = true;
+        Some(self.reads[at].place)
     }
 
     /// Sets aside the allowance of a batch that starts. Returns false if nobody wants its answers.
@@ -176,7 +182,7 @@ impl Reads {
         let (place, end) = batch.lookups.as_ref().map(|_| (batch.place, batch.end))?;
         while self.settled < end {
             let at = self.settled - self.first;
-            let Read { hash, next, earlier, put_off, source, .. } = self.reads[at];
+            let Read { next, earlier, put_off, source, .. } = self.reads[at];
             let mut shown = None;
             if next > 0 || earlier.is_some() {
                 shown = digest(self.found(self.settled_batches, self.settled));
@@ -194,10 +200,6 @@ impl Reads {
             }
             if next > 0 {
                 self.reads[at + next as usize].earlier = shown.or(earlier);
-            } else if let Entry::Occupied(latest) = self.latest.entry(hash)
-                && *latest.get() == self.settled
-            {
-                latest.remove();
             }
             self.settled += 1;
         }
@@ -322,6 +324,13 @@ impl Reads {
         self.first + self.reads.len()
     }
 
+    /// The latest read of a key, if it is not settled and no write has followed it.
+    #[inline]
+    fn open_read(&self, hash: u64) -> Option<Number> {
+        let latest = self.latest.find(hash, self.settled);
+        latest.filter(|number| !self.reads[number - self.first].precedes_write)
+    }
+
     fn batch_at(&self, place: Place) -> usize {
         self.batches.partition_point(|batch| batch.place < place)
     }
@@ -362,6 +371,6 @@ fn length(found: Found<'_>) -> usize {
 /// Stands for all that a reply can show of a key. An error shows nothing.
 fn digest(found: Found<'_>) -> Option<u64> {
     Some(found.ok()?.map_or(0, |Content { kind, value, expires }| {
-        xxh3_64_with_seed(value, expires.unwrap_or_default().0 << 1 | kind as u64)
+        xxh3_64(value) ^ (expires.unwrap_or_default().0 << 1 | kind as u64)
     }))
 }
