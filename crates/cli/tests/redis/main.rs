@@ -4,6 +4,7 @@
 //! runs these tests with `--include-ignored`.
 
 mod access;
+mod budgets;
 mod clients;
 mod differential;
 mod guards;
