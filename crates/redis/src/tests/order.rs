@@ -21,6 +21,8 @@ fn random_command(rng: &mut Rng, keys: u8, kinds: &[u8]) -> String {
         9 => format!("HS.MGET 1000000 {a} {b}"),
         10 => "DBSIZE".into(),
         11 => format!("HS.INCRBY {a} {number} {}", rng.u8(..)),
+        // A few dozen lookups of this value are past a batch's allowance.
+        12 => format!("SET {a} {}", small.to_string().repeat(5000)),
         _ => format!("ECHO {small}"),
     }
 }
@@ -32,7 +34,7 @@ fn a_pipeline_answers_as_its_commands_would_one_by_one() {
     for seed in 0..300 {
         // Few keys and few kinds of command make the long runs that merge.
         let mut rng = Rng::with_seed(seed);
-        let kinds: Vec<u8> = (0..rng.usize(1..8)).map(|_| rng.u8(..13)).collect();
+        let kinds: Vec<u8> = (0..rng.usize(1..8)).map(|_| rng.u8(..14)).collect();
         let keys = rng.u8(1..6);
         let commands: Vec<_> = (0..100).map(|_| random_command(&mut rng, keys, &kinds)).collect();
         pipe.send(commands.join("\n") + "\n");
