@@ -35,7 +35,7 @@ fn totals_are_exact(program: &str, name: &str) {
     // The short pause ends before the node is evicted, and the long one after the clients' timeouts.
     for pause in [None, Some(200), None, Some(6000), None] {
         spending_goes_on(&rig);
-        rig.cluster.signal(Role::Node, 0, Signal::STOP).unwrap();
+        rig.pause(Role::Node, 0);
         // Writes that the node has passed on take effect now, and their replies are stuck in it.
         std::thread::sleep(Duration::from_millis(pause.unwrap_or(20)));
         if pause.is_some() {

@@ -2,9 +2,10 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
-use hotshard_cluster::{Role, Signal};
+use hotshard_cluster::{COORDINATORS, Role};
 use redis::{Commands, Value};
 
 use crate::rig::{Rig, run, script};
@@ -56,14 +57,19 @@ fn redis_rs() -> redis::RedisResult<()> {
     Ok(())
 }
 
+/// The coordinators stop too, so that they cannot give its shards to the first.
+fn stall_second_node(rig: &Rig) {
+    (0..COORDINATORS).for_each(|index| rig.pause(Role::Coordinator, index));
+    rig.pause(Role::Node, 1);
+}
+
 #[test]
 fn redis_rs_gets_the_keys_that_are_not_late() -> redis::RedisResult<()> {
     let rig = Rig::new();
     let (mut client, keys) = (rig.redis(0), (0..100).collect::<Vec<_>>());
     let () = client.mset(&keys.iter().map(|n| (n, n)).collect::<Vec<_>>())?;
-    rig.cluster.signal(Role::Node, 1, Signal::STOP).unwrap();
+    stall_second_node(&rig);
     let answers: Vec<Value> = redis::cmd("HS.MGET").arg(100_000).arg(&keys).query(&mut client)?;
-    rig.cluster.signal(Role::Node, 1, Signal::CONT).unwrap();
     let late = Value::Array(vec![Value::SimpleString("TRYAGAIN".into())]);
     let own = |n: usize| Value::BulkString(n.to_string().into());
     assert!(answers.iter().enumerate().all(|(n, answer)| *answer == late || *answer == own(n)));
@@ -75,9 +81,13 @@ fn redis_rs_gets_the_keys_that_are_not_late() -> redis::RedisResult<()> {
 #[ignore = "needs python3 with valkey-glide-sync"]
 fn valkey_glide() {
     let rig = Rig::new();
-    let other = rig.cluster.process(Role::Node, 1).pid.to_string();
-    let arguments = [script("with_glide.py"), rig.port(0), other];
-    assert_eq!(run(Command::new("python3").args(arguments)), "passed");
+    let mut python = Command::new("python3");
+    python.args([script("with_glide.py"), rig.port(0)]);
+    let mut python = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(python.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line == "ready"));
+    stall_second_node(&rig);
+    assert!(python.wait().unwrap().success() && lines.any(|line| line == "passed"));
 }
 
 #[test]

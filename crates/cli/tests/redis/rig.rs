@@ -1,11 +1,12 @@
 //! A small cluster, and ways to talk to it.
 
+use std::fs::{self, DirEntry};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use hotshard_cluster::{Cluster, Role, Spec};
+use hotshard_cluster::{Cluster, Role, Signal, Spec};
 use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_hotshard");
@@ -43,6 +44,17 @@ impl Rig {
             assert!(start.elapsed() < PATIENCE, "waited in vain: {:?}", self.cluster.status());
             std::thread::sleep(Duration::from_millis(10));
         }
+    }
+
+    /// Returns once every thread of the process stands still, which a signal alone does not ensure.
+    pub fn pause(&self, role: Role, index: usize) {
+        self.cluster.signal(role, index, Signal::STOP).unwrap();
+        let threads = format!("/proc/{}/task", self.cluster.process(role, index).pid);
+        let status = |thread: DirEntry| fs::read_to_string(thread.path().join("status"));
+        self.until(|| {
+            let mut all = fs::read_dir(&threads).unwrap().flatten().flat_map(status);
+            all.all(|status| status.contains("T (stopped)"))
+        });
     }
 
     pub fn address(&self, node: usize) -> SocketAddr {

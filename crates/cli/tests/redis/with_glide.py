@@ -1,7 +1,5 @@
-"""Uses a node through valkey-glide. The arguments are its port and the other node's pid."""
+"""Uses a node, whose port is the argument, through valkey-glide."""
 
-import os
-import signal
 import sys
 from typing import Any
 
@@ -15,7 +13,7 @@ from glide_sync import (
 
 
 def main() -> None:
-    port, other = map(int, sys.argv[1:])
+    port = int(sys.argv[1])
     keys = [str(number) for number in range(100)]
     address = [NodeAddress("127.0.0.1", port)]
     clients: list[Any] = [
@@ -28,11 +26,10 @@ def main() -> None:
         profile = {b"visits": str(visits).encode()}
         assert client.exec(visit, raise_on_error=True) == [visits, profile]
 
-    os.kill(other, signal.SIGSTOP)
-    try:
-        replies = [one.custom_command(["HS.MGET", "50000", *keys]) for one in clients]
-    finally:
-        os.kill(other, signal.SIGCONT)
+    # The test stalls the other node, and then ends this program's input.
+    print("ready", flush=True)
+    sys.stdin.read()
+    replies = [one.custom_command(["HS.MGET", "50000", *keys]) for one in clients]
     late = [b"TRYAGAIN"]
     for answers in replies:
         assert late in answers, answers
