@@ -57,6 +57,8 @@ counters! {
     stored_bytes,
     /// Expired keys that were deleted
     expirations,
+    /// Lost records that were deleted after an operator had accepted the loss
+    forfeits,
     /// Writes that were not applied because their key had seen their id
     ids_repeated,
     /// Writes that were refused because no more ids could be remembered

@@ -31,6 +31,17 @@ pub enum Space {
     Tight,
     /// Only the reserve is left, and cleaning would not help. Writes that store a value fail.
     Full,
+    /// There is room, but the cleaner could not keep it if the live data grew. Writes that add a key
+    /// or lengthen a value fail, so that all others can go on.
+    Crowded,
+}
+
+impl Space {
+    /// Whether there is more than the reserve.
+    #[inline]
+    pub fn has_room(self) -> bool {
+        matches!(self, Self::Ample | Self::Crowded)
+    }
 }
 
 /// The map's single values.

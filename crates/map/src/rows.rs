@@ -199,6 +199,8 @@ pub enum SegmentState {
     /// Sealed, but not to be cleaned yet: it may say what a stale table has missed of this node's
     /// changes.
     Kept(Incarnation),
+    /// A victim whose loss an operator has accepted. A record in it that cannot be read is deleted.
+    Forfeit,
 }
 
 impl SegmentState {
@@ -206,8 +208,14 @@ impl SegmentState {
     pub fn writer(self) -> Option<Incarnation> {
         match self {
             Self::Open(writer) | Self::Pinned(writer) | Self::Kept(writer) => Some(writer),
-            Self::Sealed | Self::Victim => None,
+            Self::Sealed | Self::Victim | Self::Forfeit => None,
         }
+    }
+
+    /// Whether the present cleaning round empties it.
+    #[inline]
+    pub fn is_victim(self) -> bool {
+        matches!(self, Self::Victim | Self::Forfeit)
     }
 }
 

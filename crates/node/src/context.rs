@@ -32,6 +32,8 @@ pub struct Context {
     pub checksums: Checksums,
     pub pool: Pool,
     pub peers: Peers,
+    /// By how many bytes the live data has grown here since the leader was last told.
+    pub grown: i64,
     pub proposals: Vec<Proposal>,
     pub surveys: Vec<Survey>,
     pub counters: Counters,
@@ -55,6 +57,7 @@ impl Context {
             checksums: Checksums::new(0),
             pool: Pool::default(),
             peers: Peers::default(),
+            grown: 0,
             proposals: Vec::new(),
             surveys: Vec::new(),
             counters: Counters::default(),

@@ -78,7 +78,7 @@ impl Excuses {
                 .clone()
                 .filter(move |each| matches!(each.0, Trouble::Crash(host) if role.contains(host)))
         };
-        let short = any(|trouble| matches!(trouble, Trouble::Short(_)));
+        let short = any(|trouble| matches!(trouble, Trouble::Short(space) if !space.has_room()));
         let ever_crashed = self.troubles.iter().any(|each| matches!(each.0, Trouble::Crash(_)));
         // The promises cover one crash of each role, even all at once, given room for two copies.
         let roles = [Hosts::NODES, Hosts::SERVERS, Hosts::COORDINATORS];
@@ -91,7 +91,9 @@ impl Excuses {
                 beyond_promise || short || crashed || any(|trouble| trouble == Trouble::Overload)
             }
             Error::Unknown => beyond_promise || short && ever_crashed,
-            Error::OutOfMemory => any(|trouble| trouble == Trouble::Short(Space::Full)),
+            Error::OutOfMemory => {
+                any(|trouble| matches!(trouble, Trouble::Short(Space::Full | Space::Crowded)))
+            }
             _ => false,
         }
     }

@@ -54,9 +54,10 @@ impl World {
                 Change::Server(id, Some(_)) => {
                     paths.extend(server_paths(*id, &self.map_before, map))
                 }
-                Change::Globals(globals) => {
-                    paths.push(("full pools", globals.space == Space::Full))
-                }
+                Change::Globals(globals) => paths.extend([
+                    ("full pools", globals.space == Space::Full),
+                    ("crowded pools", globals.space == Space::Crowded),
+                ]),
                 _ => {}
             }
         }
@@ -70,7 +71,7 @@ fn is_lost(row: &Shard) -> bool {
 }
 
 fn is_short(map: &Map) -> bool {
-    map.globals.space != Space::Ample
+    !map.globals.space.has_room()
 }
 
 fn shard_paths(old: &Shard, row: &Shard, map: &Map) -> [Path; 5] {

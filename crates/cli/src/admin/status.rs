@@ -85,6 +85,7 @@ pub fn summary(status: &Status) -> [String; 3] {
     let Status { under_replicated, unreadable, segments_repaired, segments_cleaned, .. } = status;
     let space = match status.space {
         Space::Ample => "",
+        Space::Crowded => ", CROWDED",
         Space::Tight => ", TIGHT",
         Space::Full => ", FULL",
     };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{SegmentState, Space};
+use hotshard_map::Space;
 use hotshard_wire::region::FIRST_EXTENT;
 
 use super::{is_keeping, owed};
@@ -154,10 +154,9 @@ fn gaps(view: View, damaged: &BTreeMap<SegmentId, MapVersion>) -> Gaps {
     let map = view.map;
     let tables = map.shards.iter().flat_map(|row| row.draft.iter().chain([&row.tables]));
     let tables = tables.flat_map(|each| each.all_copies().map(|copy| (copy, each.bytes())));
-    let segments = map.all_segments().filter(|(id, row)| {
-        !matches!(row.state, SegmentState::Sealed | SegmentState::Victim)
-            || damaged.contains_key(id)
-    });
+    let segments = map
+        .all_segments()
+        .filter(|(id, row)| row.state.writer().is_some() || damaged.contains_key(id));
     let segments = segments.flat_map(|(_, row)| &row.copies);
     let mut fixed: BTreeMap<ServerId, BTreeMap<u64, u64>> =
         map.servers.iter().map(|(id, row)| (*id, [(row.region_bytes, 0)].into())).collect();

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, ServerId};
-use hotshard_map::{Space, Tables};
+use hotshard_map::Tables;
 
 use super::{ServerWatch, View};
 use crate::clock::Awake;
@@ -68,7 +68,7 @@ impl ServerWatch {
     /// Whether nothing is going on that is more urgent than evening out the servers.
     pub fn is_calm(&self, view: View) -> bool {
         let (map, state) = (view.map, &view.state);
-        map.globals.space == Space::Ample
+        map.globals.space.has_room()
             && (map.servers.iter())
                 .all(|(id, row)| usable(row) && self.unchanged_for(*id, view) >= SETTLED)
             && state.holdings().all(|(steward, _)| state.may_propose(steward))

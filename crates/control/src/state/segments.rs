@@ -44,8 +44,7 @@ impl State {
     pub(super) fn guard_reserve(&mut self) {
         let supply = self.supply();
         self.map.globals.headroom = supply.headroom().try_into().unwrap_or(u32::MAX);
-        if self.formed() && self.map.globals.space == Space::Ample && supply.free <= supply.reserve
-        {
+        if self.formed() && self.map.globals.space.has_room() && supply.free <= supply.reserve {
             self.map.globals.space = Space::Tight;
         }
     }

@@ -268,7 +268,7 @@ fn check_rows(old: &Map, state: &State) {
         assert!(match row.state {
             SegmentState::Open(by) => map.members.contains_key(&by) || !map.recoveries[&by].done,
             SegmentState::Pinned(evicted) => map.recoveries[&evicted].room.contains(&id),
-            SegmentState::Victim =>
+            SegmentState::Victim | SegmentState::Forfeit =>
                 state.round.as_ref().is_some_and(|round| round.victims.contains(&id)),
             SegmentState::Sealed => true,
             SegmentState::Kept(_) =>

@@ -43,7 +43,7 @@ impl Steward {
             return logged.readers.push(asker);
         }
         let request = asker.request;
-        let reshaping = held.frozen.is_some() || held.advised.is_some();
+        let reshaping = held.frozen.is_some() || held.advised.is_some() || held.forfeit;
         // A lookup that gets a copy will not come again, so it is no reason to move the shard.
         let mut is_load = true;
         if let Some(cached) = held.cache.get_mut(of.tag()) {

@@ -13,7 +13,7 @@ use hotshard_map::{Proposal, SegmentState, Survey};
 use rustc_hash::FxHashSet;
 
 use super::damage::Damage;
-use super::effort::{Effort, Pages};
+use super::effort::{Aim, Effort, Pages};
 use super::held::Held;
 use super::segments::is_whole;
 use super::walk::{Next, Walk, has_come};
@@ -198,6 +198,9 @@ impl Steward {
             match *stage {
                 Stage::Flushing(needed) if needed <= in_tables => {
                     *stage = Stage::Clean;
+                    if cleaner.effort.aim == Aim::Forfeit {
+                        held.histories.forget_losses();
+                    }
                     cleaner.unreported.insert(held.id);
                 }
                 Stage::Clean if repeat => _ = cleaner.unreported.insert(held.id),
@@ -221,7 +224,8 @@ impl Steward {
 
 /// The room that a record needs wherever it is moved. If only three fit in a segment, each takes a
 /// third of it, and moving them frees nothing however much of it they leave unused.
-fn footprint(size: u32, segment_bytes: u32) -> u32 {
+#[inline]
+pub fn footprint(size: u32, segment_bytes: u32) -> u32 {
     if size < segment_bytes / 64 {
         size + UPDATE_BYTES
     } else {
@@ -237,9 +241,13 @@ impl Cleaner {
         }
         let ids = || (0..ctx.map.segments.len() as u32).map(SegmentId);
         self.victims = ids().map(|id| is_victim(ctx, id)).collect();
-        let mut victims = ctx.map.all_segments().filter(|(id, _)| self.victims[id.index()]);
-        let repairs = victims.any(|(_, row)| !is_whole(ctx, &row.copies));
-        self.effort.begin(self.expected(), repairs);
+        let victims = ctx.map.all_segments().filter(|(id, _)| self.victims[id.index()]);
+        let aims = victims.map(|(_, row)| match row.state {
+            SegmentState::Forfeit => Aim::Forfeit,
+            _ if is_whole(ctx, &row.copies) => Aim::Space,
+            _ => Aim::Repair,
+        });
+        self.effort.begin(self.expected(), aims.max().unwrap_or_default());
         (self.live, self.walked) = (vec![0; self.victims.len()], 0);
         (self.surveyed, self.records) = (self.live.clone(), 0);
         self.found.clear();
@@ -267,7 +275,9 @@ impl Cleaner {
         held.index.used_slots(page).for_each(|slot| {
             let segment = slot.segment().index();
             if self.victims.get(segment) == Some(&true) {
-                self.found.push_back((Fingerprint::new(held.id, slot.tag()), slot.size()));
+                // A lost record is not read, so its size is no measure of the work.
+                let bytes = if self.effort.aim == Aim::Forfeit { 0 } else { slot.size() };
+                self.found.push_back((Fingerprint::new(held.id, slot.tag()), bytes));
             } else if let Some(live) = self.live.get_mut(segment) {
                 *live = live.saturating_add(footprint(slot.size(), segment_bytes));
                 self.records += 1;
@@ -308,5 +318,5 @@ impl Cleaner {
 }
 
 fn is_victim(ctx: &Context, segment: SegmentId) -> bool {
-    ctx.map.segment(segment).is_some_and(|row| row.state == SegmentState::Victim)
+    ctx.map.segment(segment).is_some_and(|row| row.state.is_victim())
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_map::{Pacer, Space};
+use hotshard_map::Pacer;
 
 use super::index::PAGE_BYTES;
 use super::load::bulk_rate;
@@ -29,6 +29,16 @@ const WINDOW: u64 = 1_000_000_000;
 const LONGEST_LAP: Duration = Duration::from_millis(100);
 /// A node that is otherwise idle waits this long, so that its frames are worth sending.
 const GATHER: Duration = Duration::from_micros(500);
+
+/// The most urgent thing that a round is for.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Aim {
+    #[default]
+    Space,
+    Repair,
+    /// Lost keys cannot be restored until their slots are deleted.
+    Forfeit,
+}
 
 /// Pages of the index that are in memory, and that must be fetched.
 #[derive(Clone, Copy, Default)]
@@ -64,7 +74,7 @@ pub struct Effort {
     moving: u64,
     /// The work that all its records will be, by the last survey.
     expected: u64,
-    repairs: bool,
+    pub aim: Aim,
 }
 
 impl Effort {
@@ -84,8 +94,8 @@ impl Effort {
     }
 
     /// Begins a round that is expected to move this many records and bytes here.
-    pub fn begin(&mut self, (records, bytes): (u64, u64), repairs: bool) {
-        (self.expected, self.repairs) = (records * RECORD + bytes * BYTE, repairs);
+    pub fn begin(&mut self, (records, bytes): (u64, u64), aim: Aim) {
+        (self.expected, self.aim) = (records * RECORD + bytes * BYTE, aim);
         (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
     }
 
@@ -98,10 +108,10 @@ impl Effort {
         let left = pages.work(ctx) + self.expected.checked_sub(self.moving).unwrap_or(by_pages);
         let all = (left + self.walking + self.moving).max(1) as f64;
         let needed = self.pacer.speed(left as f64 / all) * all / 1e9;
-        let least = match ctx.map.globals.space {
-            Space::Ample if self.repairs => REPAIRING,
-            Space::Ample => 1.0,
-            Space::Tight | Space::Full => SHORTAGE,
+        let least = match (self.aim, ctx.map.globals.space.has_room()) {
+            (Aim::Space, true) => 1.0,
+            (Aim::Repair, true) => REPAIRING,
+            (Aim::Forfeit, _) | (_, false) => SHORTAGE,
         };
         self.speed = (needed.clamp(least, MOST) * 1e9) as u64;
         self.room = WINDOW.saturating_sub(under_way * (self.moving / self.records.max(1)));

@@ -42,6 +42,8 @@ pub struct Held {
     pub released: bool,
     /// Logged writes that direct readers may see before this node does.
     pub exposed: u32,
+    /// Its tables are lost, and an operator has accepted that. What is not in memory is taken for empty.
+    pub forfeit: bool,
     /// A bucket is full.
     pub crowded: bool,
     /// A write has found no slot.
@@ -74,6 +76,7 @@ impl Held {
             needed: BatchNumber(0),
             released: false,
             exposed: 0,
+            forfeit: false,
             crowded: false,
             full: false,
             inserts: 0,

@@ -7,6 +7,7 @@ use hotshard_format::ids::{Epoch, ServerId};
 use hotshard_format::slot::buckets_of;
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 
+use super::cache::Cache;
 use super::index::PAGE_BYTES;
 use super::{Steward, Waiter, rebuild};
 use crate::context::Context;
@@ -42,7 +43,7 @@ impl Steward {
         self.urgent_waits = false;
         self.shards.for_each(|held| {
             let tables = &ctx.shard(held.id).tables;
-            if tables.copies.is_empty() && held.index.keys().is_none() {
+            if tables.copies.is_empty() && held.index.keys().is_none() && !held.forfeit {
                 // There is nothing left to rebuild from.
                 held.rebuild = None;
             }
@@ -124,7 +125,15 @@ impl Steward {
             let next = self.shards.get_mut(id).and_then(|held| {
                 let page = (held.load_cursor..held.index.pages())
                     .find(|&page| !held.index.has_page(page))?;
-                held.fetch_page(ctx, page, Waiter::Load).ok()?;
+                if held.forfeit {
+                    // A cached value would outlive its slot.
+                    held.cache.recall_all(ctx, id).then_some(())?;
+                    held.cache = Cache::default();
+                    held.index.install_page(page, &[]);
+                } else {
+                    held.fetch_page(ctx, page, Waiter::Load).ok()?;
+                    self.loads += 1;
+                }
                 held.load_cursor = page + 1;
                 Some(())
             });
@@ -132,7 +141,6 @@ impl Steward {
                 self.loading.pop();
                 continue;
             }
-            self.loads += 1;
             let bytes = PAGE_BYTES.min(ctx.shard(id).tables.bytes());
             self.bulk.spend(ctx.last_lap, bytes, bulk_rate(ctx));
         }

@@ -15,7 +15,7 @@ use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, ServerId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, REQUEST_LIMIT, plus_drift};
-use hotshard_map::{Map, Space};
+use hotshard_map::Map;
 use hotshard_wire::verb::Verb;
 
 use super::segments::{Segments, capacity};
@@ -334,7 +334,7 @@ fn long_batch(map: &Map) -> usize {
 /// into the pool's reserve, which has 24 segments or a twelfth of the pool for that.
 fn most_unfinished(map: &Map) -> u64 {
     let segment = u64::from(map.settings.segment_bytes);
-    if map.globals.space != Space::Ample {
+    if !map.globals.space.has_room() {
         return segment / 2;
     }
     (capacity(map) / 32).clamp(segment, 16 * segment).min(64 << 20)

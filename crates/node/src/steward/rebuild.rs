@@ -206,6 +206,7 @@ pub fn most_at_once(bytes: u64, urgent: bool) -> usize {
 pub fn is_due(ctx: &Context, held: &Held) -> bool {
     let row = ctx.shard(held.id);
     let readable = held.index.keys().is_some()
+        || held.forfeit
         || row.tables.copies.iter().any(|copy| ctx.pool.is_ready(copy.server));
     let grows = held.crowded && held.index.buckets() < Cursor::BUCKETS;
     (grows || lacks_a_copy(ctx, held) || row.draft.is_some())

@@ -122,7 +122,7 @@ impl Steward {
                     let index = image.unwrap_or_else(|| Index::new(row.tables.buckets));
                     self.retired.add(std::mem::replace(&mut held.index, index));
                     (held.born, held.load_cursor) = (row.tables.born, 0);
-                    (held.crowded, held.full) = (false, false);
+                    (held.crowded, held.full, held.forfeit) = (false, false, false);
                 }
             } else {
                 if let Some(held) = self.shards.remove(id) {

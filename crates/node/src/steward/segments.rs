@@ -7,7 +7,7 @@ use std::time::Duration;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, SegmentId, ServerId};
 use hotshard_format::time::Moment;
-use hotshard_map::{Extents, Map, Member, Proposal, SegmentState, Space};
+use hotshard_map::{Extents, Map, Member, Proposal, SegmentState};
 
 use super::streams::Stream;
 use crate::context::Context;
@@ -159,7 +159,7 @@ impl Segments {
             list.push((open.next.segment, open.next.born));
         }
         // A recovery needs room for all that lies past the mark, so in a shortage it is kept current.
-        let stale = |member: &Member| ctx.map.globals.space != Space::Ample && member.trim < trim;
+        let stale = |member: &Member| !ctx.map.globals.space.has_room() && member.trim < trim;
         let due = !segments.is_empty() || ctx.map.members.get(&ctx.me).is_some_and(stale);
         if (due || !kept.is_empty()) && self.sealing.proposal_due(ctx.now) {
             ctx.proposals.extend(due.then_some(Proposal::SealPlain { trim, segments }));
@@ -184,7 +184,7 @@ impl Segments {
         }
         while self.filled.pop_front_if(|at| ctx.now - *at > AHEAD).is_some() {}
         // In a shortage, a spare here could be what another node lacks to clean into.
-        let ample = ctx.map.globals.space == Space::Ample;
+        let ample = ctx.map.globals.space.has_room();
         // Spares count as used, so all members' extra ones together stay a small part of the pool.
         let segments = capacity(&ctx.map) / u64::from(ctx.map.settings.segment_bytes);
         let extra = self.filled.len().min(segments as usize / 16 / ctx.map.members.len());

@@ -24,6 +24,8 @@ use super::ids::Recent;
 pub const MOST_WORK: usize = 16 << 20;
 /// The most that a counter and the lengths of a field add to a hash.
 const FIELD_FRAMING: usize = 24;
+/// A value may reach this length however crowded the pool is, so that a budget can be set to any sum.
+const LONGEST_COUNTER: usize = 20;
 
 /// What a key holds, as the writes of one group leave it.
 #[derive(Clone, Debug, Default)]
@@ -143,6 +145,22 @@ impl<'a> State<'a> {
             self.ids.push(Seen::new(id, &result, terms.until));
         }
         result
+    }
+
+    /// The same, but a write that would add the key or lengthen its value fails and leaves no id.
+    pub fn apply_unless_it_grows(&mut self, write: Write, terms: Terms) -> Result<Outcome, Error> {
+        let length = |state: &Self| state.value.as_ref().map(|it| it.len().max(LONGEST_COUNTER));
+        let is_bounded = |step| put_length(step) + growth(step) == 0;
+        if self.value.is_some() && write.steps().iter().all(is_bounded) {
+            return self.apply(write, terms);
+        }
+        let before = self.clone();
+        let result = self.apply(write, terms);
+        if length(self) <= length(&before) {
+            return result;
+        }
+        *self = Self { work: self.work, ..before };
+        Err(Error::OutOfMemory)
     }
 
     /// Deletes the key if its time has come, and says whether it did.

@@ -157,3 +157,27 @@ fn a_list_that_returns_or_goes_through_too_much_changes_nothing() {
         assert_eq!((state.content(), state.changed), (profile().content(), false));
     }
 }
+
+#[test]
+fn in_a_crowded_pool_only_what_would_grow_is_refused() {
+    let (long, longer) = ("x".repeat(100), "x".repeat(101));
+    let always = |value: &str| put(value, Condition::Always, false);
+    let spend = Write::SpendOnce { amount: 1, id: WriteId::new(b"bid").unwrap() };
+    for (mut state, write, passes) in [
+        (holding("9", None), spend, true),
+        (holding("9", None), Write::Increment(1_000_000), true),
+        (holding("9", None), always("9000000000"), true),
+        (holding(&long, None), always(&long), true),
+        (holding(&long, None), Write::Delete { return_old: false }, true),
+        (profile(), set(&[("city", "Rome")], true), true),
+        (profile(), set(&[("city", &long)], true), false),
+        (holding(&long, None), always(&longer), false),
+        (State::default(), always(""), false),
+        (State::default(), Write::Increment(1), false),
+    ] {
+        let (before, result) =
+            (state.value.clone(), state.apply_unless_it_grows(write.clone(), TERMS));
+        assert_eq!(result.err(), (!passes).then_some(Error::OutOfMemory), "{write:?}");
+        assert!(passes == state.changed && (passes || state.value == before), "{write:?}");
+    }
+}

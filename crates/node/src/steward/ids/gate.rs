@@ -46,7 +46,7 @@ impl<'a> Gate<'a> {
             return (gate, false);
         }
         gate.history = histories.take(key, ids).filter(|it| it.fits(recent.chunks().numbers()));
-        let closed = if ctx.map.globals.space == Space::Ample { closed } else { BatchNumber(0) };
+        let closed = if ctx.map.globals.space.has_room() { closed } else { BatchNumber(0) };
         let at = (forgetting_time(ctx), ctx.map.settings.seed);
         let changed = gate.history.as_mut().is_some_and(|it| it.update(recent, closed, at));
         (gate, changed)
@@ -162,7 +162,7 @@ impl<'a> Gate<'a> {
         let (list, settings) = (recent.list(), &ctx.map.settings);
         let is_due = self.is_full
             || recent.added > 0 && list.len() >= chunk_length(recent.added, most_recent(settings));
-        let spills = is_due && ctx.map.globals.space == Space::Ample && self.has_room(ids);
+        let spills = is_due && ctx.map.globals.space.has_room() && self.has_room(ids);
         if spills && self.history.is_none() && recent.chunks().numbers().is_empty() {
             self.history.insert(Box::new(History::new(recent.chunks()))).used = ctx.now;
         }

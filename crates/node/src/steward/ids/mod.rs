@@ -132,6 +132,11 @@ impl Histories {
         self.by_key.insert(Key::from_slice(key), history);
     }
 
+    /// Lets keys take new ids although a chunk of their old ones is gone.
+    pub fn forget_losses(&mut self) {
+        self.by_key.values_mut().for_each(|history| history.lost = false);
+    }
+
     /// What a chore is to do, if anything still.
     pub fn need(&self, chore: &Chore) -> Option<Need<'_>> {
         self.by_key.get(chore.owner())?.need(chore.number)

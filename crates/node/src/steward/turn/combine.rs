@@ -38,8 +38,7 @@ impl Turn<'_> {
                 new_ids += usize::from(step.id().is_some());
             }
         }
-        let (settings, ample) =
-            (&self.ctx.map.settings, self.ctx.map.globals.space == Space::Ample);
+        let (settings, ample) = (&self.ctx.map.settings, self.ctx.map.globals.space.has_room());
         let longest = longest_entry(settings);
         let value = if ample { (stored.max(written) + grown).min(longest) } else { stored };
         // In a shortage nothing is stored, but deletes must leave the cleaner room to move records to.
@@ -103,7 +102,7 @@ impl Turn<'_> {
     fn apply_queued(&mut self, group: &mut Group<'_>) -> Applied {
         let space = self.ctx.map.globals.space;
         let (mut replies, mut bytes, mut limit) = (Replies::new(), 0, Moment::NEVER);
-        let (key, may_store) = (group.key, space == Space::Ample && group.has_place);
+        let (key, may_store) = (group.key, space.has_room() && group.has_place);
         let may_begin = |next: &&Queued| {
             &next.key[..] == key && (may_store || space == Space::Full || !next.write.stores())
         };
@@ -147,7 +146,11 @@ impl Turn<'_> {
         let has_id = write.steps().iter().any(|step| step.id().is_some());
         let until = if has_id { remember_until(self.ctx) } else { Until::NEVER };
         let room = longest_entry(&self.ctx.map.settings) - key.len();
-        state.apply(write, Terms { wall: self.ctx.wall, until, room })
+        let terms = Terms { wall: self.ctx.wall, until, room };
+        match self.ctx.map.globals.space {
+            Space::Crowded => state.apply_unless_it_grows(write, terms),
+            _ => state.apply(write, terms),
+        }
     }
 
     fn count(&mut self, state: &State<'_>, requests: usize) {

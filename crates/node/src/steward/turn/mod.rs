@@ -14,6 +14,7 @@ use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_map::{Settings, Space};
 
 use super::apply::is_blind;
+use super::clean::footprint;
 use super::held::Held;
 use super::ids::Ids;
 use super::index::Candidates;
@@ -203,6 +204,11 @@ impl Turn<'_> {
         }
         self.log.close_if_long(ctx);
         ctx.counters.records += 1;
+        let room = |slot: Slot| match slot.is_empty() {
+            true => 0,
+            false => i64::from(footprint(slot.size(), ctx.map.settings.segment_bytes)),
+        };
+        ctx.grown += room(new) - room(old);
         if !replies.is_empty()
             || record.is_some_and(|it| it.role == Role::Chunk) && stream != Stream::Moved
         {

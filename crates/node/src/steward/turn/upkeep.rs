@@ -5,7 +5,7 @@ use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::Seen;
 use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
-use hotshard_map::{SegmentState, Space};
+use hotshard_map::SegmentState;
 use zerocopy::IntoBytes;
 
 use super::super::apply::State;
@@ -29,7 +29,7 @@ impl Turn<'_> {
     }
 
     fn is_in_victim(&self, slot: Slot) -> bool {
-        self.ctx.map.segment(slot.segment()).is_some_and(|row| row.state == SegmentState::Victim)
+        self.ctx.map.segment(slot.segment()).is_some_and(|row| row.state.is_victim())
     }
 
     fn tidied(&mut self) {
@@ -45,6 +45,12 @@ impl Turn<'_> {
                 continue;
             }
             let Some(record) = record else {
+                let row = self.ctx.map.segment(slot.segment());
+                if row.is_some_and(|row| row.state == SegmentState::Forfeit) {
+                    self.ctx.counters.forfeits += 1;
+                    self.log(position, slot, None, Change::Value(None), unasked());
+                    return Ok(());
+                }
                 self.held.cleaning.give_up();
                 continue;
             };
@@ -72,7 +78,7 @@ impl Turn<'_> {
         let chore = &self.lane.chores[0];
         match self.held.histories.need(chore) {
             Some(Need::Read) => return Some(0),
-            Some(Need::Write(ids)) if self.ctx.map.globals.space == Space::Ample => {
+            Some(Need::Write(ids)) if self.ctx.map.globals.space.has_room() => {
                 return Some(chore.key.len() + size_of_val(ids) + MOST_FRAMING);
             }
             Some(Need::Write(_)) => self.end_chore(Done::Written(None)),
