@@ -66,7 +66,18 @@ pub enum Write {
     /// Applies the steps in order, with nothing in between, and stores what they leave as one
     /// change. A step that fails changes nothing and does not stop the rest. Their results are in
     /// [`Outcome::steps`]. If the list as a whole fails, no step has taken effect.
-    Atomic(Vec<Write>),
+    Atomic(#[serde(deserialize_with = "flat_list")] Vec<Write>),
+}
+
+/// Refuses a list inside a list before it is read. A short frame of those would use up the stack.
+fn flat_list<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Vec<Write>, D::Error> {
+    thread_local!(static INSIDE: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+    if INSIDE.replace(true) {
+        return Err(serde::de::Error::custom(Error::NestedList));
+    }
+    let steps = Vec::deserialize(input);
+    INSIDE.set(false);
+    steps
 }
 
 impl Write {
@@ -311,6 +322,16 @@ mod tests {
     #[test]
     fn what_every_request_carries_stays_small() {
         assert_eq!((size_of::<Write>(), size_of::<Result<Outcome, Error>>()), (72, 40));
+    }
+
+    #[test]
+    fn lists_inside_lists_are_not_read() {
+        let list = Write::Atomic(vec![Write::Inspect]);
+        let bytes = postcard::to_stdvec(&list).unwrap();
+        let (opening, step) = bytes.split_at(2);
+        let nested = [&opening.repeat(1 << 20), step].concat();
+        assert!(postcard::from_bytes::<Write>(&nested).is_err());
+        assert_eq!(postcard::from_bytes(&bytes), Ok(list));
     }
 
     #[test]
