@@ -10,12 +10,13 @@ use crate::wire::read_back;
 
 const AT: Address = Address { segment: SegmentId(1), born: MapVersion(5), offset: 64 };
 
-/// Noise is no batch and no record. Since noise never gets past a checksum, the bytes are also made
-/// into a good batch, which must read back, and must not once a byte of it is damaged.
+/// The bytes are read as they are, which a fuzzer that sees comparisons can take past a checksum.
+/// They are also made into a good batch, which must read back, and as nothing else when damaged.
 pub fn batch(bytes: &[u8]) {
     let checksums = Checksums::new(1);
-    assert!(Stored::decode(bytes, AT, &checksums).is_err());
-    assert_eq!(Record::decode(bytes, AT, &checksums), None);
+    let batch_length = Stored::decode(bytes, AT, &checksums).map_or(0, |batch| batch.length);
+    let record_length = Record::decode(bytes, AT, &checksums).map_or(0, |record| record.length());
+    assert!(record_length.max(batch_length as usize) <= bytes.len());
     Record::decode_key(bytes);
     assert_eq!(Fields::new(bytes).len(), Fields::new(bytes).iter().count());
 
