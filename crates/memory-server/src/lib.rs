@@ -6,6 +6,7 @@
 mod client;
 mod config;
 mod counters;
+mod leaving;
 mod network;
 mod region;
 mod room;

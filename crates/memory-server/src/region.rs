@@ -123,7 +123,15 @@ impl Region {
 
     fn set(&mut self, Place(index): Place, holder: Option<Identity>, listed: u64) {
         self.places[index] = holder;
-        self.bytes[index * 8..][..8].copy_from_slice(&listed.to_le_bytes());
+        self.set_word(index as u64 * 8, listed);
+    }
+
+    pub(crate) fn set_word(&mut self, offset: u64, word: u64) {
+        self.bytes[offset as usize..][..8].copy_from_slice(&word.to_le_bytes());
+    }
+
+    pub(crate) fn word(&self, offset: u64) -> u64 {
+        u64::from_le_bytes(*self.bytes[offset as usize..].first_chunk().expect("it is reserved"))
     }
 
     /// Runs all the verbs in a request's `body`, or none, and appends the reply to `out` as a whole

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::thread::{self, JoinHandle};
 use std::{io, mem};
 
@@ -17,6 +18,7 @@ use mio::{Interest, Token, Waker};
 use slab::Slab;
 
 use crate::client::Client;
+use crate::leaving::Leaving;
 use crate::network::Network;
 use crate::{Config, Counters, Error, Refusal, Region, Tally};
 
@@ -45,6 +47,7 @@ pub struct Server {
     /// Clients to serve in the next turn. This and `departures` may name ones that are gone.
     ready: Vec<usize>,
     departures: BinaryHeap<Reverse<(u64, usize)>>,
+    leaving: Leaving,
     next_sweep: u64,
     next_warning: u64,
 }
@@ -75,6 +78,7 @@ impl Server {
             clients: Slab::new(),
             ready: Vec::new(),
             departures: BinaryHeap::new(),
+            leaving: Leaving::default(),
             next_sweep: 0,
             next_warning: 0,
         })
@@ -90,6 +94,11 @@ impl Server {
         self.counters.clone()
     }
 
+    /// Once `requested` is set, the server asks its cluster to drain it, and stops when that is done.
+    pub fn leave_on(&mut self, requested: Arc<AtomicBool>) {
+        self.leaving.requested = requested;
+    }
+
     /// Serves on a new thread, until the result is dropped.
     pub fn spawn(self) -> io::Result<Running> {
         let stop = Waker::new(self.poller.registry(), STOP)?;
@@ -98,7 +107,7 @@ impl Server {
         Ok(Running { address, counters, stop, thread: Some(thread) })
     }
 
-    /// Serves on this thread, until the process ends.
+    /// Serves on this thread, until it has left its cluster or the process ends.
     pub fn run(mut self) -> Result<(), Error> {
         let mut events = Vec::new();
         hotshard_link::ask_for_short_slices();
@@ -110,6 +119,9 @@ impl Server {
                 return Ok(());
             }
             let start = boot_nanos();
+            if start >= self.next_sweep && self.leaving.is_done(&mut self.region, start) {
+                return Ok(());
+            }
             let departure = self.departures.peek().map_or(u64::MAX, |Reverse((time, _))| *time);
             sleep_until = 0;
             let input = !events.is_empty() || !self.ready.is_empty();

@@ -1,6 +1,6 @@
 //! The layout of the start of a memory server's region, which is all zeros when the server starts.
 //!
-//! The server itself knows only the header. The words after it are a convention among its clients.
+//! The server itself knows the header, and the words by which it asks its cluster to let it go.
 
 /// The read-only header: one little-endian `u64` for each connection that the server can hold,
 /// with the incarnation of the node that has it open, or zero.
@@ -23,7 +23,17 @@ pub const fn fence(seat: u16) -> u64 {
     CLAIM + 8 + seat as u64 * 8
 }
 
+/// A word that the server sets to one when it has been told to stop.
+pub const LEAVING: u64 = fence(FENCE_WORDS);
+
+/// A word that the cluster sets to its id when it will never need this region again.
+pub const RELEASED: u64 = LEAVING + 8;
+
+/// Why the cluster cannot let a leaving server go, as text that is padded with zeros.
+pub const REFUSAL: u64 = RELEASED + 8;
+pub const REFUSAL_BYTES: usize = 256;
+
 /// Where the space for tables and segments begins.
 pub const FIRST_EXTENT: u64 = 16 << 10;
 
-const _: () = assert!(fence(FENCE_WORDS) <= FIRST_EXTENT);
+const _: () = assert!(REFUSAL + REFUSAL_BYTES as u64 <= FIRST_EXTENT);
