@@ -1,34 +1,10 @@
 //! The steward: orders the writes of its shards, and as an owner answers their lookups.
 
-mod answer;
-mod apply;
-mod cache;
-mod catch_up;
-mod clean;
-mod damage;
-mod effort;
-mod growth;
-mod held;
-mod ids;
-mod index;
-mod lane;
-mod line;
-mod load;
 mod log;
-mod missed;
-mod order;
-mod reap;
-mod rebuild;
-mod reshape;
-mod reveal;
-mod scan;
-mod segments;
-mod sketch;
-mod streams;
-mod tally;
-mod turn;
-mod walk;
-mod write_back;
+mod read;
+mod shard;
+mod upkeep;
+mod write;
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -42,30 +18,30 @@ use hotshard_format::write::{Error, Outcome};
 use hotshard_map::Report;
 use rustc_hash::FxHashMap;
 
-use self::cache::Hottest;
-use self::catch_up::CatchUp;
-use self::clean::Cleaner;
-use self::growth::Growth;
-use self::held::{STRIDE, Shards};
-use self::ids::Ids;
-use self::index::Retired;
-use self::lane::Lanes;
-use self::line::Line;
 use self::log::Log;
-use self::missed::Missed;
-use self::reap::Reaper;
-use self::sketch::Sketch;
-pub use self::write_back::Swap;
-use self::write_back::WriteBack;
+use self::log::catch_up::CatchUp;
+use self::log::missed::Missed;
+pub use self::log::write_back::Swap;
+use self::log::write_back::WriteBack;
+use self::read::cache::Hottest;
+use self::read::sketch::Sketch;
+use self::shard::growth::Growth;
+use self::shard::index::Retired;
+use self::shard::{STRIDE, Shards};
+use self::upkeep::clean::Cleaner;
+use self::upkeep::reap::Reaper;
+use self::write::ids::Ids;
+use self::write::key_queue::KeyQueues;
+use self::write::log_wait::Line;
 use crate::Copies;
 use crate::context::Context;
 use crate::pace::{Every, Pace};
 use crate::pool::Unreadable;
 use crate::session::Peer;
 
-/// How often stalled lanes are tried again, and hidden changes looked at, with no other cause.
+/// How often stalled key queues are tried again, and hidden changes looked at, with no other cause.
 const RECHECK: Duration = Duration::from_millis(2);
-/// Lanes are advanced this many strides at a time, so that lookups wait behind no more.
+/// Key queues are advanced this many strides at a time, so that lookups wait behind no more.
 const STRIDES_AT_ONCE: usize = 8;
 /// The evictor visits a tenth of the shards' caches this often.
 const EVICT: Duration = Duration::from_millis(10);
@@ -109,7 +85,7 @@ impl Asker {
 pub enum Waiter {
     Lookup(Asker),
     Scan(Asker, Cursor, u32),
-    Lane,
+    KeyQueue,
     Load,
     Cleaner,
     Reaper,
@@ -122,9 +98,9 @@ pub struct Steward {
     lookups: Vec<(Asker, Fingerprint)>,
     sketch: Sketch,
     hottest: Hottest,
-    lanes: Lanes,
+    queues: KeyQueues,
     ids: Ids,
-    /// More lanes were ready than the last poll advanced.
+    /// More key queues were ready than the last poll advanced.
     pub behind: bool,
     unstall: Every,
     line: Line,
@@ -132,7 +108,7 @@ pub struct Steward {
     write_back: WriteBack,
     missed: Missed,
     pub catch_up: CatchUp,
-    /// Lanes whose change is committed but may not be visible yet.
+    /// Key queues whose change is committed but may not be visible yet.
     hidden: Vec<Fingerprint>,
     /// The shards that are advised or frozen.
     reshaping: Vec<ShardId>,
@@ -153,7 +129,7 @@ pub struct Steward {
     review: Every,
     evict: Every,
     evictor: usize,
-    /// See [`cache::Cached::read`].
+    /// See [`read::cache::Cached::read`].
     horizon: u32,
     pub index_bytes: u64,
     pub cache_bytes: u64,
@@ -174,12 +150,12 @@ impl Steward {
 
     /// Whether requests have come in since the last poll.
     pub fn has_work(&self) -> bool {
-        !self.lookups.is_empty() || !self.lanes.ready.is_empty()
+        !self.lookups.is_empty() || !self.queues.ready.is_empty()
     }
 
     /// Whether every write that it took has been replied to, and the reply confirmed.
     pub fn is_idle(&self) -> bool {
-        self.lanes.is_empty() && self.log.is_empty()
+        self.queues.is_empty() && self.log.is_empty()
     }
 
     /// Whether a write that is logged and not yet visible may be past its limit.
@@ -201,10 +177,10 @@ impl Steward {
         self.lookups.push((asker, of));
     }
 
-    /// Starts to load a lane that is about to be advanced.
+    /// Starts to load a key queue that is about to be advanced.
     #[inline]
     pub fn prefetch_lane(&self, of: Fingerprint) {
-        self.lanes.prefetch(of);
+        self.queues.prefetch(of);
         self.shards.get(of.shard()).map(|held| held.index.search(of.tag()));
         self.sketch.prefetch(of);
     }
@@ -212,9 +188,9 @@ impl Steward {
     /// Some time after [`Self::prefetch_lane`], starts to load what that has shown the way to.
     #[inline]
     pub fn prefetch_turn(&self, of: Fingerprint) {
-        self.lanes.prefetch_queue(of);
+        self.queues.prefetch_queue(of);
         let search = self.shards.get(of.shard()).and_then(|held| held.index.search(of.tag()));
-        search.inspect(index::Search::prefetch_slots);
+        search.inspect(shard::index::Search::prefetch_slots);
     }
 
     /// Credits a key with the lookups that an invalidated copy answered.
@@ -246,19 +222,19 @@ impl Steward {
     pub fn serve(&mut self, ctx: &mut Context) {
         self.answer_all(ctx);
         if !self.hidden.is_empty() {
-            self.reveal_hidden(ctx);
+            self.publish_committed(ctx);
         }
         self.serve_line(ctx);
-        let pause = RECHECK.max(Duration::from_micros(10) * self.lanes.stalled.len() as u32);
-        if !self.lanes.stalled.is_empty() && self.unstall.due(ctx.now, pause) {
-            self.lanes.ready.extend(self.lanes.stalled.drain(..));
+        let pause = RECHECK.max(Duration::from_micros(10) * self.queues.stalled.len() as u32);
+        if !self.queues.stalled.is_empty() && self.unstall.due(ctx.now, pause) {
+            self.queues.ready.extend(self.queues.stalled.drain(..));
         }
         for _ in 0..STRIDES_AT_ONCE {
-            let count = self.lanes.ready.len().min(STRIDE);
+            let count = self.queues.ready.len().min(STRIDE);
             if count == 0 {
                 break;
             }
-            let stride: ArrayVec<_, STRIDE> = self.lanes.ready.drain(..count).collect();
+            let stride: ArrayVec<_, STRIDE> = self.queues.ready.drain(..count).collect();
             self.shards.prefetch(stride.iter().copied());
             for &of in &stride {
                 let found = self.shards.get(of.shard()).and_then(|held| held.index.find(of.tag()));
@@ -266,7 +242,7 @@ impl Steward {
             }
             stride.iter().for_each(|&of| self.advance(ctx, of));
         }
-        self.behind = !self.lanes.ready.is_empty();
+        self.behind = !self.queues.ready.is_empty();
     }
 
     /// Does the background work, serves, and appends.
@@ -285,14 +261,14 @@ impl Steward {
         if self.evict.due(ctx.now, EVICT) {
             self.evict(ctx);
         }
-        let waits = !(self.hidden.is_empty() && self.lanes.stalled.is_empty());
+        let waits = !(self.hidden.is_empty() && self.queues.stalled.is_empty());
         if self.retired.free_some() || waits || !self.reshaping.is_empty() {
             ctx.wake_at(ctx.now + RECHECK);
         }
     }
 
     fn evict(&mut self, ctx: &mut Context) {
-        self.lanes.shrink();
+        self.queues.shrink();
         // Other nodes are taken to have room for as many copies as this one.
         let lookups = LOOKUPS_FOR_PLACE * Copies::places(ctx.config.memory_budget);
         self.horizon = (lookups * self.shards.ids.len() / ctx.map.shards.len().max(1)) as u32;

@@ -1,0 +1,76 @@
+//! The changes that stale tables miss. Each goes to the log once more, as a small entry that says
+//! only the slot's new content, and its own batch is not finished until that entry is committed.
+
+use std::collections::VecDeque;
+
+use hotshard_format::batch::Update;
+use hotshard_format::ids::BatchNumber;
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::slot::SLOT_BYTES;
+
+use crate::context::Context;
+use crate::steward::Steward;
+use crate::steward::log::write_back::Swap;
+
+#[derive(Default)]
+pub struct Missed {
+    /// Those that wait for room in the log, or for a table that is catching up.
+    unlogged: VecDeque<Swap>,
+    /// Those that are logged, each with the batch that it is in.
+    uncommitted: VecDeque<(BatchNumber, Swap, Update)>,
+    /// Those that wait for the map to say whether their table has turned current.
+    withheld: Vec<Swap>,
+}
+
+impl Missed {
+    /// The changes that the log is to hold, but in which a read of it may not find them yet.
+    pub fn uncommitted(&self) -> impl Iterator<Item = Update> {
+        self.uncommitted.iter().map(|&(.., update)| update)
+    }
+}
+
+impl Steward {
+    /// Takes a change for a stale table. No write waits for it.
+    pub fn miss(&mut self, swap: Swap) {
+        if upheld(Rule::LogMissed) {
+            self.log.owes_missed(swap.batch);
+            self.missed.unlogged.push_back(Swap { awaited: false, ..swap });
+        }
+    }
+
+    /// Takes back the changes that are not logged, as ordinary swaps. Their tables may have changed.
+    pub fn recall_missed(&mut self) -> Vec<Swap> {
+        let mut swaps = std::mem::take(&mut self.missed.withheld);
+        swaps.extend(self.missed.unlogged.drain(..));
+        for swap in &swaps {
+            self.log.owes_swap(swap.batch);
+            self.log.kept_missed(swap.batch);
+        }
+        swaps
+    }
+
+    pub fn poll_missed(&mut self, ctx: &Context) {
+        let missed = &mut self.missed;
+        while let Some((_, swap, _)) =
+            missed.uncommitted.pop_front_if(|(batch, ..)| *batch < self.log.committed)
+        {
+            self.log.kept_missed(swap.batch);
+        }
+        while let Some(&swap) = missed.unlogged.front() {
+            let (shard, row) = (swap.of.shard(), ctx.shard(swap.of.shard()));
+            let stale = row.tables.stale_on(swap.server).expect("each map sorts these anew");
+            if self.catch_up.withholds(shard, swap.server) {
+                missed.withheld.push(swap);
+            } else if self.catch_up.slots.is_backed_up() {
+                return;
+            } else {
+                let position = ((swap.offset - stale.copy.offset) / SLOT_BYTES as u64) as u32;
+                let update = Update { shard, epoch: row.epoch, position, slot: swap.new };
+                let Some(batch) = self.log.add_missed(ctx, update) else { return };
+                missed.uncommitted.push_back((batch, swap, update));
+                self.catch_up.add(update);
+            }
+            missed.unlogged.pop_front();
+        }
+    }
+}

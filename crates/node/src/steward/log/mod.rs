@@ -1,0 +1,348 @@
+//! The write-ahead log: numbered batches, each appended to both copies of a segment.
+//!
+//! A batch is *committed* when both copies have it, neither is fenced, and all earlier batches are
+//! committed. It is *finished* when its changes are visible and in all current tables, and those that
+//! stale tables missed are committed again. The trim mark passes it when its origins have their
+//! replies too.
+
+pub mod catch_up;
+pub mod missed;
+pub mod segments;
+pub mod streams;
+pub mod write_back;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use hotshard_format::Fingerprint;
+use hotshard_format::batch::{Batch, Builder, Entry, Marks, Update};
+use hotshard_format::checksum::Address;
+use hotshard_format::ids::{BatchNumber, ServerId};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::{Moment, REQUEST_LIMIT, plus_drift};
+use hotshard_map::Map;
+use hotshard_wire::verb::Verb;
+
+use crate::context::Context;
+use crate::pace::{Every, Pace};
+use crate::peers::Receipt;
+use crate::pool::Purpose;
+use crate::steward::log::segments::{Segments, capacity};
+use crate::steward::log::streams::{Stream, Streams};
+use crate::window::Window;
+
+/// A batch is closed once it is this long, or an eighth of a segment.
+const BATCH_BYTES: usize = 128 << 10;
+/// The most that an entry for a missed change takes in a batch.
+const MISSED_BYTES: usize = 48;
+
+/// By this long after a reply was sent, its origin's deadline has passed on any clock.
+const REMEMBER: Duration = plus_drift(REQUEST_LIMIT);
+/// A second append wastes space and may slow the next pair in turn, so hedges are limited to this
+/// many bytes a second, and may draw this far on the future.
+const HEDGE_RATE: u64 = 1 << 20;
+const HEDGE_AHEAD: Duration = Duration::from_secs(1);
+const TRIM_EVERY: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+struct Closed {
+    /// Dropped at the commit.
+    batch: Batch,
+    stream: Stream,
+    length: usize,
+    at: Moment,
+    attempt: u32,
+    /// Where the present attempt went.
+    address: Option<Address>,
+    /// The servers that have not answered it.
+    awaited: ArrayVec<ServerId, 2>,
+    committed: bool,
+    queues: Vec<Fingerprint>,
+    hidden: usize,
+    /// No write in it has an earlier limit.
+    limit: Moment,
+    swaps: usize,
+    missed: usize,
+}
+
+impl Closed {
+    fn is_in_tables(&self) -> bool {
+        self.hidden == 0 && self.swaps == 0
+    }
+}
+
+#[derive(Default)]
+pub struct Log {
+    open: Streams,
+    /// The earliest limit of a write in the open batches, and a time no later than that of any
+    /// write that is still hidden.
+    open_limit: Option<Moment>,
+    overdue_at: Option<Moment>,
+    /// The batches from `finished` on.
+    closed: VecDeque<Closed>,
+    /// The first batch that is not finished, and the first that is not committed.
+    pub finished: BatchNumber,
+    pub committed: BatchNumber,
+    bytes: usize,
+    /// The batches that are closed and not committed.
+    window: Window<50>,
+    /// How many more bytes may be logged. An append is never abandoned, so a batch that the segments
+    /// have no room for holds up all later ones, the cleaner's too.
+    credit: usize,
+    /// The same for missed changes. They finish batches, so they do not wait for that.
+    room: usize,
+    pub trim: BatchNumber,
+    /// What the trim mark will be once these frames are confirmed.
+    next_trim: Option<(BatchNumber, Vec<Receipt>)>,
+    trimming: Every,
+    hedging: Pace,
+    pub segments: Segments,
+}
+
+impl Log {
+    #[inline]
+    pub fn is_backed_up(&self) -> bool {
+        self.credit == 0
+    }
+
+    /// Whether the pool's links have as much of the log as they carry in a short while.
+    #[inline]
+    pub fn is_crowded(&self, ctx: &Context) -> bool {
+        let least = long_batch(&ctx.map);
+        // A recovery takes many round trips on the same links, and writes are in doubt until it ends.
+        let recovering = || ctx.map.recoveries.values().any(|row| !row.done);
+        self.window.is_full(least, 1) || self.window.is_over_a_quarter(least) && recovering()
+    }
+
+    /// Whether a change of this size may be logged. If not, it asks for a segment with that much room.
+    #[inline]
+    pub fn admits(&mut self, bytes: usize) -> bool {
+        let needed = self.open.length() + bytes;
+        if needed > self.credit {
+            self.segments.want(needed);
+        }
+        needed <= self.credit
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.trim == self.open_number() && self.open.is_empty()
+    }
+
+    /// The first batch that still takes records.
+    pub fn open_number(&self) -> BatchNumber {
+        BatchNumber(self.finished.0 + self.closed.len() as u64)
+    }
+
+    #[inline]
+    fn get(&mut self, number: BatchNumber) -> Option<&mut Closed> {
+        self.closed.get_mut(number.0.checked_sub(self.finished.0)? as usize)
+    }
+
+    /// Until this time, no hidden write is past its limit.
+    #[inline]
+    pub fn overdue_at(&self) -> Moment {
+        self.overdue_at.unwrap_or(Moment::NEVER)
+    }
+
+    /// The open batch, to which this key queue is about to add its change. Another stream's may have a
+    /// higher number.
+    #[inline]
+    pub fn open_batch(
+        &mut self,
+        of: Fingerprint,
+        stream: Stream,
+        limit: Moment,
+    ) -> (BatchNumber, &mut Builder) {
+        self.open_limit = Some(self.open_limit.unwrap_or(limit).min(limit));
+        self.overdue_at = Some(self.overdue_at().min(limit));
+        let first = self.open_number();
+        let (batch, nth) = self.open.open(stream);
+        batch.queues.push(of);
+        (BatchNumber(first.0 + nth), &mut batch.builder)
+    }
+
+    /// Adds a missed change to the open batch, or else asks for a segment with room for it.
+    pub fn add_missed(&mut self, ctx: &Context, update: Update) -> Option<BatchNumber> {
+        let (needed, first) = (self.open.length() + MISSED_BYTES, self.open_number());
+        if needed > self.room {
+            self.segments.want(needed);
+            return None;
+        }
+        let (batch, nth) = self.open.open(Stream::Missed);
+        batch.builder.entry(&Entry::Missed(update));
+        self.close_if_long(ctx);
+        Some(BatchNumber(first.0 + nth))
+    }
+
+    #[inline]
+    pub fn close_if_long(&mut self, ctx: &Context) {
+        if self.open.length() >= long_batch(&ctx.map) {
+            self.close(ctx);
+        }
+    }
+
+    fn close(&mut self, ctx: &Context) {
+        let marks = Marks { trim: self.trim, finished: self.finished };
+        let limit = self.open_limit.take().unwrap_or(Moment::NEVER);
+        while let (number, Some((stream, open))) = (self.open_number(), self.open.next_used()) {
+            let batch = open.builder.finish(number, marks, &ctx.checksums);
+            let capacity = open.queues.len();
+            let queues = std::mem::replace(&mut open.queues, Vec::with_capacity(capacity));
+            let (length, hidden, at) = (batch.length() as usize, queues.len(), ctx.now);
+            self.bytes += length;
+            self.window.sent(length);
+            self.credit = self.credit.saturating_sub(length);
+            self.room = self.room.saturating_sub(length);
+            let closed =
+                Closed { batch, stream, length, at, queues, hidden, limit, ..Closed::default() };
+            self.closed.push_back(closed);
+        }
+    }
+
+    /// Closes the open batches, and appends every batch that has no place or waits on a stuck server.
+    pub fn append(&mut self, ctx: &mut Context) {
+        self.close(ctx);
+        let mut all_placed = true;
+        let skip = (self.committed.0 - self.finished.0) as usize;
+        for (number, closed) in
+            (self.committed.0..).map(BatchNumber).zip(self.closed.range_mut(skip..))
+        {
+            let hedge = closed.address.is_some();
+            let is_late =
+                || closed.awaited.iter().any(|&server| ctx.pool.is_stuck(server, ctx.now));
+            if hedge && !(is_late() && self.hedging.free_at() <= ctx.now + HEDGE_AHEAD) {
+                continue;
+            }
+            let Some((address, copies)) =
+                self.segments.place(ctx, (number, closed.stream), closed.batch.length(), hedge)
+            else {
+                all_placed &= hedge;
+                continue;
+            };
+            if hedge {
+                ctx.counters.hedges += 1;
+                self.hedging.spend(ctx.last_lap, closed.length as u64, HEDGE_RATE);
+            }
+            (closed.address, closed.attempt) = (Some(address), closed.attempt + 1);
+            closed.awaited = copies.iter().map(|copy| copy.server).collect();
+            let bytes = closed.batch.bytes_for(address, &ctx.checksums);
+            for copy in copies {
+                let write = Verb::Write { offset: copy.offset + u64::from(address.offset), bytes };
+                let purpose = Purpose::Append { batch: number, attempt: closed.attempt };
+                let sent = ctx.pool.send(copy.server, &[write, ctx.pool.fence_read()], purpose);
+                assert!(sent, "a batch is placed only on servers that are ready");
+            }
+        }
+        let waits = !all_placed || self.bytes > 0 && self.bytes as u64 > most_unfinished(&ctx.map);
+        self.room = if all_placed { self.segments.most_room(ctx) } else { 0 };
+        self.credit = if waits { 0 } else { self.room };
+        if self.credit == 0 && !waits {
+            self.segments.want(0);
+        }
+    }
+
+    /// Notes that one copy of an attempt was stored, or may not have been.
+    pub fn answered(&mut self, server: ServerId, number: BatchNumber, attempt: u32, stored: bool) {
+        let Some(closed) = self.get(number).filter(|one| one.attempt == attempt && !one.committed)
+        else {
+            return;
+        };
+        if !stored {
+            closed.address = None;
+        }
+        closed.awaited.retain(|awaited| *awaited != server && upheld(Rule::TwoCopies));
+    }
+
+    /// Commits the next batch if it can be, and returns its place and its key queues.
+    pub fn next_committed(
+        &mut self,
+        now: Moment,
+    ) -> Option<(BatchNumber, Address, Vec<Fingerprint>)> {
+        while self.get(self.committed).is_some_and(|closed| closed.committed) {
+            self.committed = self.committed.next();
+        }
+        let end =
+            if upheld(Rule::CommitInOrder) { self.committed.next() } else { self.open_number() };
+        (self.committed.0..end.0).map(BatchNumber).find_map(|number| {
+            let closed =
+                self.get(number).filter(|closed| closed.awaited.is_empty() && !closed.committed)?;
+            let address = closed.address?;
+            (closed.committed, closed.batch) = (true, Batch::default());
+            let (length, at, queues) =
+                (closed.length, closed.at, std::mem::take(&mut closed.queues));
+            self.window.answered(length, at, now);
+            Some((number, address, queues))
+        })
+    }
+
+    pub fn owes_swap(&mut self, number: BatchNumber) {
+        self.get(number).expect("a batch with a hidden change is not finished").swaps += 1;
+    }
+
+    pub fn swapped(&mut self, number: BatchNumber) {
+        self.get(number).expect("a batch that owes a swap is not finished").swaps -= 1;
+    }
+
+    pub fn owes_missed(&mut self, number: BatchNumber) {
+        self.get(number).expect("a batch that owes a swap is not finished").missed += 1;
+    }
+
+    pub fn kept_missed(&mut self, number: BatchNumber) {
+        self.get(number).expect("a batch with a missed change is not finished").missed -= 1;
+    }
+
+    /// The first batch that is not yet visible and in all current tables. Unlike `finished`, it moves
+    /// on even if the log has no room.
+    pub fn in_tables(&self) -> BatchNumber {
+        let done = self.closed.iter().take_while(|closed| closed.is_in_tables()).count();
+        BatchNumber(self.finished.0 + done as u64).min(self.committed)
+    }
+
+    pub fn published(&mut self, number: BatchNumber) {
+        self.get(number).expect("a batch with a hidden change is not finished").hidden -= 1;
+    }
+
+    /// Moves the marks, and looks after the segments.
+    pub fn poll(&mut self, ctx: &mut Context, has_shards: bool) {
+        while self.finished < self.committed
+            && let Some(closed) =
+                self.closed.pop_front_if(|first| first.is_in_tables() && first.missed == 0)
+        {
+            self.bytes -= closed.length;
+            self.finished = self.finished.next();
+        }
+        if self.trimming.due(ctx.now, TRIM_EVERY) {
+            let hidden = self.closed.iter().filter(|closed| closed.hidden > 0);
+            self.overdue_at = hidden.map(|closed| closed.limit).chain(self.open_limit).min();
+            let awaited = |receipt: &Receipt| ctx.peers.awaits_origin(receipt, ctx.now);
+            let confirmed = |(_, receipts): &mut (_, Vec<Receipt>)| {
+                !receipts.iter().any(awaited) || !upheld(Rule::TrimAfterReplies)
+            };
+            self.trim = self.next_trim.take_if(confirmed).map_or(self.trim, |(trim, _)| trim);
+            let next =
+                if upheld(Rule::TrimAfterWriteBack) { self.finished } else { self.committed };
+            if self.next_trim.is_none() && self.trim < next {
+                self.next_trim = Some((next, ctx.peers.receipts(ctx.now + REMEMBER)));
+            }
+            self.segments.seal(ctx, self.trim);
+        }
+        self.segments.replenish(ctx, has_shards);
+    }
+}
+
+/// The length at which a batch is closed.
+#[inline]
+fn long_batch(map: &Map) -> usize {
+    BATCH_BYTES.min(map.settings.segment_bytes as usize / 8)
+}
+
+/// No write begins while more than this is not finished. A recovery would have to copy all of it
+/// into the pool's reserve, which has 24 segments or a twelfth of the pool for that.
+fn most_unfinished(map: &Map) -> u64 {
+    let segment = u64::from(map.settings.segment_bytes);
+    if !map.globals.space.has_room() {
+        return segment / 2;
+    }
+    (capacity(map) / 32).clamp(segment, 16 * segment).min(64 << 20)
+}

@@ -1,0 +1,225 @@
+//! The segments that this node appends to. It keeps spares, so that neither an election nor any one
+//! slow server stops its writes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hotshard_format::checksum::Address;
+use hotshard_format::ids::{BatchNumber, SegmentId, ServerId};
+use hotshard_format::time::Moment;
+use hotshard_map::{Extents, Map, Member, Proposal, SegmentState};
+
+use crate::context::Context;
+use crate::pace::Every;
+use crate::steward::log::streams::Stream;
+
+/// The fewest segments with room to keep: with three servers, one for each pair.
+const LEAST: usize = 3;
+/// Beside two for the streams to fill, keep as many as were filled in this long, up to `MOST` in all.
+const AHEAD: Duration = Duration::from_millis(300);
+const MOST: usize = 16;
+/// The most segments that a recovery may have to read.
+const UNSEALED: usize = 96;
+/// A segment that has taken no missed change for this long is for any stream again.
+const MISSED_LULL: Duration = Duration::from_secs(1);
+
+struct Open {
+    /// Where the next batch goes.
+    next: Address,
+    copies: Extents,
+    /// It may be sealed when the trim mark reaches this.
+    needed: BatchNumber,
+    closed: bool,
+    /// That of its first batch, unless missed changes have taken it over.
+    stream: Option<Stream>,
+    /// When it last took missed changes.
+    missed: Option<Moment>,
+}
+
+impl Open {
+    fn room(&self, ctx: &Context) -> usize {
+        if self.closed { 0 } else { (ctx.map.settings.segment_bytes - self.next.offset) as usize }
+    }
+
+    /// Whether records should stay out of it, since they would be kept from the cleaner too.
+    fn is_for_missed(&self) -> bool {
+        self.stream == Some(Stream::Missed)
+    }
+
+    fn is_on(&self, server: ServerId) -> bool {
+        self.copies.iter().any(|copy| copy.server == server)
+    }
+}
+
+#[derive(Default)]
+pub struct Segments {
+    /// The oldest first.
+    open: Vec<Open>,
+    filled: VecDeque<Moment>,
+    /// Something changed that may call for more segments.
+    stale: bool,
+    /// A segment with no more room than this is no spare.
+    wanted: usize,
+    allocations: u64,
+    allocating: Every,
+    sealing: Every,
+}
+
+impl Segments {
+    /// Follows one segment's row in the map.
+    pub fn follow(&mut self, ctx: &Context, id: SegmentId) {
+        let own = ctx.map.segment(id).filter(|row| row.state == SegmentState::Open(ctx.me));
+        self.open.retain(|open| {
+            open.next.segment != id || own.is_some_and(|row| row.born == open.next.born)
+        });
+        if let Some(row) = own.filter(|_| self.open.iter().all(|open| open.next.segment != id)) {
+            self.wanted = 0;
+            let next = Address { segment: id, born: row.born, offset: 0 };
+            self.open.push(Open {
+                next,
+                copies: row.copies.clone(),
+                needed: BatchNumber(0),
+                closed: false,
+                stream: None,
+                missed: None,
+            });
+        }
+    }
+
+    /// Closes the segments with a copy on a server that may take no more appends.
+    pub fn follow_servers(&mut self, ctx: &Context) {
+        for open in &mut self.open {
+            open.closed |= !is_whole(ctx, &open.copies);
+        }
+        self.stale = true;
+    }
+
+    /// A write on the broken link may be missing, and recovery would stop reading at the gap.
+    pub fn link_broke(&mut self, server: ServerId) {
+        for open in self.open.iter_mut().filter(|open| open.is_on(server) && open.next.offset > 0) {
+            open.closed = true;
+        }
+        self.stale = true;
+    }
+
+    /// Finds room for a batch on two prompt servers, or unless it is a `hedge`, on any two. Streams
+    /// share a segment only if there is no other.
+    pub fn place(
+        &mut self,
+        ctx: &Context,
+        (batch, stream): (BatchNumber, Stream),
+        length: u32,
+        hedge: bool,
+    ) -> Option<(Address, Extents)> {
+        loop {
+            let first = |usable: &dyn Fn(ServerId) -> bool| {
+                let fit = self.open.iter().enumerate().filter(|(_, open)| {
+                    !open.closed && open.copies.iter().all(|copy| usable(copy.server))
+                });
+                let rank = |open: &Open| {
+                    (open.stream != Some(stream), open.stream.is_some(), open.is_for_missed())
+                };
+                fit.min_by_key(|(_, open)| rank(open)).map(|(at, _)| at)
+            };
+            let prompt = first(&|server| ctx.pool.is_healthy(server));
+            let at = prompt.or_else(|| first(&|server| !hedge && ctx.pool.is_ready(server)))?;
+            let open = &mut self.open[at];
+            let address = open.next;
+            if length <= ctx.map.settings.segment_bytes - address.offset {
+                (open.next, open.needed) = (address.plus(length), open.needed.max(batch.next()));
+                if stream == Stream::Missed {
+                    self.stale |= !open.is_for_missed();
+                    (open.stream, open.missed) = (Some(stream), Some(ctx.now));
+                }
+                open.stream.get_or_insert(stream);
+                return Some((address, open.copies.clone()));
+            }
+            assert!(address.offset > 0, "a batch fits in an empty segment");
+            (open.closed, self.stale) = (true, true);
+            self.filled.push_back(ctx.now);
+        }
+    }
+
+    /// The bytes left in the emptiest segment that takes appends.
+    pub fn most_room(&self, ctx: &Context) -> usize {
+        self.open.iter().map(|open| open.room(ctx)).max().unwrap_or(0)
+    }
+
+    /// Notes that a batch of this length waits for room.
+    pub fn want(&mut self, length: usize) {
+        (self.wanted, self.stale) = (self.wanted.max(length), true);
+    }
+
+    /// Asks for the closed segments below the trim mark to be sealed.
+    pub fn seal(&mut self, ctx: &mut Context, trim: BatchNumber) {
+        let sealable = self.open.iter().filter(|open| open.closed && open.needed <= trim);
+        let (mut segments, mut kept) = (Vec::new(), Vec::new());
+        for open in sealable {
+            let list = if open.missed.is_some() { &mut kept } else { &mut segments };
+            list.push((open.next.segment, open.next.born));
+        }
+        // A recovery needs room for all that lies past the mark, so in a shortage it is kept current.
+        let stale = |member: &Member| !ctx.map.globals.space.has_room() && member.trim < trim;
+        let due = !segments.is_empty() || ctx.map.members.get(&ctx.me).is_some_and(stale);
+        if (due || !kept.is_empty()) && self.sealing.proposal_due(ctx.now) {
+            ctx.proposals.extend(due.then_some(Proposal::SealPlain { trim, segments }));
+            ctx.proposals
+                .extend((!kept.is_empty()).then_some(Proposal::Seal { trim, segments: kept }));
+        }
+        for open in self.open.iter_mut().filter(|open| open.is_for_missed()) {
+            open.stream.take_if(|_| open.missed.is_some_and(|at| ctx.now - at > MISSED_LULL));
+        }
+    }
+
+    /// Asks for more segments if there are too few, or if all of them depend on one server.
+    pub fn replenish(&mut self, ctx: &mut Context, has_shards: bool) {
+        if !self.stale || !has_shards || self.open.len() >= UNSEALED {
+            return;
+        }
+        let Some(ordinal) = ctx.map.members.get(&ctx.me).map(|member| member.allocations) else {
+            return;
+        };
+        if std::mem::replace(&mut self.allocations, ordinal) != ordinal {
+            self.allocating.reset();
+        }
+        while self.filled.pop_front_if(|at| ctx.now - *at > AHEAD).is_some() {}
+        // In a shortage, a spare here could be what another node lacks to clean into.
+        let ample = ctx.map.globals.space.has_room();
+        // Spares count as used, so all members' extra ones together stay a small part of the pool.
+        let segments = capacity(&ctx.map) / u64::from(ctx.map.settings.segment_bytes);
+        let extra = self.filled.len().min(segments as usize / 16 / ctx.map.members.len());
+        let wanted = if ample { (2 + extra).clamp(LEAST, MOST) } else { 1 };
+        let spares = || {
+            self.open
+                .iter()
+                .filter(|open| open.room(ctx) > self.wanted && !(ample && open.is_for_missed()))
+        };
+        let usable = || ctx.map.servers.keys().copied().filter(|&server| is_usable(ctx, server));
+        let mut avoid = Vec::new();
+        if ample && usable().count() > 2 && spares().count() > 0 && spares().count() < wanted + 2 {
+            avoid.extend(
+                usable().filter(|&server| spares().all(|open| open.is_on(server))).map(Some),
+            );
+        }
+        avoid.resize(avoid.len().max(wanted.saturating_sub(spares().count())), None);
+        self.stale = !avoid.is_empty();
+        if self.stale && self.allocating.proposal_due(ctx.now) {
+            ctx.proposals.push(Proposal::Allocate { ordinal, avoid });
+        }
+    }
+}
+
+/// Whether a copy on this server counts as one of the two.
+pub fn is_usable(ctx: &Context, server: ServerId) -> bool {
+    ctx.map.servers.get(&server).is_some_and(|row| row.up && !row.draining)
+}
+
+/// Whether both copies count.
+pub fn is_whole(ctx: &Context, copies: &Extents) -> bool {
+    copies.len() == 2 && copies.iter().all(|copy| is_usable(ctx, copy.server))
+}
+
+/// The bytes that the pool holds, with two copies of each.
+pub fn capacity(map: &Map) -> u64 {
+    map.servers.values().map(|server| server.region_bytes).sum::<u64>() / 2
+}

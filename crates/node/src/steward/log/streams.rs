@@ -1,0 +1,92 @@
+//! The log's open batches. Records that are likely to live about as long as each other go in batches
+//! and segments of their own, so that a segment dies together and leaves little to move.
+
+use arrayvec::ArrayVec;
+use hotshard_format::Fingerprint;
+use hotshard_format::batch::Builder;
+
+/// Which kind of records a batch or a segment is for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Stream {
+    #[default]
+    New,
+    /// Of hot keys, which will probably be written again soon.
+    Hot,
+    /// Moved by the cleaner. They have outlived their neighbours, and will probably last.
+    Moved,
+    /// The changes that stale tables miss. Their segments are not cleaned while any table is stale.
+    Missed,
+}
+
+#[derive(Default)]
+pub struct OpenBatch {
+    pub builder: Builder,
+    pub queues: Vec<Fingerprint>,
+}
+
+/// One open batch for each stream. They are numbered in the order of their first use, so they must
+/// be closed together.
+#[derive(Default)]
+pub struct Streams {
+    batches: [OpenBatch; 4],
+    used: ArrayVec<Stream, 4>,
+}
+
+impl Streams {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.used.is_empty()
+    }
+
+    /// The length that all the batches would have now.
+    #[inline]
+    pub fn length(&self) -> usize {
+        self.batches.iter().map(|batch| batch.builder.length()).sum()
+    }
+
+    /// The stream's batch, to which the caller adds an entry, and how many open ones come before it.
+    #[inline]
+    pub fn open(&mut self, stream: Stream) -> (&mut OpenBatch, u64) {
+        let nth = self.used.iter().position(|used| *used == stream).unwrap_or_else(|| {
+            self.used.push(stream);
+            self.used.len() - 1
+        });
+        (&mut self.batches[stream as usize], nth as u64)
+    }
+
+    /// The next batch, which the caller closes.
+    pub fn next_used(&mut self) -> Option<(Stream, &mut OpenBatch)> {
+        let stream = self.used.pop_at(0)?;
+        Some((stream, &mut self.batches[stream as usize]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::batch::{Entry, Marks, Update};
+    use hotshard_format::checksum::Checksums;
+    use hotshard_format::ids::{BatchNumber, Epoch, ShardId};
+    use hotshard_format::slot::Slot;
+
+    use super::Stream::{Hot, Moved, New};
+    use super::*;
+
+    #[test]
+    fn batches_close_in_the_order_of_the_numbers_that_they_were_given() {
+        let update = Update { shard: ShardId(0), epoch: Epoch(0), position: 0, slot: Slot::UNUSED };
+        let mut streams = Streams::default();
+        for uses in [[Moved, New, Moved], [New, New, Moved], [Hot, Moved, New], [Hot; 3]] {
+            let numbers = uses.map(|stream| {
+                let (batch, nth) = streams.open(stream);
+                batch.builder.entry(&Entry::Update(update));
+                nth as usize
+            });
+            let mut closed = Vec::new();
+            while let Some((stream, batch)) = streams.next_used() {
+                batch.builder.finish(BatchNumber(0), Marks::default(), &Checksums::new(0));
+                closed.push(stream);
+            }
+            assert!(numbers.map(|nth| closed[nth]) == uses && streams.is_empty());
+        }
+    }
+}

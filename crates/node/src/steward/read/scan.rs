@@ -1,0 +1,81 @@
+//! Answering scans from the index.
+
+use std::ops::Range;
+
+use hotshard_format::ids::ShardId;
+use hotshard_format::peer::{Cursor, Message};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::slot::Slot;
+
+use crate::Page;
+use crate::context::Context;
+use crate::pool::Unreadable;
+use crate::steward::shard::index::{Index, PAGE_BUCKETS};
+use crate::steward::{Asker, Steward, Waiter};
+
+/// What a scan has found in a run of buckets.
+#[derive(Default)]
+struct Finds {
+    keys: u32,
+    slots: Vec<Slot>,
+    /// The first bucket that it has not looked at.
+    end: u32,
+}
+
+impl Steward {
+    fn may_list(&self, ctx: &Context) -> bool {
+        ctx.may_answer() && (!self.has_overdue_write(ctx.now) || !upheld(Rule::AwaitOverdue))
+    }
+
+    /// Answers one request of a scan, with at most one read of the table.
+    pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {
+        let Some(held) = self.shards.get(cursor.shard()).filter(|_| self.may_list(ctx)) else {
+            return asker.turn_away(ctx, Unreadable::ForNow);
+        };
+        let (request, buckets) = (asker.request, held.index.buckets());
+        let first = cursor.bucket(buckets);
+        let Finds { keys, slots, end } = gather(&held.index, first, count);
+        if end == first {
+            let waiter = Waiter::Scan(asker, cursor, count);
+            let fetched = held.fetch_page(ctx, first / PAGE_BUCKETS, waiter);
+            return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
+        }
+        let next = (end < buckets).then(|| cursor.at(end, buckets));
+        ctx.peers
+            .send(asker.peer, &Message::Page { request, whole: first == 0, keys, slots, next });
+    }
+
+    /// Tells a scan which of these shards it need not ask about.
+    pub fn survey(&self, ctx: &mut Context, asker: Asker, shards: Range<u32>) {
+        if !self.may_list(ctx) {
+            return;
+        }
+        let is_empty = |&shard: &ShardId| {
+            self.shards.get(shard).is_some_and(|held| held.index.tally.of_table() == Some(0))
+        };
+        let empty = shards.map(ShardId).filter(is_empty).collect();
+        ctx.peers.send(asker.peer, &Message::Empty(asker.request, empty));
+    }
+}
+
+/// Takes the slots of about `count` keys from bucket `first` on, or with zero only counts all keys.
+/// It stops at a page that would have to be read.
+fn gather(index: &Index, first: u32, count: u32) -> Finds {
+    let (mut finds, mut bytes) = (Finds { end: first, ..Finds::default() }, 0);
+    while finds.end < index.buckets() && (count == 0 || !Page::is_full(finds.keys, bytes, count)) {
+        let page = finds.end / PAGE_BUCKETS;
+        match index.tally.of_page(page) {
+            // A count goes from page to page, so it is never in the middle of one.
+            Some(keys) if keys == 0 || count == 0 => {
+                (finds.keys, finds.end) = (finds.keys + keys, index.page_range(page).end);
+            }
+            _ if index.has_page(page) => {
+                let used = index.slots(finds.end).filter(|slot| slot.is_visible());
+                finds.slots.extend(used.inspect(|slot| bytes += u64::from(slot.size())));
+                (finds.keys, finds.end) = (finds.slots.len() as u32, finds.end + 1);
+            }
+            _ => break,
+        }
+    }
+    finds
+}

@@ -1,0 +1,296 @@
+//! Replaces a shard's tables, to grow them or to get back to two copies.
+//!
+//! The steward builds an image of the new table in memory and writes it to a draft, page by page,
+//! while writes go on. It mirrors each write in the image, so at the freeze only the buckets that
+//! changed lately are left to write.
+
+use std::collections::BTreeSet;
+
+use hotshard_format::BUCKET_BYTES;
+use hotshard_format::ids::{MapVersion, ShardId};
+use hotshard_format::peer::Cursor;
+use hotshard_format::slot::{BUCKET_SLOTS, Slot};
+use hotshard_map::{MemberState, Proposal, Tables};
+use hotshard_wire::verb::Verb;
+
+use crate::context::Context;
+use crate::pace::Every;
+use crate::pool::Purpose;
+use crate::steward::Steward;
+use crate::steward::log::segments::is_usable;
+use crate::steward::shard::ShardState;
+use crate::steward::shard::growth::Growth;
+use crate::steward::shard::index::{Index, PAGE_BYTES, page_of};
+use crate::steward::shard::load::bulk_rate;
+
+/// How many tables are rebuilt at once, gently and urgently.
+const GENTLE_AT_ONCE: usize = 4;
+const URGENT_AT_ONCE: usize = 16;
+/// A small table's rebuild is nearly all waiting for two changes of the map, so urgent ones go on
+/// together until they add up to this many bytes, or are this many.
+const SMALL_AT_ONCE: (u64, u64) = (8 << 20, 512);
+const AHEAD: usize = 8;
+/// The most writes to a draft that may be unanswered.
+const IN_FLIGHT: u32 = 16;
+/// A table is rebuilt at the same size only if it has at most this many keys for each bucket.
+const ROOMY: u32 = 11;
+/// The freeze begins once at most this many buckets are left to write.
+const LEFT_AT_FREEZE: usize = 256;
+
+#[derive(Default)]
+pub struct Rebuild {
+    asking: Every,
+    image: Option<Image>,
+}
+
+struct Image {
+    draft: Tables,
+    index: Index,
+    /// The pages of the image that have their memory. Copying begins when all do.
+    made: u32,
+    /// The pages of the old table that are in the image, and of the image that were sent.
+    copied: u32,
+    sent: u32,
+    /// Buckets that changed after their page was sent.
+    dirty: BTreeSet<u32>,
+    in_flight: u32,
+    /// A key found no slot, so this draft is too small.
+    overflowed: bool,
+    /// The size stays, and so must each slot's place: a scan notices only a change of size.
+    keeps_places: bool,
+}
+
+impl Image {
+    fn set(&mut self, position: u32, slot: Slot) {
+        self.index.set(position, slot);
+        if page_of(position) < self.sent {
+            self.dirty.insert(position / BUCKET_SLOTS as u32);
+        }
+    }
+
+    fn insert(&mut self, slot: Slot) {
+        match self.index.vacancy(slot.tag(), |_| false) {
+            Some((position, ..)) => self.set(position, slot),
+            None => self.overflowed = true,
+        }
+    }
+
+    /// Inserts the slots of one page of the old table. Each goes to two places far apart, so those
+    /// of the next few are on their way while one is inserted.
+    fn copy(&mut self, old: &Index, page: u32) {
+        if self.keeps_places {
+            let first = old.page_range(page).start * BUCKET_SLOTS as u32;
+            let slots = (first..).zip(old.page_range(page).flat_map(|bucket| old.slots(bucket)));
+            return slots.for_each(|(position, slot)| self.set(position, slot));
+        }
+        let slots: Vec<Slot> = old.used_slots(page).collect();
+        for (at, &slot) in slots.iter().enumerate() {
+            slots.get(at + AHEAD).map(|later| self.index.search(later.tag()));
+            self.insert(slot);
+        }
+    }
+
+    /// Writes these buckets to both copies, and returns their size, unless a server is not ready.
+    fn send(
+        &mut self,
+        ctx: &mut Context,
+        shard: ShardId,
+        buckets: std::ops::Range<u32>,
+    ) -> Option<u64> {
+        self.draft.copies.iter().all(|copy| ctx.pool.is_ready(copy.server)).then_some(())?;
+        let start = u64::from(buckets.start) * BUCKET_BYTES;
+        let slots: Vec<_> =
+            buckets.flat_map(|bucket| self.index.slots(bucket)).map(Slot::to_bytes).collect();
+        for copy in &self.draft.copies {
+            let write = Verb::Write { offset: copy.offset + start, bytes: slots.as_flattened() };
+            let purpose = Purpose::Draft { shard, born: self.draft.born };
+            self.in_flight += u32::from(ctx.pool.send(copy.server, &[write], purpose));
+        }
+        Some(2 * slots.as_flattened().len() as u64)
+    }
+
+    /// Does one piece of the work, and returns its size in bytes.
+    fn step(&mut self, ctx: &mut Context, shard: ShardId, old: &Index) -> Option<u64> {
+        if self.made < self.index.pages() {
+            self.index.install_page(self.made, &[]);
+            self.made += 1;
+            return Some(PAGE_BYTES.min(self.draft.bytes()));
+        }
+        if self.copied < old.pages() {
+            self.copy(old, self.copied);
+            self.copied += 1;
+            return Some(PAGE_BYTES.min(self.draft.bytes()));
+        }
+        if self.sent < self.index.pages() {
+            let bytes = (self.in_flight < IN_FLIGHT)
+                .then(|| self.send(ctx, shard, self.index.page_range(self.sent)))??;
+            self.sent += 1;
+            return Some(bytes);
+        }
+        let bucket = *self.dirty.first()?;
+        let bytes = self.send(ctx, shard, bucket..bucket + 1)?;
+        self.dirty.remove(&bucket);
+        Some(bytes)
+    }
+
+    fn is_sent(&self) -> bool {
+        self.sent == self.index.pages()
+    }
+}
+
+impl Rebuild {
+    /// Follows a change of the old table.
+    pub fn mirror(&mut self, position: u32, old: Slot, new: Slot) {
+        let Some(image) = self.image.as_mut().filter(|image| page_of(position) < image.copied)
+        else {
+            return;
+        };
+        if image.keeps_places {
+            return image.set(position, new);
+        }
+        if old.is_empty() {
+            return if new.is_empty() {
+            } else {
+                image.insert(new)
+            };
+        }
+        let found =
+            image.index.find(old.tag()).into_iter().flatten().find(|&(_, slot)| slot == old);
+        match found {
+            Some((position, _)) => image.set(position, new),
+            None => assert!(image.overflowed, "the image has every slot of the pages copied"),
+        }
+    }
+
+    /// The draft that a reshape may adopt, if any; or `None` while it is still being written.
+    pub fn verdict(&self) -> Option<Option<MapVersion>> {
+        let Some(image) = self.image.as_ref().filter(|image| !image.overflowed) else {
+            return Some(None);
+        };
+        (image.is_sent() && image.dirty.is_empty() && image.in_flight == 0)
+            .then_some(Some(image.draft.born))
+    }
+
+    pub fn has_draft(&self) -> bool {
+        self.image.is_some()
+    }
+
+    pub fn into_image(self, born: MapVersion) -> Option<Index> {
+        self.image.filter(|image| image.draft.born == born).map(|image| image.index)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.image.as_ref().map_or(0, |image| image.draft.bytes())
+    }
+}
+
+fn lacks_a_copy(ctx: &Context, held: &ShardState) -> bool {
+    ctx.shard(held.id).tables.copies.iter().filter(|copy| is_usable(ctx, copy.server)).count() < 2
+}
+
+/// The pace of the shard's rebuild, unless it is urgent and gets the full one. A shard cannot
+/// move while it is rebuilt, so on a node that is leaving, all are urgent.
+pub fn gentle_rate(ctx: &Context, held: &ShardState, growth: &Growth) -> Option<u64> {
+    let stays = ctx.map.members.get(&ctx.me).is_some_and(|me| me.state == MemberState::Active);
+    let can_wait = stays && !held.full && !lacks_a_copy(ctx, held);
+    growth.gentle_rate(bulk_rate(ctx), ctx.now).filter(|_| can_wait)
+}
+
+/// How many rebuilds may be under way when one of a table of this size begins.
+pub fn most_at_once(bytes: u64, urgent: bool) -> usize {
+    let small = (SMALL_AT_ONCE.0 / bytes).min(SMALL_AT_ONCE.1) as usize;
+    if urgent { URGENT_AT_ONCE.max(small) } else { GENTLE_AT_ONCE }
+}
+
+/// Whether the shard's tables are too small or short of a copy, and new ones can be had.
+pub fn is_due(ctx: &Context, held: &ShardState) -> bool {
+    let row = ctx.shard(held.id);
+    let readable = held.index.keys().is_some()
+        || held.forfeit
+        || row.tables.copies.iter().any(|copy| ctx.pool.is_ready(copy.server));
+    let grows = held.crowded && held.index.buckets() < Cursor::BUCKETS;
+    (grows || lacks_a_copy(ctx, held) || row.draft.is_some())
+        && readable
+        && ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() >= 2
+}
+
+/// Small tables grow fast, so that a bulk load rebuilds them only a few times.
+fn next_size(buckets: u32) -> u32 {
+    match buckets {
+        ..64 => buckets * 4,
+        64..1024 => buckets * 2,
+        _ => (buckets + buckets / 2).min(Cursor::BUCKETS),
+    }
+}
+
+impl Steward {
+    /// Takes each rebuild as far as the pace allows, the oldest first.
+    pub fn poll_rebuilds(&mut self, ctx: &mut Context) {
+        self.rebuilding
+            .retain(|&id| self.shards.get(id).is_some_and(|held| held.rebuild.is_some()));
+        for at in 0..self.rebuilding.len() {
+            let id = self.rebuilding[at];
+            if self.rebuild(ctx, id) == Some(true) {
+                self.freeze(ctx, id, ctx.shard(id).placement);
+            }
+        }
+    }
+
+    /// Says whether the shard should be frozen now.
+    fn rebuild(&mut self, ctx: &mut Context, id: ShardId) -> Option<bool> {
+        let held = self.shards.get_mut(id)?;
+        let (pace, rate) = match gentle_rate(ctx, held, &self.growth) {
+            Some(rate) if !self.urgent_waits => (&mut self.gentle, rate),
+            _ => (&mut self.bulk, bulk_rate(ctx)),
+        };
+        let (keys, rebuild) = (held.index.keys()?, held.rebuild.as_mut()?);
+        if held.frozen.as_ref().is_some_and(|frozen| frozen.proposed.is_some()) {
+            return None;
+        }
+        let draft = ctx.shard(id).draft.clone();
+        rebuild.image.take_if(|image| draft.as_ref() != Some(&image.draft));
+        let Some(draft) = draft else {
+            let buckets = held.index.buckets();
+            let buckets =
+                if held.crowded || keys > buckets * ROOMY { next_size(buckets) } else { buckets };
+            if rebuild.asking.proposal_due(ctx.now) {
+                ctx.proposals.push(Proposal::Draft { shard: id, epoch: held.epoch, buckets });
+            }
+            return None;
+        };
+        let image = rebuild.image.get_or_insert_with(|| {
+            let (index, dirty) = (Index::new(draft.buckets), BTreeSet::new());
+            let (made, copied, sent, in_flight) = Default::default();
+            let (overflowed, keeps_places) = (false, draft.buckets == held.index.buckets());
+            assert!(
+                keeps_places || Cursor::notices_growth(held.index.buckets(), draft.buckets),
+                "a table that changes its size grows by enough for scans to notice"
+            );
+            Image { draft, index, made, copied, sent, dirty, in_flight, overflowed, keeps_places }
+        });
+        while !image.overflowed {
+            if held.frozen.is_none() && pace.free_at() > ctx.now {
+                ctx.wake_at(pace.free_at());
+                break;
+            }
+            let Some(bytes) = image.step(ctx, id, &held.index) else { break };
+            pace.spend(ctx.last_lap, bytes, rate);
+        }
+        held.crowded |= image.overflowed;
+        Some(image.overflowed || image.is_sent() && image.dirty.len() <= LEFT_AT_FREEZE)
+    }
+
+    /// Takes in the answer to a write to a draft. If one failed, all pages are sent again.
+    pub fn draft_written(&mut self, shard: ShardId, born: MapVersion, stored: bool) {
+        let rebuild = self.shards.get_mut(shard).and_then(|held| held.rebuild.as_mut());
+        if let Some(image) =
+            rebuild.and_then(|one| one.image.as_mut()).filter(|image| image.draft.born == born)
+        {
+            image.in_flight -= 1;
+            if !stored {
+                image.sent = 0;
+                image.dirty.clear();
+            }
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! A walk over one shard's index, page by page, whether or not it is in memory.
+
+use hotshard_format::ids::MapVersion;
+
+use crate::context::Context;
+use crate::steward::Waiter;
+use crate::steward::shard::ShardState;
+
+pub enum Next {
+    /// This page is in memory, and is to be visited now.
+    Page(u32),
+    /// This page is to be visited when it comes. The walk need not wait for that.
+    Fetching(u32),
+    /// The primary table is out of reach.
+    Blocked,
+    End,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Walk {
+    /// The birth of the tables that are being walked. In others, slots are in other places.
+    born: MapVersion,
+    page: u32,
+}
+
+impl Walk {
+    pub fn pages_left(&self, held: &ShardState) -> u32 {
+        held.index.pages() - if self.born == held.born { self.page } else { 0 }
+    }
+
+    /// Goes back to a page that did not come.
+    pub fn rewind(&mut self, page: u32) {
+        self.page = self.page.min(page);
+    }
+
+    pub fn next(&mut self, ctx: &mut Context, held: &ShardState, waiter: Waiter) -> Next {
+        let page = held.index.pages() - self.pages_left(held);
+        let next = if page == held.index.pages() {
+            return Next::End;
+        } else if held.index.has_page(page) {
+            Next::Page(page)
+        } else if held.fetch_page(ctx, page, waiter).is_ok() {
+            Next::Fetching(page)
+        } else {
+            return Next::Blocked;
+        };
+        *self = Self { born: held.born, page: page + 1 };
+        next
+    }
+}
+
+/// Whether a page that was asked for is here. The tables may have been replaced meanwhile.
+pub fn has_come(held: &ShardState, page: u32) -> bool {
+    page < held.index.pages() && held.index.has_page(page)
+}

@@ -1,0 +1,179 @@
+//! Spreads a cleaning round's work over time, at the speed that the free space calls for.
+//!
+//! Work is counted in the nanoseconds that it takes at the *gentle* pace, which costs a few hundredths
+//! of the thread. The cleaner goes some multiple of that pace.
+
+use std::time::Duration;
+
+use hotshard_format::time::Moment;
+use hotshard_map::Pacer;
+
+use crate::context::Context;
+use crate::pace::Pace;
+use crate::steward::shard::index::PAGE_BYTES;
+use crate::steward::shard::load::bulk_rate;
+
+/// The gentle pace: 20,000 pages in memory, 50,000 tiny records or 32 MiB a second.
+const PAGE: u64 = 50_000;
+const RECORD: u64 = 20_000;
+const BYTE: u64 = 30;
+/// The least multiples while copies are missing and while puts wait.
+const REPAIRING: f64 = 2.0;
+const SHORTAGE: f64 = 16.0;
+/// This is more than the thread can do, and only bounds the work of one lap.
+const MOST: f64 = 64.0;
+/// The work that may be under way: 30,000 usual records, or 32 MiB. It bounds memory, and is enough
+/// for the round trips of a distant or overloaded pool.
+const WINDOW: u64 = 1_000_000_000;
+/// The most lost time that one lap makes up for.
+const LONGEST_LAP: Duration = Duration::from_millis(100);
+/// A node that is otherwise idle waits this long, so that its frames are worth sending.
+const GATHER: Duration = Duration::from_micros(500);
+
+/// The most urgent thing that a round is for.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Aim {
+    #[default]
+    Space,
+    Repair,
+    /// Lost keys cannot be restored until their slots are deleted.
+    Forfeit,
+}
+
+/// Pages of the index that are in memory, and that must be fetched.
+#[derive(Clone, Copy, Default)]
+pub struct Pages {
+    pub here: u64,
+    pub away: u64,
+}
+
+impl Pages {
+    /// A walk that fetches pages is a load of the table, so its gentle pace is that of loads.
+    fn work(self, ctx: &Context) -> u64 {
+        let fetch = PAGE_BYTES * 1_000_000_000 / bulk_rate(ctx).max(1);
+        self.here * PAGE + self.away * fetch.max(PAGE)
+    }
+}
+
+#[derive(Default)]
+pub struct Effort {
+    pacer: Pacer,
+    stored: Option<u64>,
+    /// When the last lap began, how long the one before took, and the time that this one makes up for.
+    lap: (Moment, Duration),
+    since: Moment,
+    pace: Pace,
+    /// Work a second.
+    speed: u64,
+    /// What is left of the window.
+    room: u64,
+    /// In this round: the pages, the work that they were, and the same for the records.
+    pages: u64,
+    walking: u64,
+    records: u64,
+    moving: u64,
+    /// The work that all its records will be, by the last survey.
+    expected: u64,
+    pub aim: Aim,
+}
+
+impl Effort {
+    /// Begins a lap. It watches the headroom, and what clients store in this many shards.
+    pub fn follow(&mut self, ctx: &Context, shards: usize) {
+        // One long lap is a hiccup, but a node whose laps are all long must keep its pace.
+        let (began, before) = self.lap;
+        self.lap = (ctx.now, ctx.now - began);
+        let lost = self.lap.1.min(before).min(LONGEST_LAP).as_nanos() as u64;
+        self.since = ctx.last_lap.min(Moment(ctx.now.0 - lost));
+
+        let stored = ctx.counters.stored_bytes;
+        let bytes = stored - self.stored.replace(stored).unwrap_or(stored);
+        let scale = ctx.map.shards.len() as f64 / shards.max(1) as f64;
+        let segments = bytes as f64 / f64::from(ctx.map.settings.segment_bytes);
+        self.pacer.follow(&ctx.map.globals, segments * scale, ctx.now);
+    }
+
+    /// Begins a round that is expected to move this many records and bytes here.
+    pub fn begin(&mut self, (records, bytes): (u64, u64), aim: Aim) {
+        (self.expected, self.aim) = (records * RECORD + bytes * BYTE, aim);
+        (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
+    }
+
+    /// Sets the speed, from the pages that are left to walk and the relocations under way.
+    ///
+    /// Moved records lie in the order of the walk, so a victim's records are often in a few shards,
+    /// and the pages so far say little about the rest. They are the guide only if the survey was low.
+    pub fn review(&mut self, ctx: &Context, pages: Pages, under_way: u64) {
+        let by_pages = self.moving / self.pages.max(1) * (pages.here + pages.away);
+        let left = pages.work(ctx) + self.expected.checked_sub(self.moving).unwrap_or(by_pages);
+        let all = (left + self.walking + self.moving).max(1) as f64;
+        let needed = self.pacer.speed(left as f64 / all) * all / 1e9;
+        let least = match (self.aim, ctx.map.globals.space.has_room()) {
+            (Aim::Space, true) => 1.0,
+            (Aim::Repair, true) => REPAIRING,
+            (Aim::Forfeit, _) | (_, false) => SHORTAGE,
+        };
+        self.speed = (needed.clamp(least, MOST) * 1e9) as u64;
+        self.room = WINDOW.saturating_sub(under_way * (self.moving / self.records.max(1)));
+    }
+
+    /// Whether it is time for more work. If not, it asks for a poll.
+    pub fn is_due(&self, ctx: &mut Context) -> bool {
+        let due = self.pace.free_at() <= ctx.now;
+        if !due {
+            ctx.wake_at(self.pace.free_at().max(ctx.now + GATHER));
+        }
+        due
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.room > 0
+    }
+
+    pub fn page(&mut self, ctx: &Context, fetched: bool) {
+        let work = Pages { here: u64::from(!fetched), away: u64::from(fetched) }.work(ctx);
+        (self.pages, self.walking) = (self.pages + 1, self.walking + work);
+        self.pace.spend(self.since, work, self.speed);
+    }
+
+    pub fn record(&mut self, bytes: u32) {
+        let work = RECORD + BYTE * u64::from(bytes);
+        (self.records, self.moving) = (self.records + 1, self.moving + work);
+        self.room = self.room.saturating_sub(work);
+        self.pace.spend(self.since, work, self.speed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, Tuning};
+
+    /// How many bytes of index a round with ample free space walks in its first second.
+    fn walked(bulk_bytes_per_second: Option<u64>, fetched: bool) -> u64 {
+        let mut ctx = Context::new(Config {
+            address: String::new(),
+            coordinators: Vec::new(),
+            memory_budget: 0,
+            no_shards: false,
+            remember_ids_for: hotshard_format::time::REMEMBER_IDS_FOR,
+            tuning: Tuning { bulk_bytes_per_second, ..Tuning::default() },
+        });
+        let mut effort = Effort::default();
+        effort.follow(&ctx, 1);
+        effort.review(&ctx, Pages { here: 50_000, away: 50_000 }, 0);
+        ctx.now = Moment(0) + Duration::from_secs(1);
+        while effort.is_due(&mut ctx) {
+            effort.page(&ctx, fetched);
+        }
+        effort.pages * PAGE_BYTES
+    }
+
+    #[test]
+    fn a_gentle_walk_fetches_no_faster_than_tables_are_loaded() {
+        assert_eq!(walked(Some(25_000_000), true) / 1_000_000, 25);
+        assert_eq!(walked(None, true) >> 20, 200);
+        assert_eq!(walked(Some(25_000_000), false), walked(None, false));
+        assert_eq!(walked(Some(u64::MAX), true), walked(None, false));
+    }
+}

@@ -1,0 +1,265 @@
+//! What a steward keeps in memory about one key's chunks. All of it can be read again from the pool.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use hotshard_format::ids::BatchNumber;
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::seen::{Chunks, Seen, Until};
+use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_format::write::WriteId;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::filter::{BYTES_FOR_ID, Filter};
+use super::recent::Recent;
+
+/// The most chunks of one key that are being read.
+const READS: usize = 256;
+
+#[derive(Clone, Copy)]
+struct Chunk {
+    until: Until,
+    ids: u32,
+}
+
+/// A chunk that is not in the filter yet.
+const UNREAD: Chunk = Chunk { until: Until::NEVER, ids: 0 };
+
+/// The oldest ids of the key's record, on their way to its next chunk.
+struct Spill {
+    ids: Vec<Seen>,
+    logged: Option<BatchNumber>,
+}
+
+/// What a history needs from one chunk's key queue.
+pub enum Need<'a> {
+    Read,
+    Write(&'a [Seen]),
+}
+
+/// What is known of an id.
+pub enum Verdict {
+    New,
+    Seen(Seen),
+    /// A chunk has to be read first.
+    Open,
+}
+
+pub struct History {
+    /// The chunks from `first` on. The key's record names these, and perhaps some expired ones.
+    first: u64,
+    chunks: VecDeque<Chunk>,
+    ids: u32,
+    until: Until,
+    filter: Filter,
+    /// The chunks that are not in the filter and have not been asked for, and how many are not in it.
+    unasked: Range<u64>,
+    unread: usize,
+    /// The chunks that are being read, each with the ids that the filter says it may hold.
+    reading: FxHashMap<u64, FxHashSet<WriteId>>,
+    /// What those reads showed.
+    found: FxHashMap<(WriteId, u64), Option<Seen>>,
+    spill: Option<Spill>,
+    /// Both copies of a chunk are gone, so no id can be called new.
+    pub lost: bool,
+    /// The key's key queue waits for a chunk.
+    pub awaited: bool,
+    pub used: Moment,
+}
+
+impl History {
+    /// The most memory that loading these chunks takes.
+    pub fn cost(chunks: Chunks) -> u64 {
+        let each = (chunks.numbers().count() * size_of::<Chunk>() + size_of::<Self>()) as u64;
+        u64::from(chunks.ids()) * BYTES_FOR_ID + each
+    }
+
+    pub fn new(chunks: Chunks) -> Self {
+        let numbers = chunks.numbers();
+        let unread = numbers.clone().count();
+        Self {
+            first: numbers.start,
+            chunks: vec![UNREAD; unread].into(),
+            ids: 0,
+            until: chunks.until(),
+            filter: Filter::new(chunks.ids() as usize),
+            unasked: numbers,
+            unread,
+            reading: FxHashMap::default(),
+            found: FxHashMap::default(),
+            spill: None,
+            lost: false,
+            awaited: false,
+            used: Moment::default(),
+        }
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> u64 {
+        let spilled = self.spill.as_ref().map_or(0, |spill| size_of_val(&spill.ids[..]));
+        let chunks = self.chunks.capacity() * size_of::<Chunk>();
+        (size_of::<Self>() + self.filter.bytes() + chunks + spilled) as u64
+    }
+
+    #[inline]
+    pub fn numbers(&self) -> Range<u64> {
+        self.first..self.first + self.chunks.len() as u64
+    }
+
+    /// Whether this is about the chunks that the key's record names. It is not once they have all
+    /// expired or the record was lost.
+    #[inline]
+    pub fn fits(&self, named: Range<u64>) -> bool {
+        named.end == self.numbers().end && (!named.is_empty() || self.chunks.is_empty())
+    }
+
+    #[inline]
+    pub fn is_loaded(&self) -> bool {
+        self.unread == 0
+    }
+
+    pub fn is_spilling(&self) -> bool {
+        self.spill.is_some()
+    }
+
+    /// Forgets the chunks whose time has come.
+    #[inline]
+    fn expire(&mut self, wall: UnixMillis) {
+        while let Some(chunk) = self.chunks.pop_front_if(|first| first.until.has_come(wall)) {
+            (self.first, self.ids) = (self.first + 1, self.ids - chunk.ids);
+        }
+    }
+
+    /// Brings the record's ids up to date: it stops naming expired chunks, and trades its oldest ids
+    /// for their chunk if that is in one of the batches before `closed`. Says whether it did the
+    /// latter, after which the record must be logged.
+    ///
+    /// Batches commit in order, so the record that lacks those ids counts only if their chunk does.
+    pub fn update(
+        &mut self,
+        recent: &mut Recent,
+        closed: BatchNumber,
+        at: (UnixMillis, u64),
+    ) -> bool {
+        let (wall, seed) = at;
+        self.expire(wall);
+        if !self.is_loaded() {
+            return false;
+        }
+        if self.filter.entries() > self.ids as usize / 8 * 9 + 64 {
+            self.filter.purge_some(&self.numbers());
+        }
+        let is_safe = |spill: &mut Spill| {
+            spill.logged.is_some_and(|batch| batch < closed)
+                || !upheld(Rule::ChunkBeforeDrop) && closed > BatchNumber(0)
+        };
+        let spill = self.spill.take_if(is_safe);
+        if let Some(Spill { ids, .. }) = &spill {
+            recent.drop_through(ids.last().expect("a spill has ids"));
+            self.chunks.push_back(UNREAD);
+            self.add(self.numbers().end - 1, ids, seed);
+        }
+        if spill.is_some() || !recent.chunks().numbers().is_empty() {
+            recent.set_chunks(Chunks::new(self.numbers(), self.ids, self.until));
+        }
+        spill.is_some()
+    }
+
+    fn add(&mut self, number: u64, ids: &[Seen], seed: u64) {
+        let (live, until) = (self.numbers(), Seen::latest(ids));
+        ids.iter().for_each(|seen| self.filter.insert(seen.id().short(seed), number, &live));
+        self.chunks[(number - self.first) as usize] = Chunk { until, ids: ids.len() as u32 };
+        (self.ids, self.until) = (self.ids + ids.len() as u32, self.until.max(until));
+    }
+
+    /// Asks for more of the chunks that are not in the filter yet.
+    pub fn load(&mut self, mut ask: impl FnMut(u64)) {
+        while self.reading.len() < READS
+            && let Some(number) = self.unasked.next()
+        {
+            self.reading.insert(number, FxHashSet::default());
+            ask(number);
+        }
+    }
+
+    /// Says what the chunks know of an id, or else asks for those that may hold it.
+    #[inline]
+    pub fn check(&mut self, id: WriteId, seed: u64, mut ask: impl FnMut(u64)) -> Verdict {
+        if !self.is_loaded() && upheld(Rule::LoadChunks) {
+            return Verdict::Open;
+        }
+        let mut verdict = Verdict::New;
+        for number in self.filter.candidates(id.short(seed), self.numbers()) {
+            match self.found.get(&(id, number)) {
+                Some(Some(seen)) => return Verdict::Seen(*seen),
+                Some(None) => continue,
+                None => verdict = Verdict::Open,
+            }
+            if self.reading.len() < READS || self.reading.contains_key(&number) {
+                let begin = || (ask(number), FxHashSet::default()).1;
+                self.reading.entry(number).or_insert_with(begin).insert(id);
+            }
+        }
+        verdict
+    }
+
+    /// Forgets what reads have shown, once no write waits for it.
+    #[inline]
+    pub fn forget_found(&mut self) {
+        if !self.found.is_empty() {
+            self.found = FxHashMap::default();
+        }
+    }
+
+    /// Begins to write these ids as the next chunk, and returns its number.
+    pub fn spill(&mut self, ids: &[Seen]) -> u64 {
+        self.spill = Some(Spill { ids: ids.to_vec(), logged: None });
+        self.numbers().end
+    }
+
+    /// A key queue asks this when its turn comes, so it never acts for a history that has been dropped.
+    pub fn need(&self, number: u64) -> Option<Need<'_>> {
+        let unlogged = self.spill.as_ref().filter(|spill| spill.logged.is_none());
+        match unlogged.filter(|_| number == self.numbers().end) {
+            Some(spill) => Some(Need::Write(&spill.ids)),
+            None => self.reading.contains_key(&number).then_some(Need::Read),
+        }
+    }
+
+    /// Notes the batch that the spill is in, or that the pool has no room for it.
+    pub fn spilled(&mut self, batch: Option<BatchNumber>) {
+        let logged = |spill| Some(Spill { logged: Some(batch?), ..spill });
+        self.spill = self.spill.take().and_then(logged);
+    }
+
+    /// Takes in a chunk, which has no ids if it has expired and gone, or `None` if it is lost.
+    pub fn read(&mut self, number: u64, ids: Option<&[Seen]>, seed: u64) {
+        let sought = self.reading.remove(&number).expect("only a chunk that is needed is read");
+        self.lost |= ids.is_none();
+        let ids = ids.unwrap_or_default();
+        if !self.is_loaded() && self.is_unread(number) {
+            self.unread -= 1;
+            self.add(number, ids, seed);
+        }
+        if !sought.is_empty() {
+            self.found.extend(sought.iter().map(|&id| ((id, number), None)));
+            let held = ids.iter().filter(|seen| sought.contains(&seen.id()));
+            self.found.extend(held.map(|seen| ((seen.id(), number), Some(*seen))));
+        }
+    }
+
+    fn is_unread(&self, number: u64) -> bool {
+        let chunk = number.checked_sub(self.first).and_then(|at| self.chunks.get(at as usize));
+        chunk.is_some_and(|chunk| chunk.ids == 0 && chunk.until == Until::NEVER)
+    }
+
+    /// Whether it is cheaper to drop this and load what is left when that is needed.
+    pub fn is_mostly_spent(&mut self, wall: UnixMillis) -> bool {
+        self.expire(wall);
+        self.forget_found();
+        let spilled =
+            self.spill.as_ref().map_or(Until::default(), |spill| Seen::latest(&spill.ids));
+        let is_sparse = self.filter.bytes() as u64 > 4 * (u64::from(self.ids) + 64) * BYTES_FOR_ID;
+        self.until.max(spilled).has_come(wall) || self.is_loaded() && !self.lost && is_sparse
+    }
+}

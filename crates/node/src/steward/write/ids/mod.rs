@@ -1,0 +1,192 @@
+//! Remembering the ids of writes that are safe to repeat. [`hotshard_format::seen`] says where they
+//! are stored.
+//!
+//! A key with few ids needs nothing but its record. For one that has chunks, its steward keeps a
+//! [`History`], which says from memory that an id is new, and which chunk to read if it may not be.
+//! Chunks are read and written by their own key queues, as [`Chore`]s.
+
+mod clock;
+mod filter;
+mod gate;
+mod history;
+mod recent;
+
+use std::time::Duration;
+
+use hotshard_format::Fingerprint;
+use hotshard_format::ids::{BatchNumber, ShardId};
+use hotshard_format::seen::{Chunks, Seen, chunk_fingerprint, chunk_key};
+use hotshard_map::Settings;
+use rustc_hash::FxHashMap;
+
+pub use self::clock::{forgetting_time, remember_until};
+pub use self::gate::{Gate, Passage};
+use self::history::History;
+pub use self::history::Need;
+pub use self::recent::Recent;
+use crate::context::Context;
+use crate::pace::Every;
+use crate::steward::write::key_queue::Key;
+
+/// How often a shard's histories are looked over. When memory is short, one that no write has used
+/// for this long is dropped.
+const SWEEP: Duration = Duration::from_secs(1);
+/// The most ids in a key's record. A hot key's writes wait if it takes this many more while one
+/// chunk is being written.
+const MOST_RECENT: usize = 8192;
+
+/// The most ids in a key's record, or in a chunk. They take at most a sixteenth of a segment.
+#[inline]
+pub fn most_recent(settings: &Settings) -> usize {
+    MOST_RECENT.min(settings.segment_bytes as usize / 16 / size_of::<Seen>())
+}
+
+/// The most that a record's ids take, if it takes `stored` bytes now and is given `added` more.
+#[inline]
+pub fn most_bytes(settings: &Settings, stored: usize, added: usize) -> usize {
+    let most = most_recent(settings) * size_of::<Seen>();
+    size_of::<Chunks>() + most.min(stored + added * size_of::<Seen>())
+}
+
+/// A chunk that a key's history wants read or written.
+pub struct Chore {
+    /// The key of the chunk's record, which begins with its owner's.
+    pub key: Vec<u8>,
+    pub number: u64,
+}
+
+impl Chore {
+    pub fn owner(&self) -> &[u8] {
+        &self.key[..self.key.len() - size_of::<u64>()]
+    }
+}
+
+/// What the histories of all shards share.
+#[derive(Default)]
+pub struct Ids {
+    /// The memory that histories may take, and at least what they do.
+    limit: u64,
+    used: u64,
+    /// Chores that have yet to join their key queues.
+    pub chores: Vec<(Fingerprint, Chore)>,
+    /// A key queue that waited for a chunk can go on.
+    pub progressed: bool,
+}
+
+impl Ids {
+    pub fn set_limit(&mut self, limit: u64, used: u64) {
+        (self.limit, self.used) = (limit, used);
+    }
+
+    pub fn used(&self) -> u64 {
+        self.used
+    }
+
+    fn room(&self) -> u64 {
+        self.limit.saturating_sub(self.used)
+    }
+
+    fn is_short(&self) -> bool {
+        self.room() < self.limit / 8
+    }
+
+    fn ask(&mut self, shard: ShardId, owner: &[u8], number: u64, seed: u64) {
+        let key = chunk_key(owner, number);
+        self.chores.push((chunk_fingerprint(shard, &key, seed), Chore { key, number }));
+    }
+}
+
+/// The histories of one shard's keys. They go when the shard does.
+#[derive(Default)]
+pub struct Histories {
+    by_key: FxHashMap<Key, Box<History>>,
+    bytes: u64,
+    sweep: Every,
+}
+
+/// What a history takes in the table, which may be half empty.
+fn entry_bytes(key: &[u8]) -> u64 {
+    (2 * size_of::<(Key, Box<History>)>() + key.len()) as u64
+}
+
+impl Histories {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Takes a key's history out, to be given back with [`Self::put`].
+    #[inline]
+    fn take(&mut self, key: &[u8], ids: &mut Ids) -> Option<Box<History>> {
+        let history = self.by_key.remove(key)?;
+        let bytes = history.bytes() + entry_bytes(key);
+        self.bytes -= bytes;
+        ids.used -= bytes;
+        Some(history)
+    }
+
+    #[inline]
+    fn put(&mut self, key: &[u8], history: Box<History>, ids: &mut Ids) {
+        let bytes = history.bytes() + entry_bytes(key);
+        self.bytes += bytes;
+        ids.used += bytes;
+        self.by_key.insert(Key::from_slice(key), history);
+    }
+
+    /// Lets keys take new ids although a chunk of their old ones is gone.
+    pub fn forget_losses(&mut self) {
+        self.by_key.values_mut().for_each(|history| history.lost = false);
+    }
+
+    /// What a chore is to do, if anything still.
+    pub fn need(&self, chore: &Chore) -> Option<Need<'_>> {
+        self.by_key.get(chore.owner())?.need(chore.number)
+    }
+
+    /// Gives a chore's result to the history that needed it.
+    pub fn finish(
+        &mut self,
+        of: Fingerprint,
+        chore: &Chore,
+        done: Done<'_>,
+        ids: &mut Ids,
+        seed: u64,
+    ) {
+        let Some(mut history) = self.take(chore.owner(), ids) else { return };
+        match done {
+            Done::Read(seen) => history.read(chore.number, seen, seed),
+            Done::Written(batch) => history.spilled(batch),
+            Done::Failed => return,
+        }
+        history.load(|number| ids.ask(of.shard(), chore.owner(), number, seed));
+        ids.progressed |= history.is_loaded() && std::mem::take(&mut history.awaited);
+        self.put(chore.owner(), history, ids);
+    }
+
+    /// From time to time, drops the histories that are not worth their memory.
+    pub fn sweep(&mut self, ctx: &Context, ids: &Ids) {
+        if self.by_key.is_empty() || !self.sweep.due(ctx.now, SWEEP) {
+            return;
+        }
+        let wall = forgetting_time(ctx);
+        self.by_key.retain(|_, history| {
+            let is_idle = ids.is_short() && ctx.now - history.used > SWEEP;
+            !(history.is_mostly_spent(wall) || is_idle)
+        });
+        self.by_key.shrink_to(2 * self.by_key.len());
+        self.bytes = self.recount();
+    }
+
+    pub fn recount(&self) -> u64 {
+        self.by_key.iter().map(|(key, history)| history.bytes() + entry_bytes(key)).sum()
+    }
+}
+
+/// How a chore ended.
+pub enum Done<'a> {
+    /// With the chunk's ids, or `None` if it is lost.
+    Read(Option<&'a [Seen]>),
+    /// With the batch that the chunk is in, or `None` if the pool is full.
+    Written(Option<BatchNumber>),
+    /// The chunk's slot cannot be had. The history is dropped, and the key's next write starts anew.
+    Failed,
+}

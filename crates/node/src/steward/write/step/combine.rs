@@ -1,0 +1,166 @@
+//! The step that applies a key's queued writes as one group, and logs one record for them all.
+
+use hotshard_format::batch::{MOST_FRAMING, MOST_REPLY};
+use hotshard_format::record::{Record, Role};
+use hotshard_format::seen::Until;
+use hotshard_format::time::Moment;
+use hotshard_format::write::{Error, Outcome, Write};
+use hotshard_map::Space;
+
+use super::{Applied, Known, Pause, WriteStep, longest_entry};
+use crate::steward::shard::index::Candidates;
+use crate::steward::write::apply::{MOST_WORK, State, Terms, growth, is_blind, returns_value};
+use crate::steward::write::ids::{self, Gate, Passage, forgetting_time, remember_until};
+use crate::steward::write::key_queue::{Change, Queued, Replies};
+
+/// One key, while its writes are applied.
+struct Group<'a> {
+    key: &'a [u8],
+    state: State<'a>,
+    gate: Gate<'a>,
+    has_place: bool,
+    /// The key's record may be one whose copies are both gone.
+    lost: bool,
+}
+
+impl WriteStep<'_> {
+    /// The most that the queued writes can add to the log in one step: a record, its update, and replies.
+    #[inline]
+    pub(super) fn most_bytes(&self, found: &Candidates) -> usize {
+        let stored = found.iter().map(|(_, slot)| slot.size() as usize).max().unwrap_or(0);
+        let (mut written, mut grown, mut results, mut values, mut new_ids) = (0, 0, 0, 0, 0);
+        for queued in &self.queue.writes {
+            written = queued.length.max(written);
+            results += usize::from(matches!(queued.write, Write::Atomic(_)));
+            for step in queued.write.steps() {
+                (grown, results) = (grown + growth(step), results + 1);
+                values += usize::from(returns_value(step));
+                new_ids += usize::from(step.id().is_some());
+            }
+        }
+        let (settings, ample) = (&self.ctx.map.settings, self.ctx.map.globals.space.has_room());
+        let longest = longest_entry(settings);
+        let value = if ample { (stored.max(written) + grown).min(longest) } else { stored };
+        // In a shortage nothing is stored, but deletes must leave the cleaner room to move records to.
+        let record =
+            if ample { value + ids::most_bytes(settings, stored, new_ids) } else { longest };
+        let longest_reply =
+            MOST_REPLY + if results > self.queue.writes.len() { longest } else { value };
+        let replies = results * MOST_REPLY + values * value;
+        record + MOST_FRAMING + replies.min(self.most_replies() + longest_reply)
+    }
+
+    /// Writes are combined until their replies are this long.
+    fn most_replies(&self) -> usize {
+        self.ctx.map.settings.segment_bytes as usize / 8
+    }
+
+    /// Applies the leading writes that have the same key, and logs what they leave.
+    pub(super) fn combine<'r>(
+        &mut self,
+        mut known: impl ExactSizeIterator<Item = Known<'r>> + Clone,
+    ) -> Result<(), Pause> {
+        let key = self.queue.writes[0].key.clone();
+        let (slots, any_lost) = (known.len(), known.clone().any(|(.., record)| record.is_none()));
+        let is_own = |record: Record<'_>| record.key == &key[..] && record.role != Role::Chunk;
+        let own = known.find(|(.., record)| record.is_some_and(is_own));
+        let (mut state, place) = match own {
+            Some((position, slot, Some(record))) => {
+                (State::of(record, forgetting_time(self.ctx)), Some((position, slot)))
+            }
+            _ => (State::default(), self.vacancy()),
+        };
+        self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));
+        let (parts, closed) = ((&mut self.held.histories, &mut *self.ids), self.log.open_number());
+        let (gate, changed) =
+            Gate::open(self.ctx, (self.held.id, &key), &mut state.ids, parts, closed);
+        state.changed |= changed;
+        let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
+        let mut group = Group { key: &key, state, gate, has_place, lost };
+        let (replies, limit) = self.apply_queued(&mut group);
+        let Group { state, gate, .. } = group;
+        let parts = (&mut self.held.histories, &mut *self.ids);
+        gate.close(self.ctx, &state.ids, self.queue.writes.is_empty(), parts);
+        self.count(&state, replies.len());
+        let Some((position, old)) = place.filter(|_| state.changed) else {
+            if replies.is_empty() {
+                return Err(Pause::Stalled);
+            }
+            replies.into_iter().for_each(|(asker, result)| asker.reply(self.ctx, result));
+            return Ok(());
+        };
+        let record = state.record(&key);
+        let hot = replies.len() > 1
+            || self.held.cache.get(self.of.tag()).is_some()
+            || self.sketch.sees(self.of);
+        let is_alone = slots == usize::from(own.is_some());
+        let cached = record.filter(|record| hot && is_alone && record.role == Role::Value);
+        self.log(position, old, record, Change::Value(cached.map(Into::into)), (replies, limit));
+        Ok(())
+    }
+
+    fn apply_queued(&mut self, group: &mut Group<'_>) -> Applied {
+        let space = self.ctx.map.globals.space;
+        let (mut replies, mut bytes, mut limit) = (Replies::new(), 0, Moment::NEVER);
+        let (key, may_store) = (group.key, space.has_room() && group.has_place);
+        let may_begin = |next: &&Queued| {
+            &next.key[..] == key && (may_store || space == Space::Full || !next.write.stores())
+        };
+        while bytes < self.most_replies()
+            && group.state.work < MOST_WORK
+            && let Some(next) = self.queue.writes.front().filter(may_begin)
+        {
+            let passage = group.gate.pass(self.ctx, &next.write, &mut group.state.ids, self.ids);
+            if let Passage::Wait = passage {
+                let later = self.queue.writes.iter().filter(|queued| &queued.key[..] == key);
+                group.gate.look_ahead(self.ctx, later.map(|queued| &queued.write), self.ids);
+                break;
+            }
+            let queued = self.queue.writes.pop_front().expect("it was there a moment ago");
+            *self.queued_bytes -= queued.bytes();
+            limit = limit.min(queued.limit);
+            let result = match passage {
+                Passage::Refuse(error) => Err(error),
+                _ => self.apply(group, queued.write),
+            };
+            self.ctx.counters.ids_refused += u64::from(matches!(result, Err(Error::TooManyIds)));
+            bytes += MOST_REPLY
+                + result.as_ref().ok().and_then(|outcome| outcome.old.as_ref()).map_or(0, Vec::len);
+            replies.push((queued.asker, result));
+        }
+        (replies, limit)
+    }
+
+    #[inline]
+    fn apply(
+        &self,
+        Group { key, state, lost, .. }: &mut Group<'_>,
+        write: Write,
+    ) -> Result<Outcome, Error> {
+        if self.ctx.map.globals.space == Space::Full && write.stores() {
+            return state.repeat(&write).unwrap_or(Err(Error::OutOfMemory));
+        }
+        if *lost && !state.changed && !is_blind(&write) {
+            return Err(Error::DataLoss);
+        }
+        let has_id = write.steps().iter().any(|step| step.id().is_some());
+        let until = if has_id { remember_until(self.ctx) } else { Until::NEVER };
+        let room = longest_entry(&self.ctx.map.settings) - key.len();
+        let terms = Terms { wall: self.ctx.wall, until, room };
+        match self.ctx.map.globals.space {
+            Space::Crowded => state.apply_unless_it_grows(write, terms),
+            _ => state.apply(write, terms),
+        }
+    }
+
+    fn count(&mut self, state: &State<'_>, requests: usize) {
+        let writes = u32::from(requests > 0);
+        self.held.load.writes += writes;
+        self.held.load.lookups += requests as u32 - writes;
+        self.ctx.counters.writes_served += requests as u64;
+        self.ctx.counters.ids_repeated += state.ids.repeats as u64;
+        if let Some(cached) = self.held.cache.get_mut(self.of.tag()) {
+            cached.requested(requests as u32);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! One step of one key queue: find the key's record, apply the queued writes, and log the result.
+
+mod combine;
+mod upkeep;
+
+use std::borrow::Cow;
+
+use hotshard_format::Fingerprint;
+use hotshard_format::batch::{Entry, USUAL_REPLY, Update};
+use hotshard_format::ids::BatchNumber;
+use hotshard_format::record::{Record, Role};
+use hotshard_format::slot::Slot;
+use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_map::{Settings, Space};
+
+use crate::context::Context;
+use crate::owned_record::OwnedRecord;
+use crate::pool::{Reader, Unreadable};
+use crate::steward::log::Log;
+use crate::steward::log::streams::Stream;
+use crate::steward::read::sketch::Sketch;
+use crate::steward::shard::ShardState;
+use crate::steward::shard::index::Candidates;
+use crate::steward::upkeep::clean::footprint;
+use crate::steward::write::apply::is_blind;
+use crate::steward::write::ids::Ids;
+use crate::steward::write::key_queue::{Change, Key, KeyQueue, Logged, Replies, Task};
+use crate::steward::{Asker, Waiter};
+
+/// Why a key queue cannot go on now.
+pub enum Pause {
+    Reading,
+    Stalled,
+    /// The log's window is full.
+    Crowded,
+    /// Its writes cannot be served here.
+    TurnAway(Unreadable),
+}
+
+/// A record that is still in the frame that brought it.
+pub type Fresh<'a> = Option<(Slot, Record<'a>)>;
+
+/// The replies to the writes of one change, and the earliest of their limits.
+type Applied = (Replies, Moment);
+
+/// A slot of the key queue's tag: its position, its content, and its record unless that is lost.
+type Known<'a> = (u32, Slot, Option<Record<'a>>);
+
+/// One step of one key queue.
+pub struct WriteStep<'a> {
+    pub ctx: &'a mut Context,
+    pub held: &'a mut ShardState,
+    pub log: &'a mut Log,
+    pub sketch: &'a mut Sketch,
+    pub ids: &'a mut Ids,
+    pub queue: &'a mut KeyQueue,
+    pub queued_bytes: &'a mut usize,
+    pub of: Fingerprint,
+}
+
+/// The most that a key and its value may add up to, so that a batch has room for replies too.
+pub fn longest_entry(settings: &Settings) -> usize {
+    settings.segment_bytes as usize / 3
+}
+
+impl From<Unreadable> for Pause {
+    fn from(why: Unreadable) -> Self {
+        if why == Unreadable::Lost { Self::TurnAway(why) } else { Self::Stalled }
+    }
+}
+
+impl WriteStep<'_> {
+    pub fn step(&mut self, task: Task, fresh: Fresh<'_>) -> Result<(), Pause> {
+        if !self.held.takes_writes(self.ctx) || self.log.is_backed_up() {
+            return Err(Pause::Stalled);
+        }
+        let Some(found) = self.held.index.find(self.of.tag()) else {
+            self.held.fetch_buckets(self.ctx, self.of, Waiter::KeyQueue)?;
+            return Err(Pause::Reading);
+        };
+        let most_bytes = match task {
+            Task::Upkeep => self.plan_upkeep(&found),
+            Task::Chore => self.plan_chore(),
+            Task::Write => Some(self.most_bytes(&found)),
+        };
+        let Some(most_bytes) = most_bytes else { return Ok(()) };
+        if !self.log.admits(most_bytes) {
+            return Err(Pause::Stalled);
+        }
+        if let (Task::Write, &[(position, slot)]) = (task, &found[..])
+            && let Some((key, expires)) = self.check_key_only(slot)?
+        {
+            self.wait_for_window()?;
+            let record = Record { key: &key, expires, ..Record::default() };
+            return self.combine([(position, slot, Some(record))].into_iter());
+        }
+        self.read_records(&found, fresh)?;
+        self.wait_for_window()?;
+        let records = std::mem::take(&mut self.queue.records);
+        let known = found.iter().map(|&(position, slot)| {
+            let kept = || records.iter().find(|(read, _)| *read == slot)?.1.as_ref();
+            let fresh = fresh.filter(|(read, _)| *read == slot).map(|(_, record)| record);
+            (position, slot, fresh.or_else(|| kept().map(OwnedRecord::get)))
+        });
+        let result = match task {
+            Task::Upkeep => self.relocate_or_expire(known),
+            Task::Chore => self.do_chore(known),
+            Task::Write => self.combine(known),
+        };
+        if self.queue.logged.is_none() {
+            self.queue.records = records;
+        }
+        result
+    }
+
+    /// This comes after the reads, so that a key queue stands in line only once.
+    #[inline]
+    fn wait_for_window(&self) -> Result<(), Pause> {
+        if self.log.is_crowded(self.ctx) { Err(Pause::Crowded) } else { Ok(()) }
+    }
+
+    /// A put that is sure to replace the value needs only to know that the slot is its key's.
+    ///
+    /// The checksum goes unread, which is sound here: the lease has held since before the read, so
+    /// the slot was this steward's and its segment was not reused.
+    fn check_key_only(&mut self, slot: Slot) -> Result<Option<(Key, Option<UnixMillis>)>, Pause> {
+        let Some(first) = self.queue.writes.front().filter(|first| is_blind(&first.write)) else {
+            return Ok(None);
+        };
+        let length = Record { key: &first.key, ..Record::default() }.length() as u32;
+        if self.ctx.map.globals.space != Space::Ample
+            || !slot.is_visible()
+            || slot.size() <= length
+            || self.held.cache.get(self.of.tag()).is_some()
+        {
+            return Ok(None);
+        }
+        if let Some(probe) = self.queue.probe.as_ref().filter(|probe| probe.slot == slot) {
+            return Ok(probe.seen.clone().filter(|(key, _)| *key == first.key));
+        }
+        let read = self.ctx.read_record_start(slot, length, Reader::Key(self.of, slot));
+        read.map_or(Ok(None), |()| Err(Pause::Reading))
+    }
+
+    /// Makes sure that the key queue has the record of each slot. A tag is never taken for the key.
+    fn read_records(&mut self, found: &Candidates, fresh: Fresh<'_>) -> Result<(), Pause> {
+        for &(_, slot) in found {
+            let kept = self.queue.records.iter().map(|(read, _)| *read);
+            if fresh.map(|(read, _)| read).into_iter().chain(kept).any(|read| read == slot) {
+                continue;
+            }
+            let record = match self.held.cache.get(self.of.tag()) {
+                Some(cached) => Some(cached.record.clone()),
+                None => match self.ctx.read_record(slot, Reader::Lane(self.of, slot)) {
+                    Ok(()) => return Err(Pause::Reading),
+                    Err(Unreadable::ForNow) => return Err(Pause::Stalled),
+                    Err(Unreadable::Lost) => None,
+                },
+            };
+            self.queue.records.push((slot, record));
+        }
+        Ok(())
+    }
+
+    fn vacancy(&mut self) -> Option<(u32, Slot)> {
+        let reserved = &self.held.reserved;
+        let vacancy =
+            self.held.index.vacancy(self.of.tag(), |position| reserved.contains(&position));
+        self.held.crowded |= vacancy.is_none_or(|(_, _, last)| last);
+        self.held.full |= vacancy.is_none();
+        self.held.inserts += u32::from(vacancy.is_some());
+        vacancy.map(|(position, slot, _)| (position, slot))
+    }
+
+    /// Appends the slot's next content and the replies to the open batch. A change of value also
+    /// recalls the key's copies, while the batch is on its way.
+    fn log(
+        &mut self,
+        position: u32,
+        old: Slot,
+        record: Option<Record<'_>>,
+        change: Change,
+        (replies, limit): Applied,
+    ) -> BatchNumber {
+        let (ctx, held, tag) = (&mut *self.ctx, &mut *self.held, self.of.tag());
+        let stream = match change {
+            Change::Relocation => Stream::Moved,
+            Change::Value(Some(_)) => Stream::Hot,
+            Change::Value(None) => Stream::New,
+        };
+        let (batch, builder) = self.log.open_batch(self.of, stream, limit);
+        let new = record
+            .map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums))
+            .after(old);
+        builder.entry(&Entry::Update(Update {
+            shard: held.id,
+            epoch: held.epoch,
+            position,
+            slot: new,
+        }));
+        for (Asker { peer, request }, result) in &replies {
+            let (origin, request, result) = (peer.incarnation, *request, Cow::Borrowed(result));
+            builder.entry(&Entry::Reply { origin, request, result });
+        }
+        self.log.close_if_long(ctx);
+        ctx.counters.records += 1;
+        let room = |slot: Slot| match slot.is_empty() {
+            true => 0,
+            false => i64::from(footprint(slot.size(), ctx.map.settings.segment_bytes)),
+        };
+        ctx.grown += room(new) - room(old);
+        if !replies.is_empty()
+            || record.is_some_and(|it| it.role == Role::Chunk) && stream != Stream::Moved
+        {
+            let bytes =
+                record.map_or(0, |record| record.length()) + USUAL_REPLY * (2 + replies.len());
+            ctx.counters.stored_bytes += bytes as u64;
+        }
+        held.index.pin(position, batch);
+        held.needed = held.needed.max(batch.next());
+        if old.is_empty() {
+            held.reserved.insert(position);
+        }
+        if let Some(entry) = held.cache.get_mut(tag).filter(|_| matches!(change, Change::Value(_)))
+        {
+            entry.written(ctx.peers.len());
+            entry.recall(ctx, self.of);
+        }
+        let exposed = ctx.has_direct_readers(held.id);
+        held.exposed += u32::from(exposed);
+        let (committed, awaits_primary, readers) = (false, false, Vec::new());
+        self.queue.logged = Some(Logged {
+            batch,
+            limit,
+            position,
+            old,
+            new,
+            committed,
+            exposed,
+            awaits_primary,
+            change,
+            replies,
+            readers,
+        });
+        batch
+    }
+}

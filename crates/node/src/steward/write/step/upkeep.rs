@@ -1,0 +1,122 @@
+//! The steps that no caller waits for: relocating and expiring records, and chunks of ids.
+
+use hotshard_format::batch::MOST_FRAMING;
+use hotshard_format::record::{Record, Role};
+use hotshard_format::seen::Seen;
+use hotshard_format::slot::Slot;
+use hotshard_format::time::Moment;
+use hotshard_map::SegmentState;
+use zerocopy::IntoBytes;
+
+use super::{Applied, Known, Pause, WriteStep};
+use crate::steward::shard::index::Candidates;
+use crate::steward::write::apply::State;
+use crate::steward::write::ids::{Done, Need, forgetting_time};
+use crate::steward::write::key_queue::{Change, Replies};
+
+fn unasked() -> Applied {
+    (Replies::new(), Moment::NEVER)
+}
+
+impl WriteStep<'_> {
+    /// The most that upkeep adds to the log, or `None` if there is nothing to tidy.
+    pub(super) fn plan_upkeep(&mut self, found: &Candidates) -> Option<usize> {
+        if !found.iter().any(|&(_, slot)| slot.is_expiring() || self.is_in_victim(slot)) {
+            self.end_upkeep();
+            return None;
+        }
+        found.iter().map(|(_, slot)| slot.size() as usize + MOST_FRAMING).max()
+    }
+
+    fn is_in_victim(&self, slot: Slot) -> bool {
+        self.ctx.map.segment(slot.segment()).is_some_and(|row| row.state.is_victim())
+    }
+
+    fn end_upkeep(&mut self) {
+        self.queue.needs_upkeep = false;
+        self.held.in_upkeep -= 1;
+    }
+
+    /// Logs the first relocation or expiry that is due. Either drops the ids whose time has come.
+    pub(super) fn relocate_or_expire<'r>(
+        &mut self,
+        known: impl Iterator<Item = Known<'r>>,
+    ) -> Result<(), Pause> {
+        for (position, slot, record) in known {
+            let expired = record.is_some_and(|record| record.has_expired(self.ctx.wall));
+            if !expired && !self.is_in_victim(slot) {
+                continue;
+            }
+            let Some(record) = record else {
+                let row = self.ctx.map.segment(slot.segment());
+                if row.is_some_and(|row| row.state == SegmentState::Forfeit) {
+                    self.ctx.counters.forfeits += 1;
+                    self.log(position, slot, None, Change::Value(None), unasked());
+                    return Ok(());
+                }
+                self.held.cleaning.give_up();
+                continue;
+            };
+            let mut state = State::of(record, forgetting_time(self.ctx));
+            state.expire(self.ctx.wall);
+            let (left, counters) = (state.record(record.key), &mut self.ctx.counters);
+            let (left, count) = match (record.role, expired) {
+                (Role::Value, true) => (left, &mut counters.expirations),
+                (_, true) => (None, &mut counters.id_records_expired),
+                (Role::Chunk, false) => (Some(record), &mut counters.relocations),
+                (_, false) => (left, &mut counters.relocations),
+            };
+            *count += 1;
+            let change =
+                if expired || left.is_none() { Change::Value(None) } else { Change::Relocation };
+            self.log(position, slot, left, change, unasked());
+            return Ok(());
+        }
+        self.end_upkeep();
+        Ok(())
+    }
+
+    /// The most that the first chore adds to the log, or `None` if it has ended without a step.
+    pub(super) fn plan_chore(&mut self) -> Option<usize> {
+        let chore = &self.queue.chores[0];
+        match self.held.histories.need(chore) {
+            Some(Need::Read) => return Some(0),
+            Some(Need::Write(ids)) if self.ctx.map.globals.space.has_room() => {
+                return Some(chore.key.len() + size_of_val(ids) + MOST_FRAMING);
+            }
+            Some(Need::Write(_)) => self.end_chore(Done::Written(None)),
+            None => drop(self.queue.chores.remove(0)),
+        }
+        None
+    }
+
+    pub(super) fn do_chore<'r>(
+        &mut self,
+        mut known: impl Iterator<Item = Known<'r>> + Clone,
+    ) -> Result<(), Pause> {
+        let chore = &self.queue.chores[0];
+        let any_lost = known.clone().any(|(.., record)| record.is_none());
+        let is_own = |record: Record<'_>| record.role == Role::Chunk && record.key == chore.key;
+        let own = known.find(|(.., record)| record.is_some_and(is_own));
+        let Some(Need::Write(ids)) = self.held.histories.need(chore) else {
+            let ids = own.and_then(|(.., record)| Some(Seen::all_in(record?.value)));
+            self.ctx.counters.id_chunks_read += 1;
+            self.end_chore(Done::Read(ids.or((!any_lost).then_some(&[]))));
+            return Ok(());
+        };
+        let (key, ids) = (chore.key.clone(), ids.to_vec());
+        let place = own.map(|(position, slot, _)| (position, slot)).or_else(|| self.vacancy());
+        let (position, old) = place.ok_or(Pause::Stalled)?;
+        let (value, expires) = (ids.as_bytes(), Some(Seen::latest(&ids).wall()));
+        let record = Record { key: &key, role: Role::Chunk, value, expires, ..Record::default() };
+        let batch = self.log(position, old, Some(record), Change::Value(None), unasked());
+        self.ctx.counters.id_chunks_written += 1;
+        self.end_chore(Done::Written(Some(batch)));
+        Ok(())
+    }
+
+    fn end_chore(&mut self, done: Done<'_>) {
+        let (chore, seed) = (self.queue.chores.remove(0), self.ctx.map.settings.seed);
+        self.held.histories.finish(self.of, &chore, done, self.ids, seed);
+    }
+}
