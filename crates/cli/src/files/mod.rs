@@ -9,7 +9,7 @@ mod jsonl;
 pub mod parts;
 
 use std::borrow::Cow;
-use std::io::{BufRead, BufReader, Chain, Cursor, Read};
+use std::io::{BufReader, Chain, Cursor, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -93,7 +93,7 @@ pub fn open<'a>(
     }
     let input = peek(text(input), format::HEAD_BYTES)?;
     Ok(match chosen.map_or_else(|| Format::of_text(head(&input), path), Ok)? {
-        Format::Jsonl => Box::new(jsonl::Reader::new(input, options.as_written)),
+        Format::Jsonl => Box::new(jsonl::Reader::new(buffered(input), options.as_written)),
         _ => Box::new(csv::Reader::new(input, options, notes)?),
     })
 }
@@ -112,9 +112,12 @@ fn head<R>(input: &Peeked<R>) -> &[u8] {
 }
 
 /// UTF-8, or whatever a byte order mark names.
-fn text(input: impl Read) -> impl BufRead {
-    let decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-    BufReader::with_capacity(BUFFER_BYTES, decoder)
+fn text(input: impl Read) -> impl Read {
+    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input)
+}
+
+fn buffered<R: Read>(input: R) -> BufReader<R> {
+    BufReader::with_capacity(BUFFER_BYTES, input)
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::thread;
 use anyhow::Result;
 use indicatif::ProgressBar;
 
-use super::{BUFFER_BYTES, MAX_ROW_BYTES, Notes, Rows, jsonl, text};
+use super::{MAX_ROW_BYTES, Notes, Rows, buffered, jsonl, text};
 
 /// Whether every line is a valid row in UTF-8. If not, reading the file in order tells why.
 pub fn are_valid_jsonl(path: &Path, parts: u64, as_written: bool, bar: &ProgressBar) -> bool {
@@ -43,11 +43,8 @@ fn check(path: &Path, from: u64, to: u64, as_written: bool, bar: &ProgressBar) -
     let mut file = File::open(path)?;
     file.seek(SeekFrom::Start(from))?;
     let part = bar.wrap_read(file.take(to.saturating_sub(from)));
-    let input: Box<dyn BufRead> = match from {
-        0 => Box::new(text(part)),
-        _ => Box::new(BufReader::with_capacity(BUFFER_BYTES, part)),
-    };
-    let (mut rows, mut notes) = (jsonl::Reader::new(input, as_written), Notes::default());
+    let input: Box<dyn Read> = if from == 0 { Box::new(text(part)) } else { Box::new(part) };
+    let (mut rows, mut notes) = (jsonl::Reader::new(buffered(input), as_written), Notes::default());
     while rows.next_row(&mut notes)?.is_some() {}
     Ok(())
 }

@@ -3,14 +3,16 @@
 mod header;
 mod records;
 
-use std::io::BufRead;
+use std::io::{BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_format::record::Kind;
 
 use self::header::Shape;
 use self::records::Records;
-use super::{MAX_ROW_BYTES, Notes, Options, Peeked, Row, Rows, expiry, head, peek, quoted};
+use super::{
+    MAX_ROW_BYTES, Notes, Options, Peeked, Row, Rows, buffered, expiry, head, peek, quoted,
+};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "CSV")]
@@ -38,14 +40,14 @@ fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
 }
 
 pub struct Reader<R> {
-    records: Records<Peeked<R>>,
+    records: Records<BufReader<Peeked<R>>>,
     shape: Shape,
     as_written: bool,
     /// The fewest fields in any row so far.
     narrowest: Option<usize>,
 }
 
-impl<R: BufRead> Reader<R> {
+impl<R: Read> Reader<R> {
     pub fn new(input: R, options: &Options, notes: &mut Notes) -> Result<Self> {
         let input = peek(input, MAX_ROW_BYTES as u64)?;
         let (shape, as_written) = (Shape::find(head(&input), &options.csv)?, options.as_written);
@@ -53,7 +55,7 @@ impl<R: BufRead> Reader<R> {
             shape.refuse_unread_expiry()?;
         }
         shape.explain(notes);
-        let mut records = Records::new(input, shape.delimiter);
+        let mut records = Records::new(buffered(input), shape.delimiter);
         if shape.header_line > 0 {
             while records.advance()? && records.line() < shape.header_line {}
         }
@@ -106,7 +108,7 @@ impl<R: BufRead> Reader<R> {
     }
 }
 
-impl<R: BufRead> Rows for Reader<R> {
+impl<R: Read> Rows for Reader<R> {
     fn next_row(&mut self, notes: &mut Notes) -> Result<Option<Row<'_>>> {
         while self.records.advance()? {
             if self.as_written || !self.is_heading(notes)? {
