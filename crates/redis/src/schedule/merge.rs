@@ -4,13 +4,17 @@
 //! round trip. None of the writes has been answered and nothing of their connection stands between
 //! them, so they may take effect at one instant, in order.
 //!
-//! Writes that have ids are never summed, since the store must see each id to know it when it comes
-//! again. They go as the steps of one list, and so do changes to the fields of a hash.
+//! Plain increments are summed, and of plain puts only the last is sent. Other short writes go as
+//! the steps of one list. So do all that have ids, since the store must see each id to know it when
+//! it comes again.
 
 use std::cmp::Reverse;
 
-use hotshard_client::{Condition, Done, Error, Expiry, Job, MAX_LIST_BYTES, Outcome, Write};
+use hotshard_client::{
+    Condition, Done, Error, Expiry, Job, MAX_LIST_BYTES, MAX_STEPS, Outcome, Write,
+};
 
+use super::start::most_returned;
 use super::{MAX_BLOCKED, Place, Schedule, Work};
 
 impl Schedule {
@@ -80,27 +84,41 @@ impl Schedule {
 
 /// Adds `later` to the write that stands for `first` and those after it, if it can be added.
 fn absorb(combined: &mut Option<Write>, first: &Write, later: &Write) -> bool {
-    if is_step(first) && is_step(later) {
-        let Write::Atomic(steps) =
-            combined.get_or_insert_with(|| Write::Atomic(vec![first.clone()]))
-        else {
-            unreachable!("steps are merged only into a list");
-        };
-        steps.push(later.clone());
+    if let Some(both) = combine(combined.as_ref().unwrap_or(first), later) {
+        *combined = Some(both);
         return true;
     }
-    let both = combine(combined.as_ref().unwrap_or(first), later);
-    both.map(|both| *combined = Some(both)).is_some()
+    if !is_short(later) {
+        return false;
+    }
+    if combined.is_none() && is_short(first) {
+        *combined = Some(Write::Atomic(first.steps().to_vec()));
+    }
+    let Some(Write::Atomic(steps)) = combined else { return false };
+    steps.extend_from_slice(later.steps());
+    true
 }
 
-/// Whether it is merged as a step of a list. Those are short, so that a line of them fits in one.
-fn is_step(write: &Write) -> bool {
-    let changes_fields = matches!(
-        write,
-        Write::SetFields { .. } | Write::DeleteFields(_) | Write::IncrementField { .. }
-    );
-    write.id().is_some()
-        || (changes_fields && write.payload() <= MAX_LIST_BYTES / (2 * MAX_BLOCKED))
+/// Whether the longest line of such writes, and their results, fit in one list.
+fn is_short(write: &Write) -> bool {
+    const LINE: usize = MAX_BLOCKED + 1;
+    write.steps().len() <= MAX_STEPS / LINE
+        && write.payload() <= MAX_LIST_BYTES / LINE
+        && most_returned(write) == 0
+}
+
+/// The results of `writes`, from that of the list of all their steps.
+fn split_list(writes: &[&Write], list: &Outcome) -> Vec<Result<Outcome, Error>> {
+    let mut steps = list.steps();
+    let result_of = |write: &&Write| {
+        let Write::Atomic(own) = write else {
+            return steps.next().expect("each step has a result");
+        };
+        let mut outcome = Outcome::default();
+        steps.by_ref().take(own.len()).for_each(|step| outcome.push_step(&step));
+        Ok(outcome)
+    };
+    writes.iter().map(result_of).collect()
 }
 
 /// The one write with the effect of `earlier` and then `later`, if [`split`] can tell their results
@@ -137,9 +155,13 @@ fn plain_put(write: &Write) -> Option<Expiry> {
 /// applied although some of them may be, so they must run one by one.
 fn split(writes: &[&Write], result: Result<Outcome, Error>) -> Option<Vec<Result<Outcome, Error>>> {
     let outcome = match result {
-        Err(Error::Overflow | Error::ListTooLong | Error::TooManyIds) => return None,
-        Err(error) => return Some(vec![Err(error); writes.len()]),
-        Ok(outcome) if is_step(writes[0]) => return Some(outcome.steps().collect()),
+        Err(error @ (Error::TryAgain | Error::Unknown)) => {
+            return Some(vec![Err(error); writes.len()]);
+        }
+        Err(_) => return None,
+        Ok(list) if combine(writes[0], writes[1]).is_none() => {
+            return Some(split_list(writes, &list));
+        }
         Ok(outcome) => outcome,
     };
     let mut results = vec![Ok(outcome.clone()); writes.len()];

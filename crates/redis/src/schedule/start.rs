@@ -171,7 +171,7 @@ impl Schedule {
 
 /// The most bytes of values that a write can return. It cannot be put off and run again, as a lookup
 /// can, so it sets that much aside.
-fn most_returned(write: &Write) -> usize {
+pub(super) fn most_returned(write: &Write) -> usize {
     let returns = |step: &&Write| {
         matches!(
             step,

@@ -140,6 +140,18 @@ fn writes_in_line_for_one_key_share_jobs() {
 }
 
 #[test]
+fn transactions_and_unlike_writes_in_line_share_jobs_too() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    client.send("MULTI\nINCR n\nPEXPIRE n 9000\nEXEC\nINCR n\nSETNX n 0\n".repeat(1000));
+    for count in (1..2000).step_by(2) {
+        let expected = [format!("[:{count}, :1]"), format!(":{}", count + 1), ":0".into()];
+        assert_eq!(client.replies(6)[3..], expected);
+    }
+    assert!(rig.state().jobs < 300, "{} jobs", rig.state().jobs);
+}
+
+#[test]
 fn a_reply_keeps_the_protocol_that_its_command_was_sent_in() {
     let rig = Rig::new();
     let mut client = rig.client();
