@@ -50,6 +50,10 @@ impl<V> SlabMap<V> {
         Some(self.values.remove(self.places.remove(&key)?).1)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &V)> {
+        self.values.iter().map(|(_, (key, value))| (*key, value))
+    }
+
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (u64, &mut V)> {
         self.values.iter_mut().map(|(_, (key, value))| (*key, value))
     }

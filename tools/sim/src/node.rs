@@ -163,6 +163,8 @@ impl World {
         }
         self.queue.wake(host, next.max(self.now() + 10 * MICRO).max(process.busy_until));
         process.inbox = inbox;
+        process.node.audit();
+        process.node.strains().for_each(|strain| self.tally.add(strain, 1));
         self.nodes[n] = Some(process);
 
         self.check_exclusive(n);

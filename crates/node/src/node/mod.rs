@@ -1,5 +1,6 @@
 //! The node as its driver sees it: inputs, one `poll`, and outputs.
 
+mod audit;
 mod from_coordinator;
 mod from_peer;
 mod from_pool;

@@ -30,6 +30,12 @@ pub struct Pass {
     started: Option<u64>,
 }
 
+impl Pass {
+    pub fn has_started(self) -> bool {
+        self.started.is_some()
+    }
+}
+
 /// The weight that one poll may start. It shrinks while the node's steward is behind.
 ///
 /// Every batch in the cluster needs this node's shards, and only its own callers need its jobs. Long
@@ -127,6 +133,26 @@ impl Admission {
     /// Forgets the jobs that ended while they waited.
     pub fn retain(&mut self, is_running: impl Fn(u64) -> bool) {
         self.waiting.retain(|&(id, _)| is_running(id));
+    }
+
+    pub fn has_queue(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Compares the sums and the queue with the passes of all jobs of its class.
+    pub fn audit(&self, jobs: impl Iterator<Item = (u64, Pass)>) {
+        let (mut total, mut started, mut young) = (0, 0, [0; 2]);
+        for (id, Pass { weight, started: period }) in jobs {
+            total += weight;
+            let Some(period) = period else {
+                let queued = self.waiting.binary_search_by_key(&id, |&(id, _)| id).is_ok();
+                assert!(queued, "a job that has not started is in the queue");
+                continue;
+            };
+            started += weight;
+            young.get_mut((self.period - period) as usize).into_iter().for_each(|it| *it += weight);
+        }
+        assert_eq!((self.total, self.started, self.young), (total, started, young), "admission");
     }
 }
 

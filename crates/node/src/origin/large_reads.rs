@@ -86,6 +86,20 @@ impl LargeReads {
             self.held -= batch.held;
         }
     }
+
+    pub fn has_queue(&self) -> bool {
+        self.waiting > 0
+    }
+
+    pub fn audit(&self, is_running: impl Fn(u64) -> bool) {
+        assert!(
+            self.batches.keys().copied().all(is_running),
+            "only running jobs hold large values"
+        );
+        let sum = |part: fn(&Batch) -> usize| self.batches.values().map(part).sum();
+        let sums = (sum(|batch| batch.waiting.len()), sum(|batch| batch.held));
+        assert_eq!((self.waiting, self.held), sums, "large reads");
+    }
 }
 
 #[cfg(test)]

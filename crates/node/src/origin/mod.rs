@@ -2,6 +2,7 @@
 //! deadline.
 
 mod admission;
+mod audit;
 mod large_reads;
 mod lookup;
 mod orphans;

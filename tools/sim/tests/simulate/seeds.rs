@@ -2,7 +2,17 @@
 
 use hotshard_sim::{Plan, Theme, run};
 
-use crate::script::assert_passes;
+use crate::script::{assert_passes, assert_reaches};
+
+const UNDER_LOAD: [&str; 7] = [
+    "jobs queued for admission",
+    "large reads queued",
+    "moves for load",
+    "pool links congested",
+    "sending densely",
+    "sending in parts",
+    "steward behind",
+];
 
 #[test]
 fn the_first_seeds_pass_and_reach_the_rare_paths() {
@@ -12,11 +22,14 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
         "OOM",
         "TRYAGAIN",
         "UNKNOWN",
+        "atomic lists",
         "catch_ups",
         "cued scenes",
         "departures",
+        "doubts that a repeat settled",
         "drafts",
         "expirations",
+        "hashes read",
         "hedges",
         "invalidations",
         "lookups on a caller's thread",
@@ -32,10 +45,20 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
         "shards with only stale tables",
         "tails with records",
         "whole scans",
+        "writes whose node died",
     ];
-    for path in paths {
+    for path in paths.into_iter().chain(UNDER_LOAD) {
         assert!(tally.counts.contains_key(path), "no seed reached {path:?}");
     }
+}
+
+#[test]
+fn the_planner_balances_forty_nodes_under_faults() {
+    let paths = ["moves for load among over 32 nodes", "invalidations", "recoveries"];
+    assert_reaches(&paths, 2, |seed| {
+        let mut large = (seed * 100..).map(|seed| Plan::themed(Theme::Large, seed));
+        large.find(|plan| (plan.setup.nodes, plan.setup.servers) == (40, 12)).unwrap()
+    });
 }
 
 #[test]

@@ -1,0 +1,49 @@
+//! What the simulator asks of a node after each poll. It is too slow for a real one.
+
+use hotshard_format::time::Moment;
+
+use super::Node;
+use crate::departure::Stage;
+
+impl Node {
+    /// Counts anew what the node keeps counts of, and compares its parts with the map.
+    ///
+    /// # Panics
+    ///
+    /// If an invariant is broken.
+    pub fn audit(&self) {
+        let (ctx, steward) = (&self.ctx, &self.life.steward);
+        self.origin.audit();
+        if !ctx.is_member() {
+            assert_eq!(ctx.lease, Moment::default(), "only a member has a lease");
+            let parts = (ctx.peers.len(), ctx.pool.len(), steward.has_shards());
+            return assert_eq!(parts, (0, 0, false), "an evicted node keeps nothing");
+        }
+        let seat = ctx.map.members.get(&ctx.me).map(|member| member.seat);
+        assert_eq!(seat, Some(ctx.seat), "a member is in its own map");
+        assert_eq!(ctx.peers.len(), ctx.map.members.len(), "each member has a session");
+        assert_eq!(ctx.pool.len(), ctx.map.servers.len(), "each server has a link");
+        assert!(
+            ctx.peers.leases_given() <= ctx.lease || self.departure.stage >= Stage::Departing,
+            "no pair lease outlasts the node's own"
+        );
+        for (id, row) in ctx.map.all_shards() {
+            let held = steward.serves(ctx, id).map(|(epoch, _)| epoch);
+            let mapped = (row.placement.steward == ctx.me).then_some(row.epoch);
+            assert_eq!(held, mapped, "shard {id} is held as the map says");
+        }
+    }
+
+    /// The ways of coping with load that the node is using just now.
+    pub fn strains(&self) -> impl Iterator<Item = &'static str> {
+        let ctx = &self.ctx;
+        let strains = [
+            ("sending densely", ctx.density.is_dense()),
+            ("sending in parts", self.lap != 0),
+            ("pool links congested", ctx.pool.is_congested(ctx.now)),
+            ("steward behind", self.life.steward.behind),
+        ];
+        let all = strains.into_iter().chain(self.origin.strains());
+        all.filter_map(|(name, holds)| holds.then_some(name))
+    }
+}

@@ -1,0 +1,41 @@
+//! The origin's part of [`Node::audit`](crate::Node::audit).
+
+use rustc_hash::FxHashSet;
+
+use super::{Origin, Work, request_of};
+
+impl Origin {
+    pub fn audit(&self) {
+        for (class, admission) in self.admissions.iter().enumerate() {
+            let jobs = self.jobs.iter().filter(|(_, running)| running.work.class() == class);
+            admission.audit(jobs.map(|(id, running)| (id, running.pass)));
+        }
+        self.large.audit(|job| self.jobs.contains_key(job));
+
+        // A write that is in two places would apply twice, and one in none would wait in vain.
+        let is_write = |request| {
+            let running = self.jobs.get(super::split(request).0);
+            running.is_some_and(|running| matches!(running.work, Work::Write(_)))
+        };
+        let mut to_send = FxHashSet::default();
+        for &request in self.soon.iter().chain(&self.parked).filter(|&&it| is_write(it)) {
+            assert!(to_send.insert(request), "a write is listed once");
+        }
+        for (id, running) in self.jobs.iter() {
+            if let Work::Write(writing) = &running.work {
+                let places = [
+                    !running.pass.has_started(),
+                    to_send.contains(&request_of(id, 0)),
+                    writing.steward.is_some(),
+                ];
+                let count = places.into_iter().filter(|&is_there| is_there).count();
+                assert_eq!(count, 1, "a write is queued, listed or sent: {places:?}");
+            }
+        }
+    }
+
+    pub fn strains(&self) -> [(&'static str, bool); 2] {
+        let queues = self.admissions.iter().any(|admission| admission.has_queue());
+        [("jobs queued for admission", queues), ("large reads queued", self.large.has_queue())]
+    }
+}
