@@ -14,6 +14,13 @@ const LONGEST_GAP: Duration = Duration::from_millis(60);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Awake(Duration);
 
+impl Awake {
+    /// The time `span` earlier, or the start.
+    pub fn less(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(span))
+    }
+}
+
 impl Add<Duration> for Awake {
     type Output = Self;
 

@@ -5,6 +5,7 @@ use hotshard_map::{Change, Grant, Renewal, ToCoordinator, ToNode};
 
 use crate::clock::{Clock, TICK};
 use crate::feed::Feed;
+use crate::leader::group::Group;
 use crate::leader::{Leader, View};
 use crate::leases::Leases;
 use crate::planner::Moves;
@@ -28,6 +29,7 @@ pub(crate) struct Shared {
     pub config: Config,
     pub state: State,
     pub leases: Leases,
+    pub group: Group,
     pub moves: Moves,
     clock: Clock,
 }
@@ -49,7 +51,8 @@ impl Control {
         let clock = Clock::new(now.moment);
         let mut leases = Leases::new(seed, now.moment);
         leases.follow(&state.map, clock.at(now.moment));
-        let shared = Shared { seed, config, state, leases, moves: Moves::default(), clock };
+        let (group, moves) = Default::default();
+        let shared = Shared { seed, config, state, leases, group, moves, clock };
         Self { shared, feed: Feed::default(), leader: None, outbox: Vec::new() }
     }
 
@@ -108,13 +111,13 @@ impl Control {
 
     /// A message from a node. The first one opens the link. `now` must be read after it arrived.
     pub fn received(&mut self, link: LinkId, message: ToCoordinator, now: Now) {
-        self.shared.clock.advance(now.moment);
-        if let ToCoordinator::Renew(renewal) = message {
-            self.renew(link, &renewal, now);
-        } else if let Some(leader) = &mut self.leader
-            && self.feed.follows(link, &self.shared.state.map)
-        {
-            leader.received(message, self.shared.view(now));
+        let awake = self.shared.clock.advance(now.moment);
+        match (message, &mut self.leader) {
+            (ToCoordinator::Renew(renewal), _) => self.renew(link, &renewal, now),
+            _ if !self.feed.follows(link, &self.shared.state.map) => {}
+            (ToCoordinator::Reach(from, reach), _) => self.shared.group.told(from, reach, awake),
+            (message, Some(leader)) => leader.received(message, self.shared.view(now)),
+            (_, None) => {}
         }
     }
 
@@ -122,7 +125,7 @@ impl Control {
         let Shared { state, leases, clock, .. } = &mut self.shared;
         self.feed.renewed(link, renewal);
         let granted = self.feed.follows(link, &state.map)
-            && leases.renew(renewal, &state.map, now.moment, clock.at(now.moment));
+            && leases.renew(link, renewal, &state.map, (now.moment, clock.at(now.moment)));
         let grant = self.grant(granted.then_some(renewal.sent), now);
         self.outbox.push(Output::Send(link, ToNode::Grant(grant)));
     }
@@ -171,8 +174,10 @@ impl Control {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) -> Moment {
         let awake = self.shared.clock.advance(now.moment);
         out.append(&mut self.outbox);
-        let map = &self.shared.state.map;
-        self.shared.leases.poll(map, now.moment, awake, out);
+        let Shared { state, leases, group, .. } = &mut self.shared;
+        group.review(state, leases, self.leader.is_some(), awake);
+        let map = &state.map;
+        leases.poll(map, (now.moment, awake), group.standing(), out);
         let mut next = self.feed.poll(map, now.moment, out).min(now.moment + TICK);
         if let Some(leader) = &mut self.leader {
             next = next.min(leader.poll(self.shared.view(now), &self.feed, out));

@@ -181,8 +181,7 @@ mod tests {
         assert!(feed.history.iter().map(Packed::bytes).sum::<usize>() <= HISTORY_BYTES);
 
         for (link, have) in [(1, 1000), (2, 99_000)] {
-            let (have, settled) = (MapVersion(have), MapVersion(0));
-            let renewal = Renewal { member: None, cluster: 0, sent: now, have, settled };
+            let renewal = Renewal { have: MapVersion(have), ..Renewal::default() };
             feed.renewed(LinkId(link), &renewal);
         }
         let mut out = Vec::new();

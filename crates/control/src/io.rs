@@ -5,6 +5,7 @@ use hotshard_map::ToNode;
 use serde::{Deserialize, Serialize};
 
 use crate::Command;
+use crate::leader::group::Standing;
 
 /// The driver's name for a link from a node. It is never used for a second link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,6 +32,8 @@ pub enum Output {
     /// Send this to every other coordinator.
     Gossip(Gossip),
     Probe(Probe),
+    /// Give the lead to the first of these coordinators that will take it.
+    HandOver(Vec<u64>),
 }
 
 /// What one coordinator tells the others about its leases, about 20 times a second.
@@ -42,6 +45,12 @@ pub struct Gossip {
     pub(crate) quiet: Vec<Incarnation>,
     /// Members being evicted whose last grant from the sender has run out.
     pub(crate) expired: Vec<Incarnation>,
+    /// Members that the sender grants leases to.
+    pub(crate) heard: Vec<Incarnation>,
+    /// The coordinators whose gossip the sender hears.
+    pub(crate) listens_to: Vec<u64>,
+    /// How well the cluster would serve if the sender led.
+    pub(crate) standing: Standing,
 }
 
 /// Asks the driver to shake hands with a memory server, swap its claim word from zero to `cluster`,

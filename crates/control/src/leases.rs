@@ -10,10 +10,11 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{LEASE, Moment};
-use hotshard_map::{Map, MemberState, Renewal};
+use hotshard_map::{Map, MemberState, Renewal, SUSPECT};
 
 use crate::clock::Awake;
-use crate::{Gossip, Output, Seed};
+use crate::leader::group::Standing;
+use crate::{Gossip, LinkId, Output, Seed};
 
 const GOSSIP_EVERY: Duration = Duration::from_millis(50);
 /// Gossip and renewals older than this say nothing of the present.
@@ -44,8 +45,10 @@ pub(crate) struct Leases {
     holders: BTreeMap<Incarnation, Holder>,
     /// The last renewal from anyone.
     heard: Option<Awake>,
-    /// Each other coordinator's newest list of quiet members.
-    opinions: BTreeMap<u64, (Awake, Vec<Incarnation>)>,
+    /// The recent renewals on each link, from members or not.
+    callers: BTreeMap<LinkId, Awake>,
+    /// Each other coordinator's newest gossip.
+    opinions: BTreeMap<u64, (Awake, Gossip)>,
     said: Option<(Awake, Gossip)>,
 }
 
@@ -58,6 +61,7 @@ impl Leases {
             caught_up: false,
             holders: BTreeMap::new(),
             heard: None,
+            callers: BTreeMap::new(),
             opinions: BTreeMap::new(),
             said: None,
         }
@@ -79,19 +83,35 @@ impl Leases {
     }
 
     /// Says whether the lease is granted.
-    pub fn renew(&mut self, renewal: &Renewal, map: &Map, now: Moment, awake: Awake) -> bool {
+    pub fn renew(
+        &mut self,
+        link: LinkId,
+        renewal: &Renewal,
+        map: &Map,
+        (now, awake): (Moment, Awake),
+    ) -> bool {
+        if renewal.unanswered >= LEASE {
+            return false;
+        }
+        // A link that has stopped working in either direction counts as silent from then on.
+        let worked = awake.less(renewal.unanswered);
+        // A tool that only asks for the time claims to have every version.
+        if renewal.have < MapVersion(u64::MAX) {
+            self.callers.insert(link, worked);
+        }
         if self.deaf(awake) {
             // The fault may have been on this side, so the others get time to come back too.
             for holder in self.holders.values_mut() {
                 holder.silent_from = holder.silent_from.max(awake);
             }
         }
-        self.heard = Some(awake);
+        self.heard = self.heard.max(Some(worked));
         let Some(id) = renewal.member.filter(|_| renewal.cluster == map.settings.cluster) else {
             return false;
         };
         let Some(holder) = self.holders.get_mut(&id) else { return false };
-        (holder.renewed, holder.silent_from) = (Some(awake), awake);
+        holder.silent_from = holder.renewed.map_or(worked, |_| holder.silent_from.max(worked));
+        holder.renewed = holder.renewed.max(Some(worked));
         holder.settled = holder.settled.max(renewal.settled);
         let granted = self.caught_up && map.members[&id].state != MemberState::Evicting;
         if granted {
@@ -110,11 +130,18 @@ impl Leases {
                 holder.expired_at.insert(gossip.from);
             }
         }
-        self.opinions.insert(gossip.from, (awake, gossip.quiet));
+        self.opinions.insert(gossip.from, (awake, gossip));
     }
 
     /// Tells the others at once when something has changed, and now and then anyway.
-    pub fn poll(&mut self, map: &Map, now: Moment, awake: Awake, out: &mut Vec<Output>) {
+    pub fn poll(
+        &mut self,
+        map: &Map,
+        (now, awake): (Moment, Awake),
+        standing: Standing,
+        out: &mut Vec<Output>,
+    ) {
+        self.callers.retain(|_, worked| awake - *worked < SUSPECT);
         if self.voters == 1 {
             return;
         }
@@ -123,6 +150,9 @@ impl Leases {
             cluster: map.settings.cluster,
             quiet: self.quiet(awake),
             expired: map.members.keys().copied().filter(|id| self.expired(*id, map, now)).collect(),
+            heard: self.holders.keys().copied().filter(|id| self.hears(*id, awake)).collect(),
+            listens_to: self.recent(awake).map(|gossip| gossip.from).collect(),
+            standing,
         };
         if !self
             .said
@@ -162,33 +192,47 @@ impl Leases {
         map.members[&id].state == MemberState::Evicting && now - self.holders[&id].granted >= LEASE
     }
 
-    fn majority(&self) -> usize {
+    pub fn majority(&self) -> usize {
         usize::from(self.voters) / 2 + 1
     }
 
-    /// The members that no majority hears, as far as a majority can say.
+    fn recent(&self, awake: Awake) -> impl Iterator<Item = &Gossip> {
+        self.opinions.values().filter(move |(at, _)| awake - *at <= RECENT).map(|(_, said)| said)
+    }
+
+    /// What the coordinators say that this one is in touch with, both ways.
+    pub fn neighbours(&self, awake: Awake) -> impl Iterator<Item = &Gossip> {
+        self.recent(awake).filter(|gossip| gossip.listens_to.contains(&self.id))
+    }
+
+    /// Whether this coordinator is in touch with a majority. If not, it may be the one that is cut off.
+    pub fn is_in_touch(&self, awake: Awake) -> bool {
+        self.neighbours(awake).count() + 1 >= self.majority()
+    }
+
+    /// Whether this coordinator is granting the member leases.
+    pub fn hears(&self, id: Incarnation, awake: Awake) -> bool {
+        self.caught_up && self.renewed_within(id, SUSPECT, awake)
+    }
+
+    /// How many nodes renew here, those that have yet to join included.
+    pub fn callers(&self) -> usize {
+        self.callers.len()
+    }
+
+    /// The members that so many coordinators have stopped hearing that they can hold no lease.
     pub fn lapsed(&self, awake: Awake) -> Vec<Incarnation> {
         let own = self.quiet(awake);
-        let recent = self.opinions.values().filter(|(at, _)| awake - *at <= RECENT);
-        let lists: Vec<&Vec<Incarnation>> = recent.map(|(_, quiet)| quiet).chain([&own]).collect();
-        let hearing = |id| lists.iter().filter(|quiet| !quiet.contains(id)).count();
-        let informed = lists.len() >= self.majority();
-        self.holders
-            .keys()
-            .filter(|id| informed && hearing(*id) < self.majority())
-            .copied()
-            .collect()
+        let lists: Vec<_> = self.recent(awake).map(|gossip| &gossip.quiet).chain([&own]).collect();
+        let hearing =
+            |id| usize::from(self.voters) - lists.iter().filter(|it| it.contains(id)).count();
+        self.holders.keys().filter(|id| hearing(*id) < self.majority()).copied().collect()
     }
 
     /// Whether a member that is being evicted can no longer hold a lease.
     pub fn run_out(&self, id: Incarnation, map: &Map, now: Moment) -> bool {
         let reports = self.holders[&id].expired_at.len() + usize::from(self.expired(id, map, now));
         reports >= self.majority() || !upheld(Rule::EvictAfterLease)
-    }
-
-    /// For how long this coordinator has heard other nodes but not this member.
-    pub fn silence(&self, id: Incarnation, awake: Awake) -> Duration {
-        if self.deaf(awake) { Duration::ZERO } else { awake - self.holders[&id].silent_from }
     }
 
     pub fn renewed_within(&self, id: Incarnation, span: Duration, awake: Awake) -> bool {

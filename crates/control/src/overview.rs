@@ -154,6 +154,12 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
     for node in status.node_list.iter().filter(|node| !node.alive) {
         problems.push(format!("node {} is not renewing its lease", node.address.escape_debug()));
     }
+    for node in status.node_list.iter().filter(|node| node.alive && leader.is_some()) {
+        let reason = view.group.left_out(node.incarnation);
+        problems.extend(
+            reason.map(|it| format!("node {} is left out: {it}", node.address.escape_debug())),
+        );
+    }
     for server in status.server_list.iter().filter(|server| !server.up) {
         problems.push(format!("memory server {} is down", server.address.escape_debug()));
     }

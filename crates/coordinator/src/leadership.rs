@@ -111,10 +111,22 @@ pub async fn step_aside(shared: &Shared) -> bool {
     shared.monitor.edit().health.drained = true;
     let Some(raft) = shared.raft.get().filter(|raft| raft.is_leader()) else { return true };
     let matched = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
-    let successors = successors(shared);
-    let Some(next) = successors.iter().max_by_key(|peer| matched.get(&peer.id)) else {
-        return false;
-    };
+    match successors(shared).iter().max_by_key(|peer| matched.get(&peer.id)) {
+        Some(next) => transfer(raft, next).await,
+        None => false,
+    }
+}
+
+/// Gives leadership to the first of the `wanted` coordinators that can take it.
+pub async fn hand_over(shared: &Shared, wanted: &[u64]) {
+    let able = successors(shared);
+    let next = wanted.iter().find_map(|id| able.iter().find(|peer| peer.id == *id));
+    if let Some((raft, next)) = shared.raft.get().filter(|raft| raft.is_leader()).zip(next) {
+        transfer(raft, next).await;
+    }
+}
+
+async fn transfer(raft: &Raft, next: &Peer) -> bool {
     tracing::info!(to = next.id, "handing leadership over");
     let another_leads = |now: &Metrics| now.current_leader.is_some_and(|leader| leader != now.id);
     let transfer = async {

@@ -13,7 +13,8 @@ pub use counters::Counters;
 pub use deltas::{Deltas, Packed};
 pub use map::{Change, Delta, Globals, Map, Settings, Space};
 pub use message::{
-    Advice, Grant, HotKey, Renewal, Report, ShardLoad, Survey, ToCoordinator, ToNode,
+    Advice, Grant, HotKey, PING, Reach, Renewal, Report, SUSPECT, ShardLoad, Survey, ToCoordinator,
+    ToNode,
 };
 pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, Proposal};

@@ -1,12 +1,19 @@
 //! What nodes and coordinators say to each other. A frame holds one message, in postcard's encoding.
 
+use std::time::Duration;
+
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::time::{Moment, UnixMillis};
 use serde::{Deserialize, Serialize};
 
 use crate::{Applicant, Counters, Deltas, Map, Placement, Proposal};
 
-/// From a node. Renewals go to every coordinator, the rest to those that say they lead.
+/// A link between two members carries a frame each way at least this often.
+pub const PING: Duration = Duration::from_millis(200);
+/// A link that has carried nothing for this long may be cut. It has missed a ping, or four renewals.
+pub const SUSPECT: Duration = PING.saturating_mul(2);
+
+/// From a node. `Renew` and `Reach` go to every coordinator, the rest to those that say they lead.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCoordinator {
     Renew(Renewal),
@@ -15,12 +22,13 @@ pub enum ToCoordinator {
     Propose(Incarnation, Vec<Proposal>),
     Report(Incarnation, Box<Report>),
     Survey(Incarnation, Survey),
+    Reach(Incarnation, Reach),
 }
 
 /// Asks for a lease, and says how far the node has followed the map. It is the first message on a
 /// link. Every coordinator answers it with a [`Grant`] and with the part of the map that the node
 /// lacks; from then on the leader also sends each delta as it is made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
     /// `None` until the node has found itself in the map.
     pub member: Option<Incarnation>,
@@ -30,6 +38,22 @@ pub struct Renewal {
     pub have: MapVersion,
     /// This node's part of [`Globals::settled`](crate::Globals::settled).
     pub settled: MapVersion,
+    /// How long the node has waited for this coordinator to answer. It shows a link that works only
+    /// one way.
+    pub unanswered: Duration,
+}
+
+/// What a member cannot reach. It goes with each renewal, once the member has tried every server.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// Servers in the map, down ones too, that have been silent for 200 ms or have no link.
+    pub silent_servers: Vec<ServerId>,
+    /// Members that have been silent for [`SUSPECT`] or have no link.
+    pub silent_peers: Vec<Incarnation>,
+    /// The longest that it has left its links unattended in about the last second.
+    pub stall: Duration,
+    /// A server that is up has not answered all its writes and swaps. Barriers wait for those.
+    pub is_writing: bool,
 }
 
 /// From a coordinator.
@@ -73,12 +97,6 @@ pub struct Report {
     pub micros: u64,
     /// The part of that time in which the node worked or was kept from its work, socket calls aside.
     pub busy_micros: u64,
-    /// Servers in the map, down ones too, that have been silent for 200 ms or have no link.
-    pub silent_servers: Vec<ServerId>,
-    /// Members that have left a frame unconfirmed for 200 ms.
-    pub silent_peers: Vec<Incarnation>,
-    /// It holds up a barrier only because writes are queued at servers that keep answering.
-    pub is_queued: bool,
     /// The shards with any load.
     pub shards: Vec<ShardLoad>,
     pub hot_keys: Vec<HotKey>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hotshard_format::encoding::append;
 use hotshard_format::time::{LEASE, Moment, RENEWAL, less_drift};
-use hotshard_map::{Grant, Renewal, ToCoordinator};
+use hotshard_map::{Applicant, Grant, Renewal, SUSPECT, ToCoordinator};
 use hotshard_wire::{Identity, frame};
 
 use crate::dial::{Dial, Links};
@@ -23,6 +23,8 @@ struct Coordinator {
     address: String,
     dial: Dial,
     heard: Moment,
+    /// When the oldest renewal since its last answer was sent.
+    asked: Option<Moment>,
     renewal: Every,
     leading: bool,
     /// Its wall clock less our `CLOCK_BOOTTIME`, in milliseconds.
@@ -61,7 +63,7 @@ impl Coordinators {
     pub fn opened(&mut self, which: usize, link: LinkId, now: Moment, links: &mut Links) {
         let coordinator = &mut self.all[which];
         coordinator.dial.opened(link, links);
-        coordinator.heard = now;
+        (coordinator.heard, coordinator.asked) = (now, None);
         coordinator.renewal.reset();
     }
 
@@ -83,7 +85,7 @@ impl Coordinators {
     pub fn granted(&mut self, which: usize, grant: Grant, now: Moment) -> Moment {
         let coordinator = &mut self.all[which];
         coordinator.dial.works();
-        coordinator.heard = now;
+        (coordinator.heard, coordinator.asked) = (now, None);
         coordinator.leading = grant.leading;
         // A grant that was held up on its way shows a time too early, so the offset may fall only slowly.
         let sample = grant.wall.0.wrapping_sub(now.0 / 1_000_000).cast_signed();
@@ -111,6 +113,28 @@ impl Coordinators {
         leaders.map(|coordinator| coordinator.say(message)).count() > 0
     }
 
+    /// Makes the next poll renew with whoever leads.
+    pub fn hurry_renewal(&mut self) {
+        self.all.iter_mut().filter(|one| one.leading).for_each(|leader| leader.renewal.reset());
+    }
+
+    /// Asks whoever leads to admit this node, unless that link seems to work only one way: the node
+    /// would be evicted again.
+    pub fn apply(&mut self, applicant: &Applicant, now: Moment) {
+        let answers = |one: &&mut Coordinator| one.leading && now - one.heard < SUSPECT;
+        for leader in self.all.iter_mut().filter(answers) {
+            leader.say(&ToCoordinator::Join(applicant.clone()));
+        }
+    }
+
+    /// Sends a message to every coordinator, and a renewal with it, so that both take one write.
+    pub fn tell_all(&mut self, message: &ToCoordinator) {
+        for coordinator in self.all.iter_mut().filter(|one| one.dial.open().is_some()) {
+            coordinator.say(message);
+            coordinator.renewal.reset();
+        }
+    }
+
     /// Dials, renews and sends.
     pub fn poll(&mut self, renewal: Renewal, local: Identity, links: &mut Links, io: &mut impl Io) {
         let now = renewal.sent;
@@ -125,7 +149,8 @@ impl Coordinators {
                 continue;
             }
             if coordinator.renewal.due(now, RENEWAL) {
-                coordinator.say(&ToCoordinator::Renew(renewal));
+                let unanswered = now - *coordinator.asked.get_or_insert(now);
+                coordinator.say(&ToCoordinator::Renew(Renewal { unanswered, ..renewal }));
             }
             if !coordinator.out.is_empty() {
                 io.send(link, &coordinator.out);

@@ -6,7 +6,7 @@ use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::peer::Message;
 use hotshard_format::time::{Moment, PAIR_LEASE};
-use hotshard_map::{Counters, Map};
+use hotshard_map::{Counters, Map, PING};
 use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
 
@@ -18,8 +18,6 @@ use crate::{Io, LinkId};
 const SILENT: Duration = Duration::from_millis(200);
 /// A link that is silent for this long is dialled again.
 const BROKEN: Duration = Duration::from_millis(1000);
-/// The dialling side sends at least this often, so that it finds out when the link is dead.
-const PING: Duration = Duration::from_millis(500);
 
 /// A frame whose confirmation something waits for, but not beyond `until`.
 #[derive(Clone, Copy, Debug)]
@@ -172,11 +170,6 @@ impl Peers {
     /// The end of the last pair lease that this life gave.
     pub fn leases_given(&self) -> Moment {
         self.all().map(|session| session.lease_given).fold(self.departed_lease, Moment::max)
-    }
-
-    pub fn silent(&self, now: Moment) -> Vec<Incarnation> {
-        let silent = |session: &&Session| self.silence(session, now) >= SILENT;
-        self.all().filter(silent).map(|session| session.peer.incarnation).collect()
     }
 
     /// Follows the map's members, and returns those that are gone.

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, Seat, ServerId};
-use hotshard_map::{MemberState, Proposal};
+use hotshard_format::ids::{Incarnation, MapVersion, Seat, ServerId};
+use hotshard_map::Proposal;
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 
@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::pace::Every;
 use crate::pool::{Purpose, word_at};
 
+/// How often a server that is not swept yet is read at first, and later by all members together.
 const EVERY: Duration = Duration::from_millis(20);
 
 /// Swaps the seat's fence word from the first value to the second, if the server is ready.
@@ -33,23 +34,26 @@ pub fn raise_fence(
     ctx.pool.send(server, &[swap], purpose)
 }
 
-/// The oldest member sweeps.
+/// Every member sweeps, so a server is swept if any member reaches it.
 #[derive(Default)]
 pub struct Sweeper {
     every: Every,
+    /// The eviction that is being swept for, and the pause before the next attempt.
+    eviction: MapVersion,
+    pause: Duration,
     reading: BTreeSet<ServerId>,
 }
 
 impl Sweeper {
     pub fn poll(&mut self, ctx: &mut Context) {
-        if !self.every.due(ctx.now, EVERY) {
+        if self.eviction != ctx.map.globals.last_eviction {
+            (self.eviction, self.pause) = (ctx.map.globals.last_eviction, EVERY);
+            self.every.reset();
+        }
+        if !ctx.is_member() || !self.every.due(ctx.now, self.pause) {
             return;
         }
-        let oldest =
-            ctx.map.members.iter().find(|(_, member)| member.state != MemberState::Evicting);
-        if oldest.is_none_or(|(&oldest, _)| oldest != ctx.me) {
-            return;
-        }
+        self.pause = (self.pause * 2).min(EVERY * ctx.map.members.len() as u32);
         // One verb, so the header and the fence words are those of one moment.
         let read = Verb::Read { offset: 0, length: region::fence(region::FENCE_WORDS) as u32 };
         for (&id, server) in &ctx.map.servers {

@@ -77,6 +77,7 @@ impl World {
                 Output::Send(link, message) => self.tell_node(SocketId(link.0 as usize), &message),
                 Output::Propose(command) => self.propose(c, command),
                 Output::Gossip(gossip) => self.spread_gossip(c, &gossip),
+                Output::HandOver(successors) => self.hand_over_lead(c, &successors),
                 Output::Probe(probe) => {
                     let delay = self.latency();
                     self.queue.after(delay, Event::Probe(c, process, probe));

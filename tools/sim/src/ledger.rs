@@ -32,6 +32,8 @@ pub struct Ledger {
     pub open: usize,
     /// Jobs that ended in an error.
     pub errors: u64,
+    /// For each node, the call of the newest job that failed although it had all the time it could ask.
+    pub last_failed: BTreeMap<usize, Nanos>,
     /// What the newest count found.
     pub count: Option<u64>,
     /// The scan that is under way.
@@ -162,6 +164,10 @@ impl World {
         let hurried = open.excused || self.phase(open.node) != Some(Phase::Serving);
         let excused = for_lack_of_time && hurried
             || error == Error::TooManyIds && self.setup.node_memory < ROOM_FOR_IDS;
+        if !excused {
+            let newest = self.ledger.last_failed.entry(open.node).or_default();
+            *newest = open.call.max(*newest);
+        }
         if !excused && !self.faults.excuses.explain(error, open.call, self.now()) {
             let (node, call) = (open.node, open.call as f64 / 1e9);
             let detail =

@@ -9,6 +9,7 @@
 
 mod coordinator;
 mod cues;
+mod cuts;
 mod dice;
 mod excuses;
 mod faults;
@@ -35,6 +36,7 @@ mod translate;
 mod workload;
 mod world;
 
+pub use cuts::Cuts;
 pub use dice::{MICRO, MILLI, Nanos, SECOND};
 pub use host::{Host, Hosts};
 pub use plan::{Cue, Fault, Load, Plan, Scene, Setup, Start, Way, Who};

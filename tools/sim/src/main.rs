@@ -49,6 +49,7 @@ fn main() -> ExitCode {
                 println!("{:?}\n{:?}\n{:?}", Theme::of(seed), plan.setup, plan.load);
                 plan.prologue.iter().for_each(|fault| println!("{fault:?}"));
                 plan.scenes.iter().for_each(|scene| println!("{scene:?}"));
+                plan.cuts.iter().for_each(|cuts| println!("{cuts:?}"));
             }
             let report = run(&plan, args.trace);
             if let Some(failure) = &report.failure {

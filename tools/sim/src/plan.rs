@@ -3,6 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_node::Tuning;
 
+use crate::cuts::Cuts;
 use crate::dice::Nanos;
 use crate::host::{Host, Hosts};
 
@@ -16,6 +17,8 @@ pub struct Plan {
     /// Faults while the cluster forms, by the time since the run began.
     pub prologue: Vec<(Nanos, Host, Fault)>,
     pub scenes: Vec<Scene>,
+    /// After the scenes, each of these is made in turn, held for a while and healed.
+    pub cuts: Vec<Cuts>,
 }
 
 /// The cluster.

@@ -118,7 +118,8 @@ impl World {
         }
         self.commit();
         for c in 0..COORDINATORS {
-            if c != leader && self.in_touch(c, leader) && self.raft.rumour_until <= self.now() {
+            // Any majority has a member that knows of the newer term.
+            if c != leader && self.has_majority(c) && self.raft.rumour_until <= self.now() {
                 self.set_leading(c, false);
             }
             self.apply(c);

@@ -30,7 +30,7 @@ pub fn run(plan: &Plan, trace: bool) -> Report {
     let tracer = Tracer::new(trace);
     let _logs = tracer.capture_logs();
     let mut world = World::new(plan, tracer);
-    let result = catch_unwind(AssertUnwindSafe(|| world.live())).unwrap_or_else(|panic| {
+    let result = catch_unwind(AssertUnwindSafe(|| world.live(plan))).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let detail = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic").into();
         Err(Failure { check: Check::Invariant, at: world.now(), detail })
@@ -45,13 +45,17 @@ pub fn run(plan: &Plan, trace: bool) -> Report {
 }
 
 impl World {
-    fn live(&mut self) -> Phase {
+    fn live(&mut self, plan: &Plan) -> Phase {
         self.wait_until(|world| world.map().shards.is_empty().then(|| "no shards".into()))?;
         self.wait_until(Self::unhealed)?;
         self.choose_keys();
         self.fill()?;
         self.suffer()?;
         self.heal()?;
+        for cuts in &plan.cuts {
+            self.endure(cuts)?;
+            self.heal()?;
+        }
         self.read_everything()?;
         if !self.faults.excuses.data_lost {
             self.lose_every_node()?;

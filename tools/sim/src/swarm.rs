@@ -8,6 +8,7 @@ use hotshard_format::BUCKET_BYTES;
 use hotshard_node::Tuning;
 use hotshard_wire::region::FIRST_EXTENT;
 
+use crate::cuts::Cuts;
 use crate::dice::{Dice, MICRO, MILLI, SECOND};
 use crate::host::{MOST_NODES, MOST_SERVERS};
 use crate::plan::{Load, Plan, Setup};
@@ -38,10 +39,12 @@ pub enum Theme {
     Large,
     /// Work takes time, the servers' links are narrow, and callers ask for too much.
     Overload,
+    /// Any links are cut and stay so, and a group of nodes must serve every key.
+    Cuts,
 }
 
 impl Theme {
-    pub const TURNS: [Self; 16] = [
+    pub const TURNS: [Self; 17] = [
         Self::Mixed,
         Self::Calm,
         Self::Promise,
@@ -58,6 +61,7 @@ impl Theme {
         Self::Away,
         Self::Large,
         Self::Overload,
+        Self::Cuts,
     ];
 
     pub fn of(seed: u64) -> Self {
@@ -68,7 +72,7 @@ impl Theme {
         use scenes::*;
         let own: &[Story] = match self {
             Self::Calm => return vec![reshape, reshape, burst, flood, drain, election],
-            Self::Promise => return vec![reshape, burst],
+            Self::Promise | Self::Cuts => return vec![reshape, burst],
             Self::Mixed | Self::Full | Self::Large | Self::Overload => &[],
             Self::Zombies => &[zombie, ambush, unwitting_zombie, uneven_append],
             Self::Recoverers => &[recoverer_fails, recoverer_fails, uneven_append, lost_reply],
@@ -99,7 +103,7 @@ impl Plan {
         let load = load(sizes, &setup, &mut dice);
         let slack = match sizes {
             Theme::Full => 1,
-            Theme::Promise => 6,
+            Theme::Promise | Theme::Cuts => 6,
             _ => dice.pick(&[1, 1, 1, 2, 4]),
         };
         setup.region_bytes = region_bytes(&setup, &load, slack);
@@ -125,7 +129,8 @@ impl Plan {
         scenes.sort_by_key(|scene| scene.at);
         let troubled_start = theme == Theme::Mixed && author.dice.percent(25);
         let prologue = if troubled_start { scenes::prologue(&mut author) } else { Vec::new() };
-        Self { seed, setup, load, prologue, scenes }
+        let cuts = (theme == Theme::Cuts).then(|| Cuts::draw(&setup, &mut author.dice));
+        Self { seed, setup, load, prologue, scenes, cuts: Vec::from_iter(cuts) }
     }
 }
 
@@ -167,6 +172,7 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
     };
     match theme {
         Theme::Large => large(usual, dice),
+        Theme::Cuts if dice.percent(10) => large(usual, dice),
         Theme::Overload => Setup {
             segment_bytes: 64 << 10,
             latency: dice.spread(20 * MICRO, 200 * MICRO),

@@ -75,9 +75,7 @@ impl World {
         let text = match (packet, from, to) {
             (Packet::Frame(body), _, Host::Server(_)) => verbs(body).map(describe).collect(),
             (Packet::Frame(body), _, Host::Coordinator(_)) => match postcard::from_bytes(body) {
-                Ok(ToCoordinator::Report(_, report)) => {
-                    format!("Report, silent: {:?} {:?}", report.silent_servers, report.silent_peers)
-                }
+                Ok(ToCoordinator::Report(..)) => "Report".to_owned(),
                 message => format!("{message:?}"),
             },
             (Packet::Frame(body), Host::Coordinator(_), _) => match postcard::from_bytes(body) {

@@ -4,25 +4,25 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, MapVersion};
-use hotshard_map::{Map, MemberState};
+use hotshard_format::time::REQUEST_LIMIT;
+use hotshard_map::{Map, MemberState, Reach};
 use tracing::warn;
 
 use super::View;
-use super::reports::Reports;
 use crate::clock::Awake;
 use crate::command::Step;
 
-/// How long a member that holds a lease may be of no use. It is well above the time that it takes
-/// to find a dead server or peer, so that those are blamed first.
-const USELESS_AFTER: Duration = Duration::from_millis(900);
-/// The same, when most members are late, which more likely has another cause.
-const MANY_USELESS_AFTER: Duration = Duration::from_secs(5);
-/// The pause after evicting a useless member, in which complaints that it caused die down.
+/// How long a member whose links all work may hold up a barrier.
+const WEDGED_AFTER: Duration = Duration::from_millis(900);
+/// The same, when it waits for a server or most members are late, which has another cause.
+const BACKLOGGED_AFTER: Duration = Duration::from_secs(5);
+/// The pause after an eviction, in which the delays that its node caused die down.
 const BETWEEN_EVICTIONS: Duration = Duration::from_millis(700);
 /// A recoverer that shows no progress for this long is replaced. It doubles each time.
 const RECOVERER_PATIENCE: Duration = Duration::from_secs(2);
 /// Longer than any request to the evicted node can wait, on any clock.
 const KEEP_RECOVERY: Duration = Duration::from_secs(5);
+const _: () = assert!(KEEP_RECOVERY.as_millis() > 2 * REQUEST_LIMIT.as_millis());
 /// An eviction that is not in the map by then is taken to be lost.
 const COMMITTED_WITHIN: Duration = Duration::from_secs(2);
 
@@ -64,13 +64,20 @@ pub(super) fn finish_evictions(view: View) -> impl Iterator<Item = Step> {
 }
 
 impl MemberWatch {
-    pub(super) fn decide(&mut self, view: View, reports: &Reports, steps: &mut Vec<Step>) {
-        let lapsed =
-            view.leases.lapsed(view.awake).into_iter().map(|id| (id, "it stopped renewing"));
-        let mut doomed: Vec<_> = lapsed.filter(|(id, _)| view.state.may_propose(*id)).collect();
+    /// While the lead is `changing_hands`, it is for the next leader to say who is left out.
+    pub(super) fn decide(&mut self, view: View, changing_hands: bool, steps: &mut Vec<Step>) {
+        let lapsed = view.leases.lapsed(view.awake);
+        let verdict = |id| match view.group.left_out(id) {
+            _ if lapsed.contains(&id) => Some("it stopped renewing".to_owned()),
+            reason => reason.filter(|_| !changing_hands).map(|reason| reason.to_string()),
+        };
+        let mut doomed: Vec<_> = members(view)
+            .filter_map(|id| Some((id, verdict(id)?)))
+            .filter(|(id, _)| is_in_the_way(*id, view))
+            .collect();
         self.note_awaited(view);
         if doomed.is_empty() && view.awake >= self.next_eviction {
-            doomed.extend(self.useless(view, reports));
+            doomed.extend(self.wedged(view).map(|id| (id, "it holds up a barrier".to_owned())));
         }
         self.decided.retain(|_, at| view.awake - *at < COMMITTED_WITHIN);
         for (id, reason) in doomed {
@@ -98,38 +105,22 @@ impl MemberWatch {
         }
     }
 
-    /// A member that holds a lease but harms the others.
-    fn useless(&mut self, view: View, reports: &Reports) -> Option<(Incarnation, &'static str)> {
-        let members = || view.map.members.keys().copied().filter(|id| view.state.may_propose(*id));
-        if !members().any(|id| view.leases.renewed_within(id, USELESS_AFTER / 4, view.awake)) {
+    /// A member that is heard, but does not confirm a barrier.
+    fn wedged(&mut self, view: View) -> Option<Incarnation> {
+        let heard = || members(view).filter(|id| view.leases.hears(*id, view.awake));
+        if heard().next().is_none() {
             // Nobody can confirm a barrier to a leader that hears nobody.
             self.awaited.clear();
-            return None;
         }
         let overdue = |id, limit| {
-            let queued = reports.last(id).is_some_and(|report| report.is_queued);
-            let limit = if queued { MANY_USELESS_AFTER } else { limit };
+            let is_writing = view.group.reach(id).is_some_and(|reach| reach.is_writing);
             let first = self.awaited.iter().find(|(version, _)| *version > view.leases.settled(id));
+            let limit = if is_writing { BACKLOGGED_AFTER } else { limit };
             first.is_some_and(|(_, since)| view.awake - *since > limit)
-                && view.leases.renewed_within(id, Duration::MAX, view.awake)
         };
-        let unheard = |id, limit| view.leases.silence(id, view.awake) > limit;
-        let late =
-            members().filter(|id| overdue(*id, USELESS_AFTER) || unheard(*id, USELESS_AFTER));
-        let many = late.count() * 2 > members().count();
-        let limit = if many { MANY_USELESS_AFTER } else { USELESS_AFTER };
-        members().find_map(|id| {
-            let reason = if overdue(id, limit) {
-                Some("it holds up a barrier")
-            } else if unheard(id, limit) {
-                Some("it cannot reach the leader")
-            } else if view.state.holding(id).shards() > 0 {
-                cut_off(id, view, reports)
-            } else {
-                None
-            };
-            reason.map(|reason| (id, reason))
-        })
+        let late = members(view).filter(|id| overdue(*id, WEDGED_AFTER));
+        let many = late.count() * 2 > members(view).count();
+        heard().find(|id| overdue(*id, if many { BACKLOGGED_AFTER } else { WEDGED_AFTER }))
     }
 
     fn watch_recoveries(&mut self, view: View, steps: &mut Vec<Step>) {
@@ -142,9 +133,15 @@ impl MemberWatch {
                 (stage.reached, stage.since) = (reached, view.awake);
             }
             let waited = view.awake - stage.since;
+            let is_stuck = waited >= RECOVERER_PATIENCE * (1 << stage.reassigned.min(4))
+                || row.recoverer.is_some_and(|id| view.group.left_out(id).is_some());
+            let could_take_over = |id| {
+                let member = view.map.members.get(&id);
+                Some(id) != row.recoverer && member.is_some_and(|it| it.applicant.index_budget > 0)
+            };
             if row.done && waited >= KEEP_RECOVERY {
                 steps.push(Step::Forget(evicted));
-            } else if !row.done && waited >= RECOVERER_PATIENCE * (1 << stage.reassigned.min(4)) {
+            } else if !row.done && is_stuck && view.group.fit().any(could_take_over) {
                 warn!(node = %evicted, "a recovery is stuck; trying another recoverer");
                 (stage.since, stage.reassigned) = (view.awake, stage.reassigned + 1);
                 steps.push(Step::Reassign { evicted, attempt: row.attempt });
@@ -153,19 +150,16 @@ impl MemberWatch {
     }
 }
 
-/// Why a steward cannot serve its shards, if many reports in a row say so.
-fn cut_off(id: Incarnation, view: View, reports: &Reports) -> Option<&'static str> {
-    let long = |silence: Option<Duration>| silence.is_some_and(|span| span > USELESS_AFTER);
-    let fresh = || reports.fresh(view.awake);
-    let (_, own) = fresh().find(|(from, _)| *from == id)?;
-    let most_hear = |server| {
-        fresh().filter(|(_, heard)| heard.server_silence(server).is_none()).count() * 2
-            > fresh().count()
-    };
-    if own.missed_servers(view.map).any(|each| long(own.server_silence(each)) && most_hear(each)) {
-        return Some("it cannot reach a memory server that the others can");
-    }
-    // Evicting either end of one broken link would not mend it.
-    let accusers = fresh().filter(|(_, heard)| long(heard.peer_silence(id))).count();
-    (accusers >= 2 && accusers * 2 >= fresh().count()).then_some("its peers cannot reach it")
+/// Those that are not being evicted.
+fn members(view: View) -> impl Iterator<Item = Incarnation> {
+    view.map.members.keys().copied().filter(move |id| view.state.may_propose(*id))
+}
+
+/// Whether a member outside the group has a duty that only its eviction ends: shards, or a part in
+/// barriers that it cannot play. Its next life has none, so it stays until it fits in again.
+fn is_in_the_way(id: Incarnation, view: View) -> bool {
+    let is_stuck = |reach: &Reach| reach.is_writing && !reach.silent_servers.is_empty();
+    view.state.holding(id).shards() > 0
+        || !view.leases.hears(id, view.awake)
+        || view.group.reach(id).is_some_and(is_stuck)
 }

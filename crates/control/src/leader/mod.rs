@@ -1,7 +1,8 @@
 //! What only the leader does. All of it is rebuilt from the state and from fresh reports when
-//! another coordinator takes over.
+//! another coordinator takes over. The exception is [`group`], which followers work out too.
 
 mod batcher;
+pub(crate) mod group;
 mod members;
 mod probes;
 mod reports;
@@ -13,17 +14,19 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use hotshard_format::POOL_FORMAT;
-use hotshard_format::time::Moment;
+use hotshard_format::time::{Moment, RENEWAL};
 use hotshard_map::{Map, Proposal, Settings, Space, ToCoordinator, ToNode};
+use tracing::warn;
 
 use crate::cleaner::Cleaner;
-use crate::clock::{Awake, TICK};
+use crate::clock::{Awake, Streak, TICK};
 use crate::command::{Hints, Step};
 use crate::control::Shared;
 use crate::feed::Feed;
 use crate::planner::Planner;
 use crate::{Output, Probe, Probed, State};
 use batcher::Batcher;
+use group::LASTING;
 use members::MemberWatch;
 pub(crate) use reports::Reports;
 pub(crate) use servers::ServerWatch;
@@ -33,6 +36,8 @@ use tables::Spreader;
 const MAX_ADDRESS: usize = 300;
 /// Forming is a large step, so one that failed is not tried again at once.
 const FORM_RETRY: Duration = Duration::from_secs(1);
+/// How long a hand-over of the lead may take before it is tried again.
+const HAND_OVER: Duration = Duration::from_millis(500);
 
 /// What the leader's parts may read, at one moment.
 #[derive(Clone, Copy)]
@@ -62,6 +67,10 @@ pub(crate) struct Leader {
     next_tick: Moment,
     next_review: Moment,
     next_form: Awake,
+    /// For how long it has been clear who is in the group, and that another should lead.
+    settled: Streak,
+    outdone: Streak,
+    next_hand_over: Awake,
 }
 
 impl Leader {
@@ -77,6 +86,10 @@ impl Leader {
             next_tick: view.now,
             next_review: view.now,
             next_form: view.awake,
+            settled: Streak::default(),
+            outdone: Streak::default(),
+            // Two coordinators that each have old news of the other must not pass the lead to and fro.
+            next_hand_over: view.awake + RENEWAL,
         }
     }
 
@@ -89,7 +102,9 @@ impl Leader {
         let state = &view.state;
         match message {
             ToCoordinator::Join(applicant)
-                if applicant.address.len() <= MAX_ADDRESS && !state.has_joined(&applicant) =>
+                if applicant.address.len() <= MAX_ADDRESS
+                    && !state.has_joined(&applicant)
+                    && view.leases.is_in_touch(view.awake) =>
             {
                 self.batcher.push(Step::Join(applicant));
             }
@@ -122,6 +137,7 @@ impl Leader {
         if view.now >= self.next_tick {
             self.next_tick = view.now + TICK;
             self.reports.follow(view);
+            self.offer_lead(view, out);
             self.servers.probes.probe(view, out);
             for (steward, advice) in self.planner.poll(view, &self.reports) {
                 let link = feed.link_of(steward, view.map);
@@ -141,6 +157,15 @@ impl Leader {
         held.map_or(self.next_tick, |span| self.next_tick.min(view.now + span))
     }
 
+    fn offer_lead(&mut self, view: View, out: &mut Vec<Output>) {
+        let successors = view.group.successors();
+        if !successors.is_empty() && view.awake >= self.next_hand_over {
+            warn!(?successors, "another coordinator reaches more nodes");
+            self.next_hand_over = view.awake + HAND_OVER;
+            out.push(Output::HandOver(successors.to_vec()));
+        }
+    }
+
     /// What requests may be waiting for is decided at once, the rest about once a tick.
     fn decide(&mut self, view: View, steps: &mut Vec<Step>) {
         steps.extend(members::finish_evictions(view));
@@ -153,18 +178,26 @@ impl Leader {
             steps.push(create(view));
             return;
         }
-        self.members.decide(view, &self.reports, steps);
-        self.servers.decide(view, &self.reports, steps);
+        let is_outdone = !view.group.successors().is_empty();
+        let given_up = self.outdone.lasted(is_outdone, HAND_OVER, view.awake);
+        self.members.decide(view, is_outdone && !given_up, steps);
+        self.servers.decide(view, steps);
         if view.state.formed() {
             self.cleaner.decide(view, &self.reports.totals, &self.servers, steps);
             self.spreader.decide(view, &self.servers, steps);
-        } else if view.awake >= self.next_form
+        } else if self.has_gathered(view)
+            && view.awake >= self.next_form
             && view.state.lacks_to_form().is_none()
-            && self.reports.shunned(view).is_empty()
         {
             self.next_form = view.awake + FORM_RETRY;
             steps.push(Step::Form);
         }
+    }
+
+    /// Whether the first shards need wait for no more members to come into the group.
+    fn has_gathered(&mut self, view: View) -> bool {
+        self.settled.lasted(view.group.is_settled(), LASTING, view.awake)
+            || view.map.members.keys().all(|id| view.group.has(*id))
     }
 
     /// What the state needs to know to give work to the right members in these steps.
@@ -176,14 +209,12 @@ impl Leader {
             match step {
                 Step::Proposal(_, Proposal::Recovered { evicted }) => recovered.push(*evicted),
                 Step::Evicting(_) | Step::Evicted(_) | Step::Reassign { .. } => staffing = true,
-                Step::Proposal(_, Proposal::Depart) => staffing = true,
+                Step::Form | Step::Proposal(_, Proposal::Depart) => staffing = true,
                 _ => {}
             }
         }
         if staffing || !recovered.is_empty() {
-            let shunned = self.reports.shunned(view);
-            hints.fit =
-                view.map.members.keys().copied().filter(|id| !shunned.contains(id)).collect();
+            hints.fit = view.group.fit().collect();
         }
         if !recovered.is_empty() {
             hints.loads = self.planner.heat.for_dealing(&recovered, view.map);
@@ -198,7 +229,9 @@ fn is_routine(proposal: &Proposal, map: &Map) -> bool {
     map.globals.space == Space::Ample
         && match proposal {
             Proposal::Allocate { avoid, .. } => avoid.iter().all(Option::is_none),
-            Proposal::Seal { segments, .. } => !segments.is_empty(),
+            Proposal::Seal { segments, .. } | Proposal::SealPlain { segments, .. } => {
+                !segments.is_empty()
+            }
             _ => false,
         }
 }

@@ -1,21 +1,22 @@
 //! The leader's watch over memory servers: judging which are up.
 //!
-//! The nodes' word counts for more than the probe's, since it is they who need the server.
+//! The group decides, since it is the nodes who need a server. The probe speeds that up, and decides
+//! while there is no group.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::{MapVersion, ServerId};
+use hotshard_format::time::RENEWAL;
 use tracing::warn;
 
 use super::View;
 use super::probes::Probes;
-use super::reports::Reports;
-use crate::clock::{Awake, Streak};
+use crate::clock::{Awake, Streak, TICK};
 use crate::command::Step;
 
 /// A complaint that has stood for this long was in two reports.
-const REPEATED: Duration = Duration::from_millis(50);
+const REPEATED: Duration = RENEWAL.saturating_add(TICK);
 /// The time that nodes get to connect to a server that has just come up.
 const CONNECTING: Duration = Duration::from_millis(500);
 /// The wait when the nodes' word is missing, split, or against most servers at once. Going down
@@ -33,31 +34,6 @@ struct Spell {
     contrary: Streak,
 }
 
-/// What the reporting nodes say of one server.
-#[derive(Clone, Copy, Debug)]
-struct Vote {
-    reporters: usize,
-    silent: usize,
-    /// Those that have said so twice, or once with the probe failing too.
-    sure: usize,
-    probe_failing: bool,
-}
-
-impl Vote {
-    fn clearly_down(self) -> bool {
-        self.sure * 2 > self.reporters
-    }
-
-    fn down(self) -> bool {
-        let split = self.sure * 2 == self.reporters;
-        self.clearly_down() || (split && (self.sure > 0 || self.probe_failing))
-    }
-
-    fn up(self) -> bool {
-        self.silent * 2 < self.reporters || (self.reporters == 0 && !self.probe_failing)
-    }
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct ServerWatch {
     pub probes: Probes,
@@ -71,46 +47,44 @@ impl ServerWatch {
         spell.map_or(Duration::ZERO, |spell| view.awake - spell.began)
     }
 
-    pub(super) fn decide(&mut self, view: View, reports: &Reports, steps: &mut Vec<Step>) {
+    pub(super) fn decide(&mut self, view: View, steps: &mut Vec<Step>) {
         self.probes.decide(view, steps);
-        self.judge(view, reports, steps);
+        self.judge(view, steps);
     }
 
-    fn vote(&self, id: ServerId, view: View, reports: &Reports) -> Vote {
-        let probe_failing = self.probes.failing(id, view);
-        let mut vote = Vote { reporters: 0, silent: 0, sure: 0, probe_failing };
-        for (_, heard) in reports.fresh(view.awake) {
-            let silence = heard.server_silence(id);
-            vote.reporters += 1;
-            vote.silent += usize::from(silence.is_some());
-            vote.sure += usize::from(silence.is_some_and(|span| span >= REPEATED || probe_failing));
-        }
-        vote
-    }
-
-    fn judge(&mut self, view: View, reports: &Reports, steps: &mut Vec<Step>) {
+    fn judge(&mut self, view: View, steps: &mut Vec<Step>) {
         let servers = &view.map.servers;
-        let votes: Vec<Vote> = servers.keys().map(|id| self.vote(*id, view, reports)).collect();
-        let up = || servers.values().zip(&votes).filter(|(row, _)| row.up);
-        let many = up().filter(|(_, vote)| vote.down()).count() * 2 > up().count();
-        let alive = view.map.members.keys();
-        let alive = alive.filter(|id| view.leases.renewed_within(**id, STEADY, view.awake)).count();
+        let is_in_touch = view.leases.is_in_touch(view.awake);
+        let by_probe =
+            |id| if is_in_touch { !self.probes.failing(id, view) } else { servers[&id].up };
+        let wanted = |id| view.group.uses(id).unwrap_or_else(|| by_probe(id));
+        let up = || servers.iter().filter(|(_, row)| row.up);
+        let many = up().filter(|(id, _)| !wanted(**id)).count() * 2 > up().count();
+        let lacks_data = view
+            .state
+            .census
+            .count(|_, homes| homes.servers().next().is_some() && !homes.readable(view.map))
+            > 0;
         let first_look = self.spells.is_empty();
         let arenas = &view.state.pool.arenas;
         self.spells
             .retain(|id, spell| arenas.get(id).is_some_and(|arena| arena.since == spell.since));
-        for ((&server, row), &vote) in servers.iter().zip(&votes) {
+        for (&server, row) in servers {
             let since = arenas[&server].since;
             // A new leader must not excuse a server that died together with the old one.
             let began = if first_look { Awake::default() } else { view.awake };
             let new = Spell { since, began, contrary: Streak::default() };
             let spell = self.spells.entry(server).or_insert(new);
+            let missing = view.group.missing(server);
             let (contrary, wait) = if !row.up {
-                (vote.up(), STEADY)
-            } else if vote.clearly_down() && !many && vote.reporters * 2 > alive {
-                (view.awake - spell.began >= CONNECTING, Duration::ZERO)
+                // Whoever still misses it would hold up writes, so it waits for them if it can.
+                (wanted(server) && (missing == 0 || lacks_data), STEADY)
+            } else if missing * 2 > view.map.members.len() && !many {
+                let wait =
+                    if self.probes.failing(server, view) { Duration::ZERO } else { REPEATED };
+                (!wanted(server) && view.awake - spell.began >= CONNECTING, wait)
             } else {
-                (vote.down(), DOUBTFUL)
+                (!wanted(server), DOUBTFUL)
             };
             if spell.contrary.lasted(contrary, wait, view.awake) {
                 warn!(%server, address = ?row.address, up = !row.up, "a memory server changes state");

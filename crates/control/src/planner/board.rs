@@ -95,14 +95,13 @@ impl<'a> Board<'a> {
         outstanding: impl Fn(ShardId) -> Option<Placement>,
         allowance: usize,
     ) -> Self {
-        let shunned = reports.shunned(view);
         let members = view.map.members.iter().filter(|(id, _)| view.state.may_propose(**id));
         let mut nodes: Vec<Node> = members
             .map(|(&id, member)| Node {
                 id,
                 draining: member.state == MemberState::Draining,
                 serving: member.takes_shards() && reports.is_fresh(id, view.awake),
-                open: member.takes_shards() && !shunned.contains(&id),
+                open: member.takes_shards() && view.group.has(id) && reports.last(id).is_some(),
                 budget: member.applicant.index_budget,
                 ..Node::default()
             })

@@ -1,7 +1,7 @@
 //! Leases, evictions, and memory servers that stop or restart.
 
 use hotshard_control::{LinkId, Output};
-use hotshard_format::ids::{Incarnation, MapVersion};
+use hotshard_format::ids::Incarnation;
 use hotshard_format::time::Moment;
 use hotshard_map::{MemberState, Proposal, Renewal, ToCoordinator, ToNode};
 
@@ -90,13 +90,19 @@ fn nodes_cut_off_together_and_healed_one_by_one_are_not_evicted() {
     assert!(cluster.status().healthy && cluster.status().evictions == 0);
 }
 
+/// Each coordinator misses one node, so none would be a better leader.
+fn cut_each_coordinator_from_one_node(cluster: &mut Cluster) {
+    cluster.run(ms(2000));
+    (0..3).for_each(|nth| cluster.nodes[nth].cut_from = vec![nth]);
+}
+
 #[test]
 fn a_node_that_misses_only_the_leader_keeps_its_lease_until_it_is_evicted() {
     let mut cluster = Cluster::formed(&Shape::default());
-    cluster.nodes[2].cut_from = vec![0];
+    cut_each_coordinator_from_one_node(&mut cluster);
     cluster.run(ms(1000));
-    assert!(cluster.nodes[2].lease_until() > cluster.now.moment);
-    await_eviction(&mut cluster, 2, 1200);
+    assert!(cluster.nodes[0].lease_until() > cluster.now.moment);
+    await_eviction(&mut cluster, 0, 1200);
 }
 
 #[test]
@@ -114,7 +120,7 @@ fn a_restarted_coordinator_grants_nothing_until_it_has_caught_up() {
 fn a_restarted_coordinator_assumes_that_it_had_just_granted() {
     let mut cluster = Cluster::formed(&Shape::default());
     let id = cluster.nodes[0].id.unwrap();
-    cluster.nodes[0].cut_from = vec![0];
+    cut_each_coordinator_from_one_node(&mut cluster);
     cluster.within(ms(2000), |c| c.map().members[&id].state == MemberState::Evicting);
     cluster.coordinators[2] = cluster.start(2);
     await_eviction(&mut cluster, 0, 700);
@@ -134,26 +140,117 @@ fn a_node_that_wakes_just_after_its_eviction_is_decided_is_not_called_healthy() 
 }
 
 #[test]
-fn useless_nodes_are_evicted_and_rejoin() {
-    let faults: [fn(&mut Cluster); 3] = [
-        |c| {
-            c.nodes[1].wedged = true;
-            c.nodes.push(Node::new(4, u64::MAX));
-        },
+fn a_node_that_holds_up_a_barrier_is_evicted_and_rejoins() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.nodes[1].wedged = true;
+    cluster.nodes.push(Node::new(4, u64::MAX));
+    await_eviction(&mut cluster, 1, 2500);
+    cluster.run(ms(10_000));
+    assert!(cluster.status().healthy && cluster.nodes[1].id.is_some());
+    assert_eq!((cluster.status().evictions, cluster.status().memory_servers), (1, 3));
+}
+
+fn shards_of(cluster: &Cluster, nth: usize) -> usize {
+    let id = cluster.nodes[nth].id;
+    cluster.map().shards.iter().filter(|row| Some(row.placement.steward) == id).count()
+}
+
+/// These nodes stop hearing node 1.
+fn deafen(cluster: &mut Cluster, nodes: &[usize]) {
+    nodes.iter().for_each(|nth| cluster.nodes[*nth].deaf_to = vec!["node-1".to_owned()]);
+}
+
+#[test]
+fn a_node_with_cut_links_is_evicted_once_and_gets_no_shards_until_they_heal() {
+    let faults: [fn(&mut Cluster); 5] = [
         |c| c.nodes[1].blind_to = vec!["server-0".to_owned()],
-        |c| {
-            let id = c.nodes[1].id;
-            [0, 2, 3].into_iter().for_each(|nth| c.nodes[nth].silent_peers.extend(id));
-        },
+        |c| deafen(c, &[0, 2, 3, 4, 5, 6]),
+        |c| deafen(c, &[0, 6]),
+        |c| deafen(c, &[0]),
+        |c| c.nodes[1].cut_from = vec![1, 2],
     ];
     for fault in faults {
-        let mut cluster = Cluster::formed(&Shape::default());
+        let mut cluster = Cluster::formed(&Shape { nodes: 7, ..Shape::default() });
+        cluster.run(ms(2000));
         fault(&mut cluster);
-        await_eviction(&mut cluster, 1, 2500);
-        cluster.run(ms(10_000));
-        assert!(cluster.status().healthy && cluster.nodes[1].id.is_some());
-        assert_eq!((cluster.status().evictions, cluster.status().memory_servers), (1, 3));
+        await_eviction(&mut cluster, 1, 1600);
+        cluster.run(ms(30_000));
+        let status = cluster.status();
+        assert_eq!((status.evictions, status.nodes, status.memory_servers), (1, 7, 3));
+        assert_eq!(shards_of(&cluster, 1), 0);
+        let [problem] = &status.problems[..] else { panic!("{status:#?}") };
+        assert!(problem.starts_with("node node-1 is left out: it is cut from"), "{problem}");
+
+        for node in &mut cluster.nodes {
+            (node.blind_to, node.deaf_to, node.cut_from) = Default::default();
+        }
+        cluster.within(ms(3000), |c| c.status().healthy && shards_of(c, 1) == 9);
+        assert_eq!(cluster.status().evictions, 1);
     }
+}
+
+#[test]
+fn a_node_that_is_silent_because_it_is_busy_is_given_longer() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.run(ms(2000));
+    cluster.nodes[1].stall = ms(400);
+    for _ in 0..10 {
+        deafen(&mut cluster, &[0, 2]);
+        cluster.run(ms(1100));
+        cluster.nodes.iter_mut().for_each(|node| node.deaf_to.clear());
+        cluster.run(ms(200));
+    }
+    assert!(cluster.status().healthy && cluster.status().evictions == 0);
+    deafen(&mut cluster, &[0, 2]);
+    await_eviction(&mut cluster, 1, 2100);
+}
+
+#[test]
+fn a_node_that_is_slow_to_find_a_returning_server_is_not_evicted() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.world.servers[0].answers = false;
+    cluster.run(ms(4000));
+    cluster.world.servers[0].answers = true;
+    cluster.nodes[1].blind_to = vec!["server-0".to_owned()];
+    cluster.run(ms(900));
+    cluster.nodes[1].blind_to.clear();
+    cluster.run(ms(3000));
+    assert!(cluster.status().healthy && cluster.status().evictions == 0);
+}
+
+#[test]
+fn a_leader_that_misses_nodes_hands_over_and_evicts_none() {
+    for missed in [1, 2, 4] {
+        let mut cluster = Cluster::formed(&Shape::default());
+        cluster.run(ms(2000));
+        cluster.nodes[..missed].iter_mut().for_each(|node| node.cut_from = vec![0]);
+        cluster.within(ms(800), |c| c.leader != 0);
+        let leader = cluster.leader;
+        for _ in 0..100 {
+            cluster.run(ms(100));
+            assert_eq!(cluster.leader, leader);
+        }
+        assert!(cluster.status().healthy && cluster.status().evictions == 0);
+    }
+}
+
+#[test]
+fn a_new_node_that_misses_the_leader_gets_to_join() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    let mut node = Node::new(4, u64::MAX);
+    node.cut_from = vec![0];
+    cluster.nodes.push(node);
+    cluster.within(ms(4000), |c| shards_of(c, 4) > 0);
+    assert_eq!(cluster.status().evictions, 0);
+}
+
+#[test]
+fn a_cluster_forms_without_a_node_that_is_cut_from_the_start() {
+    let mut cluster = Cluster::new(&Shape::default());
+    deafen(&mut cluster, &[0, 2]);
+    cluster.within(ms(4000), |c| c.status().formed);
+    cluster.run(ms(5000));
+    assert_eq!((shards_of(&cluster, 1), cluster.status().evictions), (0, 0));
 }
 
 #[test]
@@ -217,8 +314,8 @@ fn a_node_far_behind_gets_the_whole_map() {
 fn a_node_of_another_cluster_gets_no_lease_no_map_and_no_say() {
     let mut cluster = Cluster::formed(&Shape::default());
     cluster.run(ms(500));
-    let (now, link, member, none) = (cluster.now, LinkId(99), cluster.nodes[0].id, MapVersion(0));
-    let renewal = Renewal { member, cluster: 1, sent: now.moment, have: none, settled: none };
+    let (now, link, member) = (cluster.now, LinkId(99), cluster.nodes[0].id);
+    let renewal = Renewal { member, cluster: 1, sent: now.moment, ..Renewal::default() };
     let depart = ToCoordinator::Propose(member.unwrap(), vec![Proposal::Depart]);
     let mut outputs = Vec::new();
     cluster.control().received(link, ToCoordinator::Renew(renewal), now);

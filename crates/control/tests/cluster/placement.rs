@@ -120,9 +120,15 @@ fn nodes_that_are_unequal_but_all_far_from_their_limit_are_left_alone() {
 fn a_steward_too_swamped_to_hear_its_peers_is_relieved() {
     let mut cluster = loaded(&shape(), 5e6);
     cluster.run(ms(5000));
-    cluster.nodes[0].silent_peers = cluster.nodes[1..].iter().filter_map(|node| node.id).collect();
-    let spell = cluster.spell(&[0, 1]);
-    assert!(spell.imbalance[0] > 1.4 && spell.imbalance[1] <= 1.15, "{spell:?}");
+    cluster.shift(&[0, 1]);
+    assert!(cluster.imbalance() > 1.4);
+    cluster.nodes[0].stall = ms(400);
+    cluster.nodes[0].deaf_to = (1..cluster.nodes.len()).map(|nth| format!("node-{nth}")).collect();
+    cluster.run(ms(500));
+    assert!(cluster.imbalance() <= 1.15, "{}", cluster.imbalance());
+    cluster.nodes[0].deaf_to.clear();
+    cluster.run(ms(2000));
+    assert_eq!(cluster.status().evictions, 0);
 }
 
 #[test]

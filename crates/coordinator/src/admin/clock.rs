@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use hotshard_format::ids::MapVersion;
-use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_format::time::UnixMillis;
 use hotshard_link::Secret;
 use hotshard_map::{Renewal, ToCoordinator, ToNode};
 use hotshard_wire::Role;
@@ -32,8 +32,7 @@ impl WallClock {
     /// What the clock showed at some moment during this call. After an error, connect again.
     pub fn read(&mut self) -> io::Result<UnixMillis> {
         // One that claims to have every version is sent no part of the map.
-        let (have, settled) = (MapVersion(u64::MAX), MapVersion(0));
-        let renewal = Renewal { member: None, cluster: 0, sent: Moment(0), have, settled };
+        let renewal = Renewal { have: MapVersion(u64::MAX), ..Renewal::default() };
         let ask = ToCoordinator::Renew(renewal);
         match self.runtime.block_on(within(LIMIT, self.link.call(&ask)))? {
             // A new leader sends a grant unasked, which may be older than this call.

@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use crate::raft::Raft;
 use crate::shared::Shared;
-use crate::{ClusterConfig, Status};
+use crate::{ClusterConfig, Status, leadership};
 
 /// The length of each of the desk's queues.
 pub const QUEUE: usize = 1024;
@@ -203,6 +203,10 @@ impl Desk {
             Output::Send(id, message) => self.send(id, &message),
             Output::Propose(command) => drop(self.proposals.try_send(command)),
             Output::Gossip(gossip) => self.shared.roster.spread(gossip),
+            Output::HandOver(wanted) => {
+                let shared = self.shared.clone();
+                tokio::spawn(async move { leadership::hand_over(&shared, &wanted).await });
+            }
             Output::Probe(_) if self.probes.len() >= MAX_PROBES => {}
             Output::Probe(asked) => {
                 self.probes.spawn(probe::probe(asked, self.shared.secret.clone()));

@@ -64,7 +64,7 @@ fn a_shard_is_placed_by_advising_its_steward() {
     let steward = node.member.unwrap();
     let before = eventually("the cluster forms", || {
         // Only a member that has reported is dealt shards.
-        node.leader.send(&ToCoordinator::Report(steward, Box::default())).unwrap();
+        node.leader.send(&ToCoordinator::Reach(steward, Default::default())).unwrap();
         node.follow().unwrap();
         node.map.shards.get(3).map(|row| row.placement)
     });

@@ -114,7 +114,7 @@ fn fixture() {
     let (mut group, _servers) = with_servers(1);
     // The cluster forms only once its members have reported.
     let mut node = Node::join(&group);
-    let report = ToCoordinator::Report(node.member.unwrap(), Box::default());
+    let report = ToCoordinator::Reach(node.member.unwrap(), Default::default());
     node.repeat(&report, |map| map.shards.first().map(drop)).unwrap();
     commit_until(&group, || group.folder(0).join("snapshot").exists());
     group.process(0).signal(Signal::TERM);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Applicant, Renewal, Report, ShardLoad, ToCoordinator};
+use hotshard_map::{Applicant, Reach, Renewal, Report, SUSPECT, ShardLoad, ToCoordinator};
 
 use super::Node;
 use crate::departure::Stage;
@@ -15,34 +15,54 @@ pub struct Reporter {
     last: Moment,
     pub busy: Duration,
     busy_reported: Duration,
+    /// When the lap that was last seen began.
+    lap: Moment,
+    /// The longest lap in the time of each recent report, the present one first.
+    laps: [Duration; 10],
+}
+
+impl Reporter {
+    fn time_lap(&mut self, began: Moment, now: Moment) {
+        let seen = std::mem::replace(&mut self.lap, began);
+        if seen != Moment::default() {
+            self.laps[0] = self.laps[0].max(now - seen);
+        }
+    }
+
+    /// The longest recent lap. Each call forgets the oldest report's.
+    fn stall(&mut self) -> Duration {
+        let longest = self.laps.into_iter().max().unwrap_or_default();
+        self.laps.rotate_right(1);
+        self.laps[0] = Duration::ZERO;
+        longest
+    }
 }
 
 impl Node {
     /// Queues everything for the leader, and returns the renewal to send if one is due.
     pub(super) fn tell_coordinators(&mut self) -> Renewal {
         let ctx = &mut self.ctx;
+        self.reporter.time_lap(self.lap_began, ctx.now);
         let renewal = Renewal {
             member: ctx.is_member().then_some(ctx.me),
             cluster: ctx.map.settings.cluster,
             sent: ctx.now,
             have: ctx.map.version,
             settled: ctx.pool.settled(&ctx.map),
+            unanswered: Duration::ZERO,
         };
         if !ctx.is_member() {
             if self.departure.stage == Stage::Staying && self.joining.proposal_due(ctx.now) {
                 let (address, index_budget) =
                     (ctx.config.address.clone(), ctx.config.index_budget());
-                self.coordinators.tell_leader(&ToCoordinator::Join(Applicant {
-                    nonce: self.nonce,
-                    address,
-                    index_budget,
-                }));
+                let applicant = Applicant { nonce: self.nonce, address, index_budget };
+                self.coordinators.apply(&applicant, ctx.now);
             }
             return renewal;
         }
         if (self.life.told_settled.next()..=renewal.settled).contains(&ctx.map.globals.awaited) {
             self.life.told_settled = renewal.settled;
-            self.coordinators.tell_leader(&ToCoordinator::Renew(renewal));
+            self.coordinators.hurry_renewal();
         }
         for survey in ctx.surveys.drain(..) {
             self.coordinators.tell_leader(&ToCoordinator::Survey(ctx.me, survey));
@@ -54,24 +74,36 @@ impl Node {
         // The first report makes a member eligible for shards, so it must name what is out of reach.
         self.life.reports |= ctx.pool.is_known(ctx.now);
         if self.life.reports && self.reporter.every.due(ctx.now, RENEWAL) {
-            let report = Box::new(self.report());
+            let (reach, report) = (self.reach(), Box::new(self.report()));
+            self.coordinators.tell_all(&ToCoordinator::Reach(self.ctx.me, reach));
             self.coordinators.tell_leader(&ToCoordinator::Report(self.ctx.me, report));
         }
         renewal
     }
 
+    fn reach(&mut self) -> Reach {
+        let ctx = &mut self.ctx;
+        let others = ctx.map.members.keys().copied().filter(|id| *id != ctx.me);
+        let silent_peers = others.filter(|id| {
+            let session = ctx.peers.named(*id).and_then(|peer| ctx.peers.session(peer));
+            session
+                .is_none_or(|one| one.dial.open().is_none() || ctx.now - one.last_heard >= SUSPECT)
+        });
+        Reach {
+            silent_peers: silent_peers.collect(),
+            silent_servers: ctx.pool.silent(ctx.now),
+            stall: self.reporter.stall(),
+            is_writing: ctx.pool.is_writing(),
+        }
+    }
+
     fn report(&mut self) -> Report {
         let (ctx, reporter) = (&self.ctx, &mut self.reporter);
         let busy = reporter.busy - std::mem::replace(&mut reporter.busy_reported, reporter.busy);
-        let silent_servers = ctx.pool.silent(ctx.now);
         let direct = self.origin.direct.drain();
         let mut report = Report {
             micros: (ctx.now - std::mem::replace(&mut reporter.last, ctx.now)).as_micros() as u64,
             busy_micros: busy.as_micros() as u64,
-            is_queued: silent_servers.is_empty()
-                && ctx.pool.settled(&ctx.map) < ctx.map.globals.awaited,
-            silent_servers,
-            silent_peers: ctx.peers.silent(ctx.now),
             shards: direct
                 .map(|(shard, lookups)| ShardLoad { shard, lookups, writes: 0 })
                 .collect(),

@@ -272,6 +272,11 @@ impl Pool {
         up.filter_map(Server::changing_from).min().unwrap_or(map.version)
     }
 
+    /// Whether a write or swap may still run on a server that is up.
+    pub fn is_writing(&self) -> bool {
+        self.servers.iter().any(|server| server.up && server.changing_from().is_some())
+    }
+
     /// Whether each server has either answered or had time to.
     pub fn is_known(&self, now: Moment) -> bool {
         self.servers.iter().all(|server| server.ready || !server.up || now - server.heard >= SILENT)

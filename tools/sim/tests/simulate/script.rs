@@ -47,7 +47,7 @@ pub fn plan(seed: u64) -> Plan {
         scan_every: None,
         overfull: false,
     };
-    Plan { seed, setup, load, prologue: Vec::new(), scenes: Vec::new() }
+    Plan { seed, setup, load, prologue: Vec::new(), scenes: Vec::new(), cuts: Vec::new() }
 }
 
 /// Like [`plan`], with more keys than fit, three to a segment.

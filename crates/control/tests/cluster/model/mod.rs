@@ -262,6 +262,7 @@ impl Cluster {
                     other.timed(|control| control.gossip(gossip.clone(), now));
                 }
             }
+            Output::HandOver(successors) => self.elect(successors[0] as usize),
             Output::Probe(probe) => {
                 let found =
                     self.world.servers.iter().find(|s| s.address == probe.address && s.answers);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::time::{LEASE, Moment, RENEWAL, less_drift};
 use hotshard_map::{
-    Advice, Applicant, Map, MemberState, Proposal, Renewal, Report, Server, Tail, ToCoordinator,
-    ToNode,
+    Advice, Applicant, Map, MemberState, Proposal, Reach, Renewal, Report, Server, Tail,
+    ToCoordinator, ToNode,
 };
 
 use super::{COORDINATORS, STEP, World, ms};
@@ -26,7 +26,10 @@ pub struct Node {
     /// The coordinators and the servers that it cannot reach.
     pub cut_from: Vec<usize>,
     pub blind_to: Vec<String>,
-    pub silent_peers: Vec<Incarnation>,
+    /// The addresses of the nodes that it does not hear.
+    pub deaf_to: Vec<String>,
+    /// The longest that it leaves its links unattended.
+    pub stall: Duration,
     /// It renews its lease, but confirms no barrier and does no work.
     pub wedged: bool,
     /// How many times as long as a usual node it takes for any work.
@@ -105,11 +108,17 @@ impl Node {
         if beat || hurry {
             self.confirmed = if self.wedged { self.confirmed } else { self.map.version };
             let (cluster, have) = (self.map.settings.cluster, self.map.version);
+            let (member, settled) = (self.id, self.confirmed);
             let renewal =
-                Renewal { member: self.id, cluster, sent: now, have, settled: self.confirmed };
+                Renewal { member, cluster, sent: now, have, settled, ..Renewal::default() };
             out.extend((0..COORDINATORS).map(|id| (id, ToCoordinator::Renew(renewal))));
         }
-        for message in self.for_leader(now, beat, world) {
+        let for_leader = self.for_leader(now, beat, world);
+        if let Some(me) = self.id.filter(|_| beat) {
+            let reach = ToCoordinator::Reach(me, self.reach(now, world));
+            out.extend((0..COORDINATORS).map(|id| (id, reach.clone())));
+        }
+        for message in for_leader {
             out.extend(
                 (0..COORDINATORS).filter(|id| self.leaders[*id]).map(|id| (id, message.clone())),
             );
@@ -154,7 +163,7 @@ impl Node {
         }
         let mut messages = Vec::new();
         if beat {
-            messages.push(ToCoordinator::Report(id, Box::new(self.report(id, now, world))));
+            messages.push(ToCoordinator::Report(id, Box::new(self.report(id, world))));
         }
         if !self.wedged && !self.map.shards.is_empty() {
             let mut proposals = self.chores(id, now, world);
@@ -171,16 +180,28 @@ impl Node {
         found.is_none_or(|nth| now - self.heard[nth] >= SILENT)
     }
 
-    fn report(&mut self, id: Incarnation, now: Moment, world: &mut World) -> Report {
-        let silent = self.map.servers.iter().filter(|(_, row)| self.silent(row, now, world));
-        let silent_servers = silent.map(|(id, _)| *id).collect();
+    fn reach(&self, now: Moment, world: &World) -> Reach {
+        let servers = self.map.servers.iter().filter(|(_, row)| self.silent(row, now, world));
+        let peers = self
+            .map
+            .members
+            .iter()
+            .filter(|(_, row)| self.deaf_to.contains(&row.applicant.address));
+        Reach {
+            silent_servers: servers.map(|(id, _)| *id).collect(),
+            silent_peers: peers.map(|(id, _)| *id).collect(),
+            stall: self.stall,
+            is_writing: false,
+        }
+    }
+
+    fn report(&mut self, id: Incarnation, world: &mut World) -> Report {
         self.drift = world.traffic.hosts.drift(self.drift, &mut world.random);
         let report = world.traffic.report(id, &self.map, self.slowness_now(), &mut world.random);
         let lookups: u64 = report.shards.iter().map(|load| u64::from(load.lookups)).sum();
         self.steward.counters.lookups_owner += lookups;
         self.steward.counters.cache_hits += (lookups as f64 * world.traffic.cached) as u64;
-        let (silent_peers, counters) = (self.silent_peers.clone(), self.steward.counters);
-        Report { silent_servers, silent_peers, counters, ..report }
+        Report { counters: self.steward.counters, ..report }
     }
 
     /// Follows advice, sweeps, recovers, and leaves once drained.

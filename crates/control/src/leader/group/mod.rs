@@ -1,0 +1,341 @@
+//! The group: the members that reach one another, the servers in use, the leader and a majority of
+//! the coordinators. Only they are given work, and whoever drops out of it is relieved of its work.
+//!
+//! Every coordinator works out the group that it would have as the leader. So a new leader need not
+//! wait for evidence, and a leader can tell when another would do better.
+
+mod choice;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use hotshard_format::ids::{Incarnation, ServerId};
+use hotshard_format::time::{LEASE, RENEWAL};
+use hotshard_map::{PING, Reach, SUSPECT};
+use serde::{Deserialize, Serialize};
+
+use crate::State;
+use crate::clock::{Awake, Streak, TICK};
+use crate::leases::Leases;
+use crate::state::Kind;
+use choice::{Candidate, Damage, Servers, Worth};
+
+/// How long a member stays out of the group before it is left out.
+const CONFIRM: Duration = Duration::from_millis(500);
+/// Links that heal together are all in use again this long after the first. A node gives an attempt
+/// to connect 700 ms, pauses for 100 ms, and says so in its next report.
+const REDIAL: Duration = Duration::from_millis(900);
+/// How long a better arrangement must last before one that works is given up for it.
+pub(crate) const LASTING: Duration = REDIAL.saturating_add(CONFIRM);
+/// How long another coordinator must have a better standing to be offered the lead. All hear of a
+/// change within two renewals.
+const OUTDONE: Duration = RENEWAL.saturating_mul(2);
+
+// All links that were cut together are suspected before anyone is left out for the first of them.
+const _: () = assert!(CONFIRM.as_millis() > PING.as_millis() + RENEWAL.as_millis());
+// The lead changes hands before the old leader evicts those that it cannot hear.
+const _: () = assert!(OUTDONE.as_millis() < CONFIRM.as_millis());
+// Suspicion, its report, its confirmation and the lease leave a quarter of 2 s for the recovery.
+const _: () = assert!(
+    SUSPECT.as_millis() + RENEWAL.as_millis() + CONFIRM.as_millis() + LEASE.as_millis() <= 1500
+);
+
+/// Why a member is not in the group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reason {
+    /// It has not said yet what it reaches.
+    New,
+    /// No coordinator hears it. Its lease decides its fate.
+    Silent,
+    Leader,
+    Coordinators,
+    Server(ServerId),
+    Peer(Incarnation),
+    /// No member that could take shards is in reach.
+    NoSteward,
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::New => write!(f, "it has not said what it reaches"),
+            Self::Silent => write!(f, "no coordinator hears it"),
+            Self::Leader => write!(f, "it is cut from the leading coordinator"),
+            Self::Coordinators => write!(f, "it is cut from most coordinators"),
+            Self::Server(id) => write!(f, "it is cut from memory server {id}"),
+            Self::Peer(id) => write!(f, "it is cut from node {id}"),
+            Self::NoSteward => write!(f, "no node that takes shards is in reach"),
+        }
+    }
+}
+
+/// How well the cluster would serve under one coordinator. More is better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// Whether the group could read and write every key, and its worth. It is the order in which each
+    /// coordinator chooses its own group, or hearing fewer nodes could make one seem better.
+    service: (bool, Worth),
+    /// The nodes that it hears. Only the leader can admit those that are not members.
+    callers: usize,
+}
+
+/// What is known of one member.
+#[derive(Debug, Default)]
+struct Entry {
+    reach: Option<(Awake, Reach)>,
+    is_incumbent: bool,
+    /// Since when it has been out of the group without a break, and the present reason.
+    out: Option<(Awake, Reason)>,
+    is_left_out: bool,
+}
+
+impl Entry {
+    /// The longest that it has recently been too busy, or too paused, to attend to its links.
+    fn stall(&self, now: Awake) -> Duration {
+        let stall = |(at, reach): &(Awake, Reach)| reach.stall.max(now - (*at + RENEWAL));
+        self.reach.as_ref().map_or(Duration::ZERO, stall)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Group {
+    /// The members that are not being evicted, as of the last review.
+    entries: BTreeMap<Incarnation, Entry>,
+    /// The servers that the group does without. `None` while there is no group.
+    unused: Option<Servers>,
+    /// Until when nobody is left out at all, or for missing a server, because links are coming back.
+    healing_until: Awake,
+    returning_until: BTreeMap<ServerId, Awake>,
+    could_be_larger: Streak,
+    standing: Standing,
+    /// For how long another coordinator has had a better standing.
+    outdone: Streak,
+    successors: Vec<u64>,
+    next_review: Awake,
+}
+
+impl Group {
+    pub fn told(&mut self, from: Incarnation, reach: Reach, now: Awake) {
+        let Some(entry) = self.entries.get_mut(&from) else { return };
+        let missed = entry.reach.iter().flat_map(|(_, before)| &before.silent_servers);
+        let regained = missed.filter(|id| !reach.silent_servers.contains(id));
+        let returning =
+            regained.filter(|id| self.unused.as_ref().is_some_and(|all| all.contains(id)));
+        self.returning_until.extend(returning.map(|id| (*id, now + LASTING)));
+        entry.reach = Some((now, reach));
+    }
+
+    pub fn exists(&self) -> bool {
+        self.unused.is_some()
+    }
+
+    pub fn has(&self, id: Incarnation) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.out.is_none())
+    }
+
+    /// The members to give work to. While there is no group, those of the last one are the best guess.
+    pub fn fit(&self) -> impl Iterator<Item = Incarnation> {
+        let is_fit = |entry: &Entry| entry.out.is_none() || !self.exists() && entry.is_incumbent;
+        self.entries.iter().filter(move |(_, entry)| is_fit(entry)).map(|(id, _)| *id)
+    }
+
+    /// Why a member is out of the group, if that is beyond doubt.
+    pub fn left_out(&self, id: Incarnation) -> Option<Reason> {
+        self.entries.get(&id).filter(|entry| entry.is_left_out)?.out.map(|(_, reason)| reason)
+    }
+
+    /// Whether it is beyond doubt who is in the group.
+    pub fn is_settled(&self) -> bool {
+        self.exists() && self.entries.values().all(|entry| entry.out.is_none() || entry.is_left_out)
+    }
+
+    pub fn reach(&self, id: Incarnation) -> Option<&Reach> {
+        self.entries.get(&id)?.reach.as_ref().map(|(_, reach)| reach)
+    }
+
+    /// Whether the group wants a server up, if there is a group.
+    pub fn uses(&self, server: ServerId) -> Option<bool> {
+        self.unused.as_ref().map(|unused| !unused.contains(&server))
+    }
+
+    /// How many incumbents miss a server, of those that the coordinators hear.
+    pub fn missing(&self, server: ServerId) -> usize {
+        let counts = |entry: &&Entry| {
+            entry.is_incumbent
+                && matches!(entry.out, None | Some((_, Reason::Server(_) | Reason::Peer(_))))
+        };
+        let reaches = self.entries.values().filter(counts).filter_map(|one| one.reach.as_ref());
+        reaches.filter(|(_, reach)| reach.silent_servers.contains(&server)).count()
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    /// The coordinators that should lead instead of this one, the best first.
+    pub fn successors(&self) -> &[u64] {
+        &self.successors
+    }
+
+    pub fn review(&mut self, state: &State, leases: &Leases, leading: bool, now: Awake) {
+        self.follow(state, leading, now);
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + TICK / 2;
+        let mut out: BTreeMap<Incarnation, Reason> = (self.entries.iter())
+            .filter_map(|(&id, entry)| Some((id, unheard(id, entry, leases, now)?)))
+            .collect();
+        // A node keeps its address through its lives, so its rejoining breaks no tie another way.
+        let mut ids: Vec<Incarnation> =
+            self.entries.keys().copied().filter(|id| !out.contains_key(id)).collect();
+        ids.sort_by_key(|id| &state.map.members[id].applicant.address);
+        let places = self.select(&ids, state, now);
+        out.extend(ids.iter().zip(places).filter_map(|(id, reason)| Some((*id, reason?))));
+        for (id, entry) in &mut self.entries {
+            let since = entry.out.map_or(now, |(since, _)| since);
+            entry.out = out.get(id).map(|reason| (since, *reason));
+        }
+        self.confirm(now);
+        self.standing.callers = leases.callers();
+        self.compare(leases, now);
+    }
+
+    fn follow(&mut self, state: &State, leading: bool, now: Awake) {
+        self.entries.retain(|id, _| state.may_propose(*id));
+        for id in state.map.members.keys().filter(|id| state.may_propose(**id)) {
+            let has_shards = || state.holding(*id).shards() > 0;
+            let entry = self.entries.entry(*id).or_insert_with(|| Entry {
+                out: Some((now, Reason::New)),
+                is_incumbent: has_shards(),
+                ..Entry::default()
+            });
+            // Only the leader's verdicts are carried out, and the map shows what they were.
+            entry.is_incumbent = entry.is_incumbent || !leading && has_shards();
+        }
+    }
+
+    fn candidates(&self, ids: &[Incarnation], state: &State) -> Vec<Candidate> {
+        let reach = |id| self.reach(id).expect("a member that has not told its reach is out");
+        let servers = &state.map.servers;
+        let candidate = |&id: &Incarnation| Candidate {
+            is_steward: state.map.members[&id].applicant.index_budget > 0,
+            is_incumbent: self.entries[&id].is_incumbent,
+            misses: (reach(id).silent_servers.iter().copied())
+                .filter(|server| servers.contains_key(server))
+                .collect(),
+            ..Candidate::default()
+        };
+        let mut all: Vec<Candidate> = ids.iter().map(candidate).collect();
+        let places: BTreeMap<Incarnation, usize> = ids.iter().copied().zip(0..).collect();
+        for (at, id) in ids.iter().enumerate() {
+            for &other in reach(*id).silent_peers.iter().filter_map(|peer| places.get(peer)) {
+                if other != at && (all[at].is_steward || all[other].is_steward) {
+                    all[at].cut_from.insert(other);
+                    all[other].cut_from.insert(at);
+                }
+            }
+        }
+        all
+    }
+
+    /// Applies the rule to the members that are heard, and says for each why it is out, if it is.
+    fn select(&mut self, ids: &[Incarnation], state: &State, now: Awake) -> Vec<Option<Reason>> {
+        let all = self.candidates(ids, state);
+        let servers = &state.map.servers;
+        let down_now = servers.iter().filter(|(_, row)| !row.up).map(|(id, _)| *id).collect();
+        let Some((unused, largest)) = choice::choose(&all, &down_now, |down| damage(down, state))
+        else {
+            (self.unused, self.standing.service) = Default::default();
+            self.healing_until = now + LASTING;
+            return vec![Some(Reason::NoSteward); ids.len()];
+        };
+        self.standing.service =
+            (damage(&unused, state) == Damage::default(), Worth::of(&largest, &unused));
+        self.returning_until.retain(|_, until| now < *until);
+
+        let mut group = choice::gather(&all, &unused, true);
+        if self.could_be_larger.lasted(largest.len() > group.len(), LASTING, now) {
+            group = largest;
+            self.entries.values_mut().for_each(|entry| entry.is_incumbent = false);
+        }
+        group.sort_unstable();
+        let reason = |one: &Candidate| {
+            let missed = one.misses.difference(&unused).copied();
+            let server = missed.min_by_key(|id| self.returning_until.get(id));
+            let peers = one.cut_from.iter().filter(|at| group.binary_search(at).is_ok());
+            let peer = peers.map(|at| ids[*at]).min_by_key(|id| self.entries[id].stall(now));
+            server.map(Reason::Server).or(peer.map(Reason::Peer))
+        };
+        let reasons = all.iter().map(reason).collect();
+        self.unused = Some(unused);
+        reasons
+    }
+
+    /// Leaves out those whose time is up. The members of that moment are then the incumbents, so
+    /// that the going of the others cannot change the verdict.
+    fn confirm(&mut self, now: Awake) {
+        let is_due = |entry: &Entry| self.due(entry, now).is_some_and(|due| now >= due);
+        let due: Vec<bool> = self.entries.values().map(is_due).collect();
+        let settles = self.entries.values().zip(&due).any(|(one, due)| *due && one.is_incumbent);
+        for (entry, due) in self.entries.values_mut().zip(due) {
+            entry.is_left_out = due;
+            entry.is_incumbent = entry.out.is_none() || entry.is_incumbent && !settles;
+        }
+    }
+
+    /// When a member that stays out is left out. A stall at either end of a link silences it too,
+    /// and so does the backlog after it.
+    fn due(&self, entry: &Entry, now: Awake) -> Option<Awake> {
+        let (since, reason) = entry.out?;
+        let confirmed = since + CONFIRM + 2 * entry.stall(now);
+        let due = match reason {
+            Reason::Silent | Reason::NoSteward => return None,
+            // It may still have to connect, or find itself in the map.
+            Reason::New => confirmed + REDIAL,
+            _ if entry.reach.is_none() => confirmed + REDIAL,
+            Reason::Leader | Reason::Coordinators => since + CONFIRM,
+            Reason::Peer(other) => confirmed + 2 * self.entries[&other].stall(now),
+            // A server is reported sooner than a peer, but is given as long in all.
+            Reason::Server(id) => {
+                (confirmed + PING).max(self.returning_until.get(&id).copied().unwrap_or_default())
+            }
+        };
+        Some(due.max(self.healing_until))
+    }
+
+    fn compare(&mut self, leases: &Leases, now: Awake) {
+        let own = self.standing;
+        let mut better: Vec<_> = leases.neighbours(now).filter(|it| it.standing > own).collect();
+        better.sort_by_key(|gossip| std::cmp::Reverse(gossip.standing));
+        let outdone = self.outdone.lasted(!better.is_empty(), OUTDONE, now);
+        self.successors = better.iter().filter(|_| outdone).map(|gossip| gossip.from).collect();
+    }
+}
+
+/// Why a member could not be in any group of this coordinator's, whatever else it reaches.
+fn unheard(id: Incarnation, entry: &Entry, leases: &Leases, now: Awake) -> Option<Reason> {
+    let others = leases.neighbours(now).filter(|it| it.heard.binary_search(&id).is_ok()).count();
+    match (leases.hears(id, now), others) {
+        (false, 0) => Some(Reason::Silent),
+        (false, _) => Some(Reason::Leader),
+        _ if others + 1 < leases.majority() => Some(Reason::Coordinators),
+        _ => entry.reach.is_none().then_some(Reason::New),
+    }
+}
+
+fn damage(down: &Servers, state: &State) -> Damage {
+    // A stale table counts as a copy, since it can catch up from the log.
+    let only_there = |wanted| {
+        state.census.count(|kind, homes| {
+            kind == wanted
+                && homes.servers().next().is_some()
+                && homes.servers().all(|id| down.contains(&id))
+        })
+    };
+    Damage {
+        unreadable: [Kind::Segment, Kind::Tables, Kind::Stale].map(only_there).iter().sum(),
+        stops_writes: state.map.servers.len() < down.len() + 2,
+    }
+}

@@ -1,0 +1,205 @@
+//! Cuts a fixed set of links, and checks that the cluster settles on a group that serves every key.
+
+use hotshard_map::MemberState;
+use hotshard_node::Phase;
+
+use crate::dice::{Dice, MILLI, Nanos, SECOND};
+use crate::host::{COORDINATORS, Host, Hosts};
+use crate::ledger::PATIENT;
+use crate::plan::{Fault, Setup, Way};
+use crate::report::{Check, Failure};
+use crate::world::World;
+
+/// The time that the cluster has to settle, and for how long it is then watched.
+const SETTLING: Nanos = 2 * SECOND;
+const WATCH: Nanos = 3 * SECOND;
+/// The time after a heal in which links are dialled again.
+const REDIALS: Nanos = 2 * SECOND;
+const STEP: Nanos = 100 * MILLI;
+
+/// Links that are cut together, each as a sender and the hosts that stop hearing it.
+#[derive(Clone, Debug, Default)]
+pub struct Cuts(pub Vec<(Host, Hosts)>);
+
+impl Cuts {
+    /// Also cuts every link between the two sets, both ways.
+    pub fn between(mut self, near: Hosts, far: Hosts) -> Self {
+        self.0.extend(near.iter().map(|host| (host, far)));
+        self.0.extend(far.iter().map(|host| (host, near)));
+        self
+    }
+
+    /// Any links at all, as long as some steward keeps two coordinators that keep each other, and all
+    /// servers but one.
+    pub(crate) fn draw(setup: &Setup, dice: &mut Dice) -> Self {
+        let hosts: Vec<Host> = setup.hosts().iter().collect();
+        let mut links = Vec::new();
+        for _ in 0..dice.spread(1, 4) {
+            let (near, far) = (some_hosts(&hosts, dice), some_hosts(&hosts, dice));
+            let (percent, one_way) = (dice.pick(&[20, 50, 100, 100]), dice.pick(&[0, 0, 50, 100]));
+            for pair in near.iter().flat_map(|a| far.iter().map(move |b| (*a, *b))) {
+                if dice.percent(percent) {
+                    links.push(pair);
+                    links.extend((!dice.percent(one_way)).then_some((pair.1, pair.0)));
+                }
+            }
+        }
+        let steward = Host::Node(dice.below(setup.nodes - usize::from(setup.guest)));
+        let mut spared = Hosts::only(steward).and(Hosts::SERVERS).and(Hosts::COORDINATORS);
+        spared = spared.without(Hosts::only(Host::Coordinator(dice.below(COORDINATORS))));
+        if setup.servers > 2 {
+            spared = spared.without(Hosts::only(Host::Server(dice.below(setup.servers))));
+        }
+        let is_probe = |a, b| matches!((a, b), (Host::Coordinator(_), Host::Server(_)));
+        links.retain(|&(a, b)| {
+            !spared.contains(a) || !spared.contains(b) || is_probe(a, b) || is_probe(b, a)
+        });
+        let deaf = |host| links.iter().filter(move |link| link.0 == host).map(|link| link.1);
+        let senders = hosts
+            .iter()
+            .filter_map(|&host| Some((host, deaf(host).map(Hosts::only).reduce(Hosts::and)?)));
+        Self(senders.collect())
+    }
+}
+
+/// One host, a few, or all, of one role or of any.
+fn some_hosts(hosts: &[Host], dice: &mut Dice) -> Vec<Host> {
+    let role =
+        dice.pick(&[Hosts::NODES, Hosts::NODES, Hosts::SERVERS, Hosts::COORDINATORS, Hosts::ALL]);
+    let all: Vec<Host> = hosts.iter().copied().filter(|host| role.contains(*host)).collect();
+    match dice.below(3) {
+        0 => vec![dice.pick(&all)],
+        1 => all.into_iter().filter(|_| dice.percent(50)).collect(),
+        _ => all,
+    }
+}
+
+impl World {
+    /// The cluster is whole before, and the links are healed afterwards.
+    pub(crate) fn endure(&mut self, cuts: &Cuts) -> Result<(), Failure> {
+        self.set_rate(Some(self.workload.load.rate));
+        let calm = REDIALS + self.dice.between(0, SECOND / 2);
+        self.run_for(calm)?;
+        self.trace(format_args!("PHASE links are cut: {cuts:?}"));
+        let (evictions, span) = (self.evictions(), SETTLING + WATCH + PATIENT);
+        for &(host, others) in &cuts.0 {
+            self.inflict(host, Fault::Cut { others, way: Way::Out, span });
+        }
+        self.run_for(SETTLING)?;
+        let (settled_at, settled) = (self.now(), self.arrangement());
+        let Some(serving) = self.watch(&settled)? else {
+            self.tally.add("second servers given up", 1);
+            return self.run_for(self.faults.healed_at.saturating_sub(self.now()));
+        };
+        let group = self.check_group(serving, settled_at);
+        self.tally.add("nodes left out", (self.setup.nodes - group.iter().count()) as u64);
+        self.tally.add("evictions for cuts", self.evictions() - evictions);
+        self.tally.add("servers given up", (self.setup.servers - settled.2.iter().count()) as u64);
+
+        self.trace(format_args!("PHASE the links heal"));
+        self.run_for(REDIALS)?;
+        if self.evictions() > settled.0 {
+            self.fail(Check::Progress, "a node was evicted because links healed".into());
+        }
+        self.run_for(0)
+    }
+
+    pub(crate) fn hand_over_lead(&mut self, from: usize, successors: &[u64]) {
+        let hears = |to: &usize| {
+            self.net.connects(Host::Coordinator(from), Host::Coordinator(*to), self.now())
+        };
+        let next = successors.iter().map(|id| *id as usize).find(hears);
+        if let Some(next) = next.filter(|_| self.raft.leader == Some(from)) {
+            self.tally.add("hand-overs of the lead", 1);
+            self.elect(next);
+        }
+    }
+
+    /// Those that are done and those that have begun.
+    fn evictions(&self) -> u64 {
+        let members = self.map().members.values();
+        let begun = members.filter(|row| row.state == MemberState::Evicting).count() as u64;
+        self.leaders_status().evictions + begun
+    }
+
+    fn leaders_status(&self) -> hotshard_control::Status {
+        let leader = self.raft.leader.expect("a majority of the coordinators is in touch");
+        let control = &self.coordinators[leader].as_ref().expect("the leader runs").control;
+        control.status(self.clock(Host::Coordinator(leader)))
+    }
+
+    /// What must stay as it is: the evictions so far, the leader, and the servers that are up.
+    fn arrangement(&self) -> (u64, Option<usize>, Hosts) {
+        let up = self.map().servers.values().filter(|row| row.up);
+        let up = up.map(|row| Hosts::only(Host::parse(&row.address))).fold(Hosts(0), Hosts::and);
+        (self.evictions(), self.raft.leader, up)
+    }
+
+    /// Asks for every key through one node after another. Returns the nodes that served throughout.
+    ///
+    /// Once repair has emptied a server that was given up, the data is within reach of more nodes, and
+    /// a second server may be given up for their sake. That ends the watch, with `None`.
+    fn watch(&mut self, settled: &(u64, Option<usize>, Hosts)) -> Result<Option<Hosts>, Failure> {
+        let mut serving = Hosts::NODES;
+        for step in 0..(WATCH + PATIENT) / STEP {
+            for n in (0..self.setup.nodes).filter(|n| self.phase(*n) != Some(Phase::Serving)) {
+                serving = serving.without(Hosts::only(Host::Node(n)));
+            }
+            if step < WATCH / STEP {
+                let all_keys = self.workload.lookups(0..self.workload.load.keys);
+                self.call(step as usize % self.setup.nodes, all_keys, PATIENT, 0);
+            }
+            // The last step ends just before the links heal.
+            self.run_for(STEP - 1)?;
+            let now = self.arrangement();
+            if now != *settled {
+                self.run_for(SETTLING.min(self.faults.healed_at - self.now()))?;
+                let (before, after) =
+                    (settled.2.iter().count(), self.arrangement().2.iter().count());
+                if before == self.setup.servers || after >= before {
+                    self.fail(Check::Progress, format!("{settled:?} changed to {now:?}"));
+                }
+                return Ok(None);
+            }
+        }
+        Ok(Some(serving))
+    }
+
+    /// Holds the leader's verdict against the true state of the links, and returns the group.
+    fn check_group(&mut self, serving: Hosts, since: Nanos) -> Hosts {
+        let (status, up) = (self.leaders_status(), self.arrangement().2);
+        let is_named = |host| status.problems.iter().any(|it| it.contains(&format!("{host} is")));
+        let members = status.node_list.iter().map(|node| (Host::parse(&node.address), node));
+        let group = members.clone().map(|(host, _)| host).filter(|host| !is_named(*host));
+        let group = group.map(Hosts::only).fold(Hosts(0), Hosts::and);
+        let holders = members.filter(|(_, node)| node.shards_owned + node.shards_pooled > 0);
+        let holders = holders.map(|(host, _)| Hosts::only(host)).fold(Hosts(0), Hosts::and);
+        let fault = (0..self.setup.nodes).find_map(|n| {
+            let host = Host::Node(n);
+            let failed = self.ledger.last_failed.get(&n).is_some_and(|call| *call >= since);
+            let fault = match (group.contains(host), self.fits_in(host, group.and(up))) {
+                (true, false) => "is in the group, but does not reach all that it needs",
+                (true, true) if failed || !serving.contains(host) => "is in the group, but failed",
+                (false, true) => "is left out for no reason",
+                (false, false) if holders.contains(host) => "is left out, but has shards",
+                _ => return None,
+            };
+            Some(format!("{host} {fault}. The group is {group:?}"))
+        });
+        let orphaned = (status.shards_recovering > 0).then(|| "shards have no steward".into());
+        if let Some(fault) = fault.or(orphaned) {
+            self.fail(Check::Progress, fault);
+        }
+        group
+    }
+
+    /// Whether a node reaches the leader, a majority that follows it, and all of `others`.
+    fn fits_in(&self, node: Host, others: Hosts) -> bool {
+        let connects = |a, b| a == b || self.net.connects(a, b, self.now());
+        let leader = Host::Coordinator(self.raft.leader.expect("a coordinator leads"));
+        let granting =
+            Hosts::COORDINATORS.iter().filter(|c| connects(*c, leader) && connects(*c, node));
+        granting.count() > COORDINATORS / 2
+            && others.and(Hosts::only(leader)).iter().all(|other| connects(node, other))
+    }
+}

@@ -1,0 +1,76 @@
+//! Fixed sets of cut links. Each run checks that a group serves every key from 2 s after the cut.
+
+use hotshard_sim::*;
+
+use crate::script::{assert_passes, at, plan};
+
+const RUNS: u64 = 6;
+
+fn nodes(numbers: &[usize]) -> Hosts {
+    numbers.iter().map(|n| Hosts::only(Host::Node(*n))).fold(Hosts(0), Hosts::and)
+}
+
+fn server(number: usize) -> Hosts {
+    Hosts::only(Host::Server(number))
+}
+
+/// Five nodes and four servers, led by the first coordinator. Returns for one run the nodes that are
+/// left out, the evictions, and the servers that are given up.
+fn outcome(cuts: impl Fn(u64) -> Cuts + Sync) -> [f64; 3] {
+    let tally = assert_passes(RUNS, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.nodes, plan.setup.servers, plan.setup.shards) = (5, 4, 20);
+        (plan.load.span, plan.load.rate, plan.cuts) = (SECOND, 100, vec![cuts(seed)]);
+        let first = Who::Host(Host::Coordinator(0));
+        plan.scenes = vec![at(0, first, &[(0, Who::Subject, Fault::Elect { lag: 0 })])];
+        plan
+    });
+    ["nodes left out", "evictions for cuts", "servers given up"]
+        .map(|name| tally.counts.get(name).copied().unwrap_or(0) as f64 / RUNS as f64)
+}
+
+fn between(near: Hosts, far: Hosts) -> impl Fn(u64) -> Cuts + Sync {
+    move |_| Cuts::default().between(near, far)
+}
+
+#[test]
+fn a_node_that_is_cut_from_any_of_its_peers_is_evicted_once() {
+    for peers in [nodes(&[1]), nodes(&[1, 2]), nodes(&[1, 2, 3, 4])] {
+        assert_eq!(outcome(between(nodes(&[0]), peers)), [1.0, 1.0, 0.0]);
+    }
+}
+
+#[test]
+fn the_larger_side_of_a_split_goes_on() {
+    assert_eq!(outcome(between(nodes(&[0, 1]), nodes(&[2, 3, 4]))), [2.0, 2.0, 0.0]);
+}
+
+#[test]
+fn a_leader_that_is_cut_from_nodes_costs_none() {
+    for cut in [nodes(&[0]), nodes(&[0, 1]), Hosts::NODES] {
+        assert_eq!(outcome(between(Hosts::only(Host::Coordinator(0)), cut)), [0.0; 3]);
+    }
+}
+
+#[test]
+fn a_server_that_most_miss_is_given_up_and_its_return_evicts_nobody() {
+    for cut in [nodes(&[0, 1, 2]), Hosts::ALL] {
+        assert_eq!(outcome(between(server(0), cut)), [0.0, 0.0, 1.0]);
+    }
+}
+
+#[test]
+fn when_each_node_misses_some_server_the_fewest_are_left_out() {
+    let each = |cuts: Cuts, n| cuts.between(nodes(&[n]), server(n % 4));
+    assert_eq!(outcome(|_| (0..5).fold(Cuts::default(), each)), [3.0, 3.0, 1.0]);
+}
+
+#[test]
+fn any_cuts_are_ridden_out() {
+    let tally = assert_passes(60, |seed| Plan::themed(Theme::Cuts, seed));
+    for path in
+        ["evictions for cuts", "hand-overs of the lead", "nodes left out", "servers given up"]
+    {
+        assert!(tally.counts.contains_key(path), "no seed reached {path:?}");
+    }
+}
