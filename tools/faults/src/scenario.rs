@@ -94,6 +94,8 @@ pub enum Step {
     Deafen(Targets, Targets),
     /// Drops both.
     Cut(Targets, Targets),
+    /// These nodes' clients expect service again from now on, although a fault has touched them.
+    Expect(Targets),
     /// Copies a dead coordinator's folder, puts that copy back, or empties the folder.
     SaveDisk(Targets),
     RestoreDisk(Targets),

@@ -63,6 +63,11 @@ impl Script {
             Step::Mute(near, far) | Step::Deafen(near, far) | Step::Cut(near, far) => {
                 self.cut(step, near, far)
             }
+            Step::Expect(targets) => {
+                let ids = self.stage.pick(targets, &[], &mut self.rng)?;
+                self.end_impairments(|node| ids.contains(&(Role::Node, node)));
+                Ok(())
+            }
             Step::SaveDisk(targets) => self.on_disks(targets, "saved", Stage::save_disk),
             Step::RestoreDisk(targets) => self.on_disks(targets, "restored", Stage::restore_disk),
             Step::WipeDisk(targets) => self.on_disks(targets, "wiped", Stage::wipe_disk),
@@ -177,10 +182,14 @@ impl Script {
         self.stage.settle(!self.filled.is_empty())?;
         self.figures.raise("settle_ms", start.elapsed().as_secs_f64() * 1e3);
         self.note("settled".to_owned());
-        for impairment in &mut self.timeline.impairments {
+        self.end_impairments(|_| true);
+        Ok(())
+    }
+
+    fn end_impairments(&mut self, of_node: impl Fn(usize) -> bool) {
+        for impairment in self.timeline.impairments.iter_mut().filter(|it| of_node(it.node)) {
             impairment.span.end = impairment.span.end.min(self.site.now());
         }
-        Ok(())
     }
 
     fn fill(&mut self) -> Result<()> {

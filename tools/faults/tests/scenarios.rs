@@ -34,6 +34,8 @@ mod signals {
         double_failure,
         pooled,
         brief_pauses,
+        paused_owner,
+        killed_in_move,
         coordinators,
         full_pool,
         overload_reads,
@@ -43,7 +45,15 @@ mod signals {
 
 /// Without root, leave these out with `--skip namespaces`.
 mod namespaces {
-    scenarios![cut_off_owner, cut_off_sharer];
+    scenarios![
+        cut_off_owner,
+        cut_off_sharer,
+        cut_from_peers,
+        cut_from_a_minority,
+        cut_off_leader,
+        oldest_cut_from_pool,
+        server_returns
+    ];
 }
 
 #[test]
