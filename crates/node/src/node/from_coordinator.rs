@@ -1,8 +1,11 @@
 //! Follows the map, and takes in leases and advice.
 
+use std::time::Duration;
+
 use hotshard_format::POOL_FORMAT;
 use hotshard_format::checksum::Checksums;
 use hotshard_format::ids::{SegmentId, ShardId};
+use hotshard_format::time::LEASE;
 use hotshard_map::{Change, Delta, Map, ToNode};
 
 use super::Node;
@@ -42,8 +45,10 @@ impl Node {
                 if self.departure.stage < Stage::Departing {
                     self.ctx.lease = lease;
                 }
-                self.sharer.set_wall_offset(self.coordinators.wall_offset());
-                self.ctx.wall_offsets = self.coordinators.wall_offset().map(|offset| [offset; 2]);
+                // A node that is cut from most coordinators still reads, and its clock may drift.
+                let offsets = |within| self.coordinators.wall_offsets(within, self.ctx.now);
+                self.sharer.set_wall_offset(offsets(LEASE).map(|[earlier, _]| earlier));
+                self.ctx.wall_offsets = offsets(Duration::MAX);
             }
             ToNode::Deltas(deltas) => deltas.into_iter().for_each(|delta| self.apply(delta)),
             ToNode::Map(map) if cluster != 0 && map.settings.cluster != cluster => return None,
