@@ -105,4 +105,14 @@ pub(crate) enum Step {
         server: ServerId,
         turns: u64,
     },
+    /// Takes over a cluster of an older release. It comes before all that this release proposes.
+    Upgrade {
+        pool_format: u16,
+    },
+    /// Gives a server the address at which it answers. A server that had `to` gets `from`.
+    Readdress {
+        server: ServerId,
+        from: String,
+        to: String,
+    },
 }

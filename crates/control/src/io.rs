@@ -1,5 +1,7 @@
 //! What passes between a [`Control`](crate::Control) and the code that drives it.
 
+use std::net::SocketAddr;
+
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_map::ToNode;
 use serde::{Deserialize, Serialize};
@@ -53,24 +55,41 @@ pub struct Gossip {
     pub(crate) standing: Standing,
 }
 
-/// Asks the driver to shake hands with a memory server, swap its claim word from zero to `cluster`,
-/// and hand this back with the result. It should give up after about a second.
+/// Asks the driver to shake hands with a memory server, look at its claim word and whether it wants
+/// to leave, and hand this back with the result. It should give up after about a second.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Probe {
     pub address: String,
     pub cluster: u64,
+    /// Whether to swap the claim word from zero to `cluster`.
+    pub claims: bool,
+    /// What to tell the server, if it has this incarnation.
+    pub notice: Option<(u64, Notice)>,
     /// The server that the map had at this address before the probe began. Only that one can be
     /// shown to be gone, however late the result is.
     pub(crate) known: Option<ServerId>,
 }
 
+/// What a memory server is told about stopping.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// The cluster will never need it again.
+    Released,
+    /// Why it cannot be drained. Empty if it can.
+    Refusal(String),
+}
+
 /// The result of a [`Probe`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Probed {
-    /// The claim word now holds this cluster's id.
+    /// No other cluster has claimed it.
     Found {
         incarnation: u64,
         region_bytes: u64,
+        /// Where the address led, if it is a name.
+        resolved: Option<SocketAddr>,
+        /// It has been told to stop.
+        leaving: bool,
     },
     /// Another cluster has claimed it.
     Foreign,

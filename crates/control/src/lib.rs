@@ -20,7 +20,7 @@ mod status;
 pub use command::Command;
 pub use config::{Config, ConfigError, Policy};
 pub use control::Control;
-pub use io::{Gossip, LinkId, Output, Probe, Probed, Progress, Refusal, Request, Seed};
+pub use io::{Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Refusal, Request, Seed};
 pub use state::State;
 pub use status::{HotKeyStatus, HotShard, NodeStatus, ServerStatus, Status};
 

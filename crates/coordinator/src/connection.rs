@@ -68,6 +68,10 @@ impl Connection {
         }
     }
 
+    pub fn peer_address(&self) -> io::Result<std::net::SocketAddr> {
+        self.0.get_ref().peer_addr()
+    }
+
     /// Frees a connection from which nothing has been received yet for use on another thread.
     pub fn detach(self) -> io::Result<std::net::TcpStream> {
         self.0.into_inner().into_std()

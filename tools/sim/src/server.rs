@@ -33,7 +33,12 @@ impl Server {
         self.region.execute(&request, &mut Vec::new()).expect("the claim word is in range");
         let (incarnation, bytes) = (self.incarnation, self.region.bytes());
         match bytes[CLAIM as usize..].starts_with(&new) {
-            true => Probed::Found { incarnation, region_bytes: bytes.len() as u64 },
+            true => Probed::Found {
+                incarnation,
+                region_bytes: bytes.len() as u64,
+                resolved: None,
+                leaving: false,
+            },
             false => Probed::Foreign,
         }
     }

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use clap::ArgAction;
-use hotshard_coordinator::admin::Request;
+use anyhow::{Context, Result};
 use hotshard_memory_server::{Config, Counters, Server};
 use hotshard_metrics::{Samples, Subject};
 
-use super::{Common, Process, hand_over, log_stop};
+use super::{Common, Process};
 use crate::settings;
 
 #[derive(clap::Args)]
@@ -24,11 +22,11 @@ pub struct Args {
     listen: SocketAddr,
     #[command(flatten)]
     prefault: Prefault,
-    /// Whom to ask, on SIGTERM, to move this server's data away before it stops
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', action = ArgAction::Set)]
-    coordinators: Vec<String>,
-    /// The address by which the coordinators know this server [default: --listen]
-    #[arg(long, value_name = "HOST:PORT", requires = "coordinators")]
+    /// Not needed: the coordinators learn from the server's region that it wants to stop
+    #[arg(long, value_name = "HOST:PORT,...", hide = true)]
+    coordinators: Option<String>,
+    /// Not needed: the coordinators know a server by its identity
+    #[arg(long, value_name = "HOST:PORT", hide = true)]
     advertise: Option<String>,
     #[command(flatten)]
     common: Common,
@@ -62,15 +60,8 @@ impl Prefault {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    ensure!(
-        args.coordinators.is_empty()
-            || args.advertise.is_some()
-            || !args.listen.ip().is_unspecified(),
-        "the coordinators cannot know this server as {}; give --advertise",
-        args.listen
-    );
     let mut process = Process::start(&args.common)?;
-    let server = Server::bind(Config {
+    let mut server = Server::bind(Config {
         secret: process.secret.clone(),
         prefault: args.prefault.is_on(),
         delay: Duration::from_micros(args.delay_us),
@@ -78,29 +69,13 @@ pub fn run(args: Args) -> Result<()> {
         bandwidth: args.bandwidth,
         ..Config::new(args.listen, args.memory)
     })?;
-    let address = args.advertise.unwrap_or_else(|| server.address().to_string());
+    server.leave_on(process.stop.flag());
     process.serve_metrics(Measured { counters: server.counters(), bytes: args.memory })?;
-    tracing::info!(address, bytes = args.memory, "memory server started");
+    tracing::info!(address = %server.address(), bytes = args.memory, "memory server started");
     let serving = thread::Builder::new().name("hotshard-memory".into()).spawn(|| server.run())?;
-
-    process.stop.wait_unless(|| serving.is_finished());
-    if serving.is_finished() {
-        return Ok(serving.join().ok().context("the server's thread panicked")??);
-    }
-    log_stop(drain(&process, &args.coordinators, &address));
+    serving.join().ok().context("the server's thread panicked")??;
+    tracing::info!("stopped");
     Ok(())
-}
-
-fn drain(process: &Process, coordinators: &[String], address: &str) -> Result<()> {
-    ensure!(!coordinators.is_empty(), "it was started without --coordinators");
-    tracing::info!("moving the data away; a second signal stops at once");
-    let admin = process.admin(coordinators);
-    let servers = admin.status()?.status.server_list;
-    let Some(server) = servers.iter().find(|server| server.address == address) else {
-        tracing::info!(address, "the map has no server at this address, so nothing needs to move");
-        return Ok(());
-    };
-    hand_over(&admin, &Request::DrainServer(server.id))
 }
 
 struct Measured {

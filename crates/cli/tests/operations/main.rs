@@ -8,6 +8,7 @@ mod memory_client;
 mod regions;
 mod scanning;
 mod settings;
+mod stopping;
 mod support;
 mod transfer;
 mod up;

@@ -67,7 +67,7 @@ fn all_ended(manifest: &Manifest) -> bool {
 #[test]
 fn up_serves_stops_on_a_signal_and_starts_empty_in_a_used_folder() {
     let place = Place::new();
-    for signal in [Signal::INT, Signal::TERM] {
+    for signal in [Signal::INT, Signal::TERM, Signal::HUP] {
         let (mut up, manifest) = place.up();
         assert_eq!(place.redis(0).exists("greeting"), Ok(false));
         let () = place.redis(0).set("greeting", "hello").unwrap();

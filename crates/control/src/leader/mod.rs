@@ -129,7 +129,11 @@ impl Leader {
     }
 
     pub fn probed(&mut self, probe: Probe, result: Probed, view: View) {
-        self.servers.probes.probed(probe, result, view);
+        let address = probe.address.clone();
+        if let Some(leaving) = self.servers.probes.probed(probe, result, view) {
+            let refusal = self.drain_server(leaving, view).err();
+            self.servers.probes.tell(&address, refusal);
+        }
     }
 
     /// Returns when to call it again.
@@ -151,6 +155,10 @@ impl Leader {
         while let Some(mut command) = self.batcher.next(std::mem::take(&mut decisions), view.awake)
         {
             command.hints = self.hints(&command.steps, view);
+            // A new leader may not have applied the older release's last commands, or even its first.
+            if view.state.is_of_older_release() || !view.state.created() {
+                command.steps.insert(0, Step::Upgrade { pool_format: POOL_FORMAT });
+            }
             out.push(Output::Propose(command));
         }
         let held = self.batcher.held_for(view.awake);

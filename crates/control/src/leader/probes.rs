@@ -1,6 +1,10 @@
 //! The leader's probes, which learn what memory server answers at each address.
+//!
+//! A server is its incarnation. An address only says where to look, and a name can lead to the wrong
+//! host, so finding another process there does not prove that a server has lost its data.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
@@ -9,13 +13,16 @@ use tracing::{info, warn};
 use super::View;
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::{Output, Probe, Probed};
+use crate::io::Notice;
+use crate::{Output, Probe, Probed, Refusal};
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// A probe that has not come back by then is taken for lost.
 const PROBE_LOST: Duration = Duration::from_millis(1500);
 /// A probe that takes longer counts as failing.
 const PROBE_SLOW: Duration = Duration::from_millis(300);
+/// How long an unexpected process must answer at an address before that is no passing mistake.
+const LASTING: Duration = Duration::from_secs(3);
 
 /// The probing of one address.
 #[derive(Debug, Default)]
@@ -24,13 +31,68 @@ struct Target {
     waiting_since: Option<Awake>,
     /// The last result, with the server that the map had there when that probe began.
     last: Option<(Option<ServerId>, Probed)>,
+    /// Since when the same process has answered.
+    since: Awake,
+    /// Where the name led when the map's server last answered to it.
+    home: Option<SocketAddr>,
+    /// Why the process that answers may not leave.
+    refusal: Option<Refusal>,
+    /// The last probe claimed the region, if it was nobody's.
+    claimed: bool,
+    /// The process that answers has been told that it is not needed.
+    released: bool,
 }
 
 impl Target {
-    fn failing(&self, now: Awake) -> bool {
-        self.waiting_since.is_some_and(|since| now - since > PROBE_SLOW)
-            || matches!(self.last, Some((_, Probed::Unreachable | Probed::Foreign)))
+    /// The incarnation that answered last.
+    fn found(&self) -> Option<u64> {
+        match self.last? {
+            (_, Probed::Found { incarnation, .. }) => Some(incarnation),
+            _ => None,
+        }
     }
+
+    fn has_lasted(&self, view: View) -> bool {
+        view.awake - self.since >= LASTING
+    }
+
+    fn notice(&self, view: View) -> Option<(u64, Notice)> {
+        let (_, Probed::Found { incarnation, region_bytes, leaving, .. }) = self.last? else {
+            return None;
+        };
+        if view.state.is_useless(incarnation, region_bytes) {
+            return Some((incarnation, Notice::Released));
+        }
+        let refusal = self.refusal.as_ref().map(Refusal::to_string);
+        leaving.then(|| (incarnation, Notice::Refusal(refusal.unwrap_or_default())))
+    }
+
+    /// Whether a process that the cluster has never had answers in place of this server, and if so,
+    /// whether it does at the very socket where the server did.
+    fn successor(&self, id: ServerId, view: View) -> Option<Successor> {
+        let (known, Probed::Found { incarnation, resolved, .. }) = self.last? else { return None };
+        let place = if resolved == self.home { Successor::SamePlace } else { Successor::Elsewhere };
+        (known == Some(id) && !view.state.has_had(incarnation)).then_some(place)
+    }
+
+    /// Whether to give up the map's server at this address. That cannot be undone, so the more it
+    /// would cost to be wrong, the more evidence it takes.
+    fn shows_gone(&self, id: ServerId, view: View) -> bool {
+        let Some(successor) = self.successor(id, view).filter(|_| !view.map.servers[&id].up) else {
+            return false;
+        };
+        match (successor, view.state.last_copies(id)) {
+            (Successor::SamePlace, 0) => true,
+            (Successor::SamePlace, _) | (Successor::Elsewhere, 0) => self.has_lasted(view),
+            (Successor::Elsewhere, _) => false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Successor {
+    SamePlace,
+    Elsewhere,
 }
 
 #[derive(Debug, Default)]
@@ -40,41 +102,100 @@ pub(crate) struct Probes {
 
 impl Probes {
     pub fn probe(&mut self, view: View, out: &mut Vec<Output>) {
-        self.targets.retain(|address, _| view.state.roster.watches(address));
-        for address in view.state.roster.watched() {
-            let target = self.targets.entry(address.clone()).or_default();
-            if view.awake >= target.next {
+        let roster = &view.state.roster;
+        // A server that an operator has removed gets a last probe, so that it knows it may stop.
+        self.targets.retain(|address, target| {
+            let owed = matches!(target.notice(view), Some((_, Notice::Released)));
+            roster.watches(address) || (owed && !target.released)
+        });
+        for address in roster.watched() {
+            if !self.targets.contains_key(address) {
+                self.targets.insert(address.clone(), Target::default());
+            }
+        }
+        for (address, target) in &mut self.targets {
+            let known = view.state.server_at(address);
+            // A process that answers by mistake may be meant for another cluster.
+            let claims =
+                roster.watches(address) && known.is_none_or(|id| target.shows_gone(id, view));
+            let hurries = claims && !target.claimed && target.waiting_since.is_none();
+            if hurries || view.awake >= target.next {
                 target.next = view.awake + PROBE_LOST;
                 target.waiting_since.get_or_insert(view.awake);
-                let (cluster, known) = (view.map.settings.cluster, view.state.server_at(address));
-                out.push(Output::Probe(Probe { address: address.clone(), cluster, known }));
+                out.push(Output::Probe(Probe {
+                    address: address.clone(),
+                    cluster: view.map.settings.cluster,
+                    claims,
+                    known,
+                    notice: target.notice(view),
+                }));
             }
         }
     }
 
-    pub fn probed(&mut self, probe: Probe, result: Probed, view: View) {
-        if let Some(target) = self.targets.get_mut(&probe.address) {
-            let last = Some((probe.known, result));
-            *target = Target { next: view.awake + PROBE_EVERY, waiting_since: None, last };
+    /// Returns the server that answered, if it is in the map and wants to leave.
+    pub fn probed(&mut self, probe: Probe, result: Probed, view: View) -> Option<ServerId> {
+        let target = self.targets.get_mut(&probe.address)?;
+        let before = target.found();
+        (target.last, target.claimed) = (Some((probe.known, result)), probe.claims);
+        (target.next, target.waiting_since) = (view.awake + PROBE_EVERY, None);
+        if target.found() != before {
+            (target.since, target.refusal) = (view.awake, None);
+        }
+        let Probed::Found { incarnation, resolved, leaving, .. } = result else { return None };
+        target.released = probe.notice == Some((incarnation, Notice::Released));
+        let id = view.state.server_with(incarnation);
+        if id == probe.known {
+            target.home = resolved;
+        }
+        id.filter(|_| leaving)
+    }
+
+    /// Notes why the server at this address may not leave, or that it may, for the next probe to say.
+    pub fn tell(&mut self, address: &str, refusal: Option<Refusal>) {
+        if let Some(target) = self.targets.get_mut(address) {
+            target.refusal = refusal;
         }
     }
 
     /// Why the server that answers at an address is not in the map, if there is a lasting reason.
     pub fn objection(&self, address: &str, view: View) -> Option<&'static str> {
-        match self.targets.get(address)?.last? {
-            _ if view.state.server_at(address).is_some() => None,
+        let target = self.targets.get(address)?;
+        if let Some(id) = view.state.server_at(address) {
+            let held_up = target.successor(id, view) == Some(Successor::Elsewhere)
+                && !view.map.servers[&id].up
+                && view.state.last_copies(id) > 0;
+            return held_up.then_some(
+                "the name may lead to the wrong host, and the server that had it holds last copies; \
+                 if that one is gone for good, run `hotshard remove --lose-data`, then `hotshard add`",
+            );
+        }
+        match target.last? {
             (_, Probed::Foreign) => Some("another cluster has claimed it"),
-            (None, Probed::Found { incarnation, region_bytes }) => {
+            (None, Probed::Found { incarnation, .. })
+                if self.strayed(incarnation, view).is_some() =>
+            {
+                None
+            }
+            (None, Probed::Found { incarnation, region_bytes, .. }) => {
                 view.state.objection(incarnation, region_bytes)
             }
             _ => None,
         }
     }
 
-    /// Whether the probe does not reach this server.
+    /// Whether the probe does not reach this server at its address.
     pub fn failing(&self, id: ServerId, view: View) -> bool {
-        let target = self.targets.get(&view.map.servers[&id].address);
-        target.is_some_and(|target| target.failing(view.awake))
+        let row = &view.map.servers[&id];
+        self.targets.get(&row.address).is_some_and(|target| {
+            target.waiting_since.is_some_and(|since| view.awake - since > PROBE_SLOW)
+                || (target.last.is_some() && target.found() != Some(row.incarnation))
+        })
+    }
+
+    /// The map's server with this incarnation, if its own address no longer leads to it.
+    fn strayed(&self, incarnation: u64, view: View) -> Option<ServerId> {
+        view.state.server_with(incarnation).filter(|id| self.failing(*id, view))
     }
 
     pub(super) fn decide(&self, view: View, steps: &mut Vec<Step>) {
@@ -86,24 +207,39 @@ impl Probes {
                 revision: roster.revision,
             });
         }
-        self.follow_probes(view, steps);
+        for (address, target) in self.targets.iter().filter(|(it, _)| roster.watches(it)) {
+            self.follow(address, target, view, steps);
+        }
     }
 
-    fn follow_probes(&self, view: View, steps: &mut Vec<Step>) {
-        for (address, target) in &self.targets {
-            let Some((known, Probed::Found { incarnation, region_bytes })) = target.last else {
-                continue;
-            };
-            let present = view.state.server_at(address);
-            if let Some(id) = present {
-                if known == present && view.map.servers[&id].incarnation != incarnation {
-                    warn!(server = %id, ?address, "a memory server has restarted and lost its copies");
-                    steps.push(Step::ServerGone(id));
-                }
-            } else if view.state.objection(incarnation, region_bytes).is_none() {
-                info!(?address, region_bytes, "adding a memory server");
-                steps.push(Step::AddServer { address: address.clone(), incarnation, region_bytes });
+    /// What the last probe of an address calls for.
+    fn follow(&self, address: &str, target: &Target, view: View, steps: &mut Vec<Step>) {
+        let Some((_, Probed::Found { incarnation, region_bytes, .. })) = target.last else {
+            return;
+        };
+        if let Some(server) = self.strayed(incarnation, view) {
+            let from = &view.map.servers[&server].address;
+            if from != address && target.has_lasted(view) {
+                warn!(%server, ?from, to = ?address, "a memory server has another address");
+                steps.push(Step::Readdress { server, from: from.clone(), to: address.to_owned() });
             }
+            return;
+        }
+        if !target.claimed {
+            return;
+        }
+        if let Some(server) = view.state.server_at(address) {
+            let own = Some(view.map.servers[&server].incarnation);
+            if !target.shows_gone(server, view) || self.targets.values().any(|it| it.found() == own)
+            {
+                return;
+            }
+            warn!(%server, ?address, "a memory server has restarted and lost its copies");
+            steps.push(Step::ServerGone(server));
+        }
+        if view.state.objection(incarnation, region_bytes).is_none() {
+            info!(?address, region_bytes, "adding a memory server");
+            steps.push(Step::AddServer { address: address.to_owned(), incarnation, region_bytes });
         }
     }
 }

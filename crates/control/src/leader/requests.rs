@@ -5,7 +5,7 @@ use hotshard_map::{MemberState, Proposal};
 
 use super::{Leader, MAX_ADDRESS, View};
 use crate::command::Step;
-use crate::state::Kind;
+use crate::pool::usable;
 use crate::{Progress, Refusal, Request};
 
 type Answer = Result<Progress, Refusal>;
@@ -41,20 +41,30 @@ impl Leader {
         Ok(Progress::Pending(0))
     }
 
-    fn drain_server(&mut self, server: ServerId, view: View) -> Answer {
+    pub(super) fn drain_server(&mut self, server: ServerId, view: View) -> Answer {
         let Some(row) = view.map.servers.get(&server) else {
             let was_known = (ServerId(1)..=view.state.roster.last_server).contains(&server);
             return if was_known { Ok(Progress::Done) } else { Err(Refusal::Unknown) };
         };
+        let revision = view.state.roster.revision;
+        let others = view.map.servers.iter().filter(|(id, row)| **id != server && usable(row));
         if !row.draining {
-            let revision = view.state.roster.revision;
-            match self.cleaner.fits_without(server, view) {
+            // Until the cluster has formed, no server holds anything.
+            match if view.state.formed() {
+                self.cleaner.fits_without(server, view)
+            } else {
+                Some(true)
+            } {
                 Some(true) => {
                     self.batcher.push(Step::DrainServer { server, draining: true, revision })
                 }
                 Some(false) => return Err(Refusal::NoRoom),
                 None => {}
             }
+        } else if row.up && view.state.formed() && others.count() < 2 {
+            // Another server has failed since the drain began, and writes need this one.
+            self.batcher.push(Step::DrainServer { server, draining: false, revision });
+            return Err(Refusal::NoRoom);
         }
         Ok(Progress::Pending(view.state.census.count(|_, homes| homes.include(server))))
     }
@@ -63,15 +73,9 @@ impl Leader {
         if !*view.state.roster.addresses.get(&address).ok_or(Refusal::Unknown)? {
             return Ok(Progress::Done);
         }
-        if let Some(server) = view.state.server_at(&address).filter(|_| !lose_data) {
-            let last_copies = view.state.census.count(|kind, homes| {
-                let other_is_up =
-                    homes.servers().any(|id| id != server && view.map.servers[&id].up);
-                kind != Kind::Draft && homes.include(server) && !other_is_up
-            });
-            if last_copies > 0 {
-                return Err(Refusal::LastCopies(last_copies));
-            }
+        let server = view.state.server_at(&address).filter(|_| !lose_data);
+        if let Some(last_copies @ 1..) = server.map(|server| view.state.last_copies(server)) {
+            return Err(Refusal::LastCopies(last_copies));
         }
         let revision = view.state.roster.revision;
         self.batcher.push(Step::Watch { address, watched: false, revision });

@@ -11,6 +11,7 @@ mod shards;
 mod stale;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use std::collections::BTreeMap;
 
@@ -173,6 +174,8 @@ impl State {
                 self.drain_server(server, draining, revision);
             }
             Step::ServerGone(server) => self.remove_server(server),
+            Step::Readdress { server, from, to } => self.readdress(server, from, to),
+            Step::Upgrade { pool_format } => self.upgrade(pool_format),
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {

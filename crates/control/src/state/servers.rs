@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use hotshard_format::POOL_FORMAT;
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
 use hotshard_map::{Change, Segment, Server, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
 use serde::{Deserialize, Serialize};
 
-use super::{Homes, State};
+use super::{Homes, Kind, State};
 
 /// How many addresses, and how many removed servers, are remembered.
 const REMEMBERED: usize = 1024;
@@ -37,21 +36,39 @@ impl Roster {
 }
 
 impl State {
-    /// Whether the commands so far came from an older release. They must be applied as that release
-    /// applied them, since the pool is laid out as its map said.
-    pub fn is_of_older_release(&self) -> bool {
-        self.created() && self.map.settings.pool_format < POOL_FORMAT
-    }
-
     pub(crate) fn server_at(&self, address: &str) -> Option<ServerId> {
         self.map.servers.iter().find(|(_, row)| row.address == address).map(|(id, _)| *id)
+    }
+
+    pub(crate) fn server_with(&self, incarnation: u64) -> Option<ServerId> {
+        self.map.servers.iter().find(|(_, row)| row.incarnation == incarnation).map(|(id, _)| *id)
+    }
+
+    /// Whether this incarnation is in the map, or has been.
+    pub(crate) fn has_had(&self, incarnation: u64) -> bool {
+        self.roster.removed.contains(&incarnation) || self.server_with(incarnation).is_some()
+    }
+
+    /// Whether a server can never be in the map again. This stays true once it is, so even a
+    /// coordinator that is behind may say so.
+    pub(crate) fn is_useless(&self, incarnation: u64, region_bytes: u64) -> bool {
+        self.server_with(incarnation).is_none()
+            && self.objection(incarnation, region_bytes).is_some()
+    }
+
+    /// How many of a server's segments and tables have no copy on another server that is up.
+    pub(crate) fn last_copies(&self, server: ServerId) -> u64 {
+        self.census.count(|kind, homes| {
+            let other_is_up = homes.servers().any(|id| id != server && self.map.servers[&id].up);
+            kind != Kind::Draft && homes.include(server) && !other_is_up
+        })
     }
 
     /// Why a server that a probe found cannot be added, if it cannot.
     pub(crate) fn objection(&self, incarnation: u64, region_bytes: u64) -> Option<&'static str> {
         if self.roster.removed.contains(&incarnation) {
             Some("it was taken out of the cluster, and has to be restarted to be used again")
-        } else if self.map.servers.values().any(|row| row.incarnation == incarnation) {
+        } else if self.server_with(incarnation).is_some() {
             Some("it is in the cluster under another address")
         } else if region_bytes < FIRST_EXTENT + u64::from(self.map.settings.segment_bytes) {
             Some("its region is smaller than one segment")
@@ -87,6 +104,17 @@ impl State {
         let swept = MapVersion(0);
         let row = Server { address, incarnation, region_bytes, up: true, draining: false, swept };
         self.change(Change::Server(id, Some(row)));
+    }
+
+    pub(super) fn readdress(&mut self, id: ServerId, from: String, to: String) {
+        if self.server_at(&from) != Some(id) || !self.roster.watches(&to) {
+            return;
+        }
+        let displaced = self.server_at(&to).map(|other| (other, from));
+        for (id, address) in displaced.into_iter().chain([(id, to)]) {
+            let row = Server { address, ..self.map.servers[&id].clone() };
+            self.change(Change::Server(id, Some(row)));
+        }
     }
 
     pub(super) fn set_server_up(&mut self, id: ServerId, since: MapVersion, up: bool) {

@@ -3,5 +3,6 @@
 mod cleaning;
 mod failures;
 mod model;
+mod names;
 mod operators;
 mod placement;

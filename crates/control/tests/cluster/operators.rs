@@ -114,3 +114,16 @@ fn an_added_server_gets_its_share_of_tables_and_then_nothing_moves() {
         assert_eq!((epochs(&cluster), cluster.status().moves), (settled, 0));
     }
 }
+
+#[test]
+fn a_drain_ends_when_writes_come_to_need_the_server() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.load(50);
+    cluster.world.servers[1].answers = false;
+    let drain = Request::DrainServer(ServerId(1));
+    cluster.within(ms(2000), |c| {
+        ask(c, drain.clone()).is_ok() && c.map().servers[&ServerId(1)].draining
+    });
+    cluster.within(ms(2000), |c| ask(c, drain.clone()) == Err(Refusal::NoRoom));
+    cluster.within(ms(100), |c| !c.map().servers[&ServerId(1)].draining);
+}

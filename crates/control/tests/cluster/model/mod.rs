@@ -264,11 +264,13 @@ impl Cluster {
             }
             Output::HandOver(successors) => self.elect(successors[0] as usize),
             Output::Probe(probe) => {
-                let found =
-                    self.world.servers.iter().find(|s| s.address == probe.address && s.answers);
-                let result = found.map_or(Probed::Unreachable, |server| Probed::Found {
+                let mut hosts = (1..).zip(&self.world.servers);
+                let found = hosts.find(|(_, s)| s.address == probe.address && s.answers);
+                let result = found.map_or(Probed::Unreachable, |(host, server)| Probed::Found {
                     incarnation: server.incarnation,
                     region_bytes: server.region_bytes,
+                    resolved: Some(([127, 0, 0, host], 7200).into()),
+                    leaving: false,
                 });
                 self.coordinators[from].control.probed(probe, result, now);
             }
