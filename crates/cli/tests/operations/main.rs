@@ -12,4 +12,5 @@ mod stopping;
 mod support;
 mod transfer;
 mod up;
+mod upgrade;
 mod watching;

@@ -1,0 +1,184 @@
+//! What the last release stored comes through the upgrade step whole.
+//!
+//! These tests need that release's binary, which `packaging/last-release` builds:
+//! `HOTSHARD_LAST_RELEASE=$(packaging/last-release) cargo test --test operations upgrade -- --ignored`
+
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{env, fs, thread};
+
+use hotshard_cluster::{COORDINATORS, Cluster, Role, Signal, Spec};
+use redis::Commands;
+
+use crate::support::{Content, Local, PATIENCE, PROGRAM, eventually, fails, succeeds};
+
+const NODES: usize = 3;
+const SERVERS: usize = 3;
+const COUNTERS: usize = 2_000;
+/// The first moment of 2100.
+const FAR_MILLIS: i64 = 4_102_444_800_000;
+
+fn last_release() -> PathBuf {
+    let path = env::var_os("HOTSHARD_LAST_RELEASE").expect("HOTSHARD_LAST_RELEASE is not set");
+    fs::canonicalize(path).unwrap()
+}
+
+/// A cluster of the last release, whose processes start from a link that [`install`] changes.
+fn released_cluster(policy: &str) -> Local {
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("hotshard");
+    symlink(last_release(), &program).unwrap();
+    let mut spec = Spec { shards: 64, ..Spec::new(program, dir.path()) };
+    spec.add_flags(Role::Coordinator, ["--policy", policy]);
+    Local { cluster: Cluster::start(spec).unwrap_or_else(|error| panic!("{error}")), dir }
+}
+
+fn install(local: &Local) {
+    fs::remove_file(local.path("hotshard")).unwrap();
+    symlink(PROGRAM, local.path("hotshard")).unwrap();
+}
+
+/// Stores keys of every kind that the last release had.
+fn fill(local: &Local) -> Content {
+    let (mut content, mut redis) = (local.fill(20_000), local.redis(1));
+    let odd = [(vec![], vec![]), ((0..=255).collect(), vec![0]), (vec![7; 4096], vec![9; 1 << 20])];
+    for (key, value) in odd {
+        let () = redis.set(&key, &value).unwrap();
+        content.insert(key, value);
+    }
+    let () = redis.set("budget", 1000).unwrap();
+    redis::cmd("HS.SPEND").arg(("budget", 100)).exec(&mut redis).unwrap();
+    content.insert("budget".into(), "900".into());
+    redis::cmd("SET").arg(("key:1", "1", "PXAT", FAR_MILLIS)).exec(&mut redis).unwrap();
+    let () = redis.del("key:2").unwrap();
+    content.remove(&b"key:2"[..]);
+    content
+}
+
+#[track_caller]
+fn assert_whole(local: &Local, content: &Content) {
+    local.assert_holds(1, content);
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let left: i64 = local.redis(1).pttl("key:1").unwrap();
+    assert!((now + left).abs_diff(FAR_MILLIS) < 60_000);
+}
+
+fn counter(nth: usize) -> String {
+    format!("counter:{nth}")
+}
+
+/// Kills the coordinators and then two nodes while writes flow, so that the last release recovers
+/// neither log. Returns how many rounds of increments were acknowledged.
+fn crash_amid_writes(local: &mut Local) -> u64 {
+    let (rounds, mut redis) = (AtomicU64::new(0), local.redis(0));
+    let mut increments = redis::pipe();
+    (0..COUNTERS).for_each(|nth| _ = increments.incr(counter(nth), 1));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while increments.query::<Vec<u64>>(&mut redis).is_ok() {
+                rounds.fetch_add(1, Ordering::Relaxed);
+            }
+        });
+        eventually("writes flow", || rounds.load(Ordering::Relaxed) >= 10);
+        (0..COORDINATORS).for_each(|id| local.cluster.kill(Role::Coordinator, id).unwrap());
+        [1, 0].into_iter().for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
+    });
+    rounds.into_inner()
+}
+
+/// The server is drained first, because its own drain on SIGTERM cannot reach new coordinators.
+fn replace_server(local: &mut Local, index: usize) {
+    succeeds(&mut local.command(&format!("drain memory-server-{index}")));
+    local.cluster.signal(Role::MemoryServer, index, Signal::TERM).unwrap();
+    assert!(local.cluster.wait_exit(Role::MemoryServer, index, PATIENCE).is_some());
+    assert_eq!(local.json("status")["under_replicated"], 0);
+    local.cluster.restart(Role::MemoryServer, index).unwrap();
+    local.wait_serving();
+}
+
+fn a_running_pool_comes_through(policy: &str) {
+    let mut local = released_cluster(policy);
+    let mut content = fill(&local);
+    let rounds = crash_amid_writes(&mut local);
+
+    install(&local);
+    (0..COORDINATORS).for_each(|id| local.cluster.restart(Role::Coordinator, id).unwrap());
+    (0..2).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
+    // Node 2 was overlooked. It still runs the last release, and must neither answer nor hinder.
+    eventually("the new nodes serve", || {
+        local.cluster.status().is_ok_and(|it| it["healthy"] == true && it["evictions"] == NODES)
+    });
+    assert!(local.redis(2).get::<_, Vec<u8>>("budget").is_err());
+    local.cluster.restart(Role::Node, 2).unwrap();
+    local.wait_serving();
+
+    let keys = Vec::from_iter((0..COUNTERS).map(counter));
+    let counts: Vec<u64> = local.redis(0).mget(&keys).unwrap();
+    for (key, count) in keys.into_iter().zip(counts) {
+        assert!([rounds, rounds + 1].contains(&count), "{key} is {count} after {rounds} rounds");
+        content.insert(key.into(), count.to_string().into());
+    }
+    assert_whole(&local, &content);
+
+    for index in 0..SERVERS {
+        let spend = ("budget", 100, index);
+        redis::cmd("HS.SPEND").arg(spend).exec(&mut local.redis(index)).unwrap();
+        replace_server(&mut local, index);
+    }
+    content.insert("budget".into(), "600".into());
+    assert_whole(&local, &content);
+}
+
+#[test]
+#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
+fn a_running_pool_of_owned_shards_comes_through() {
+    a_running_pool_comes_through("planner");
+}
+
+#[test]
+#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
+fn a_running_pool_of_pooled_shards_comes_through() {
+    a_running_pool_comes_through("pooled");
+}
+
+#[test]
+#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
+fn after_an_orderly_upgrade_the_last_release_refuses_the_folders_and_harms_none() {
+    let mut local = released_cluster("planner");
+    let content = fill(&local);
+    let processes = [(Role::Node, NODES), (Role::Coordinator, COORDINATORS)];
+    let processes = Vec::from_iter(
+        processes.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, index))),
+    );
+    for &(role, index) in &processes {
+        local.cluster.signal(role, index, Signal::TERM).unwrap();
+        assert!(local.cluster.wait_exit(role, index, PATIENCE).is_some());
+    }
+    install(&local);
+    processes.iter().for_each(|&(role, index)| local.cluster.restart(role, index).unwrap());
+    local.wait_serving();
+    assert_whole(&local, &content);
+
+    // All are stopped, so that no coordinator could refill another's harmed folder.
+    (0..COORDINATORS).for_each(|id| local.cluster.kill(Role::Coordinator, id).unwrap());
+    for coordinator in local.cluster.manifest().of(Role::Coordinator) {
+        fails(Command::new(last_release()).args(&coordinator.command[1..]), "it has format 1.3");
+    }
+    (0..COORDINATORS).for_each(|id| local.cluster.restart(Role::Coordinator, id).unwrap());
+    local.wait_serving();
+    assert_whole(&local, &content);
+}
+
+#[test]
+#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
+fn a_dump_of_the_last_release_loads_whole() {
+    let old = released_cluster("planner");
+    let content = fill(&old);
+    let mut dump = Command::new(last_release());
+    succeeds(dump.args(["dump", "all.dump", "--dir", "."]).current_dir(old.dir.path()));
+    let new = Local::start();
+    succeeds(new.command("load").arg(old.path("all.dump")));
+    assert_whole(&new, &content);
+}
