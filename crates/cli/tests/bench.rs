@@ -57,6 +57,69 @@ fn cluster(dir: &Path) -> Cluster {
     Cluster::start(Spec { nodes: 1, ..Spec::new(HOTSHARD, dir.join("cluster")) }).unwrap()
 }
 
+fn failures(report: &Value) -> u64 {
+    ["failed_auctions", "failed_updates"].map(|it| report[it].as_u64().unwrap()).iter().sum()
+}
+
+/// Writes a workload that has every kind of untidiness at once, and returns its name.
+fn everything(dir: &Path, ids: bool) -> String {
+    let text = format!(
+        "name = 'everything'\nbase = 'fleeting'\nbudget_ids = {ids}\n\
+         data = {{ hash_fields = [2, 9], pareto = 2.0 }}\n\
+         fleeting = {{ key_share = 0.01, lifetime_ms = 300 }}\n\
+         surges = {{ height = 2.0, length_ms = 100, gap_ms = 100 }}\n\
+         uneven = {{ sigma = 0.5, busiest = 3.0, change_ms = 500 }}\n\
+         rewrite = {{ bidders = 1, window = 4, start_share = 0.1 }}"
+    );
+    std::fs::write(dir.join("everything.toml"), text).unwrap();
+    "everything.toml".to_owned()
+}
+
+#[test]
+fn untidy_traffic_gets_right_answers_through_either_interface() {
+    for via in ["library", "redis"] {
+        in_turn(|dir| {
+            let line =
+                format!("{} --via {via} --nodes 2 --rate 20k {LIGHT}", everything(dir, true));
+            let report = right_report(dir, &line);
+            assert!(report["rewrites_per_s"].as_f64() > Some(0.0));
+            assert!((2..=9).contains(&report["workload"]["data"]["hash_fields"].as_u64().unwrap()));
+        });
+    }
+}
+
+#[test]
+fn every_caller_shares_a_generators_load_among_its_threads() {
+    for caller in ["pipeline", "drive", "threads", "tokio"] {
+        in_turn(|dir| {
+            let flags = format!("--caller {caller} --generator-threads 2 --nodes 2 --rate 20k");
+            let report = right_report(dir, &format!("storm {flags} {LIGHT}"));
+            let offered =
+                ["lookups_per_s", "completed_share"].map(|it| report[it].as_f64().unwrap());
+            assert!((offered[0] / offered[1] / 20_000.0 - 1.0).abs() < 0.15, "{offered:?}");
+            let own_threads = report["cpu"]["by_thread"]["caller"].is_number();
+            assert_eq!(own_threads, ["threads", "tokio"].contains(&caller));
+        });
+    }
+}
+
+#[test]
+fn a_slowed_node_and_an_excess_are_reported() {
+    in_turn(|dir| {
+        let slowed = right_report(dir, &format!("storm --rate 10k --slow-at 1 {LIGHT}"));
+        assert_eq!(
+            (&slowed["slowed"]["at_s"], &slowed["lost_generators"]),
+            (&1.0.into(), &0.into())
+        );
+        assert!(slowed["slowed"]["running_share"].as_f64() < Some(1.0));
+        let line = format!("storm --rate 10k --excess-at 1 --excess-for 1 --excess 5 {LIGHT}");
+        let report = right_report(dir, &line);
+        let offered = ["lookups_per_s", "completed_share"].map(|it| report[it].as_f64().unwrap());
+        assert!((offered[0] / offered[1] / 30_000.0 - 1.0).abs() < 0.15, "{offered:?}");
+        assert_eq!(report["excess"]["during"]["from_s"], 1.0);
+    });
+}
+
 #[test]
 fn embedded_nodes_give_a_report_that_can_be_plotted() {
     in_turn(|dir| {
@@ -100,16 +163,24 @@ fn a_kill_loses_one_generator_and_no_answer() {
     in_turn(|dir| {
         let report = right_report(dir, "storm --keys 20k --rate 10k --duration 4 --kill-at 1");
         assert_eq!((&report["lost_generators"], &report["kill"]["at_s"]), (&1.into(), &1.0.into()));
+        assert_eq!(report["kill"]["in_repair"]["from_s"], 3.0);
     });
 }
 
 #[test]
+#[ignore = "needs valkey-server on PATH"]
 fn valkey_takes_the_same_load() {
     in_turn(|dir| {
-        let report =
-            right_report(dir, &format!("storm --via valkey --primaries 2 --rate 10k {LIGHT}"));
-        assert_eq!((&report["failed_auctions"], &report["failed_updates"]), (&0.into(), &0.into()));
-        assert!(report["cpu"]["by_kind"]["replicas"].is_number());
+        for workload in ["storm", &everything(dir, false)] {
+            let line = format!("{workload} --via valkey --primaries 2 --rate 10k {LIGHT}");
+            let report = right_report(dir, &line);
+            assert_eq!(
+                (&report["complaint"], &report["unknown_updates"]),
+                (&Value::Null, &0.into())
+            );
+            assert!(failures(&report) <= report["unsent"].as_u64().unwrap());
+            assert!(report["cpu"]["by_kind"]["replicas"].is_number());
+        }
     });
 }
 
@@ -127,20 +198,31 @@ fn a_running_cluster_is_driven_both_ways() {
     });
 }
 
+/// Runs two generators that start `lead` seconds from now. False if one had not loaded by then.
+fn ran_separately(dir: &Path, lead: u64) -> bool {
+    let cluster = cluster(&dir.join(lead.to_string()));
+    let coordinators = cluster.manifest().coordinators().join(",");
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + lead;
+    let generators = [0, 1].map(|index| {
+        let line = format!(
+            "generator storm --index {index} --count 2 --seed 7 --start-at {start} --rate 20k \
+             {LIGHT} --coordinators {coordinators} --out {index}.json"
+        );
+        command(dir, &line).spawn().unwrap()
+    });
+    let outputs = generators.map(|child| child.wait_with_output().unwrap());
+    let late = |output: &Output| String::from_utf8_lossy(&output.stderr).contains("--start-at");
+    if outputs.iter().any(late) {
+        return false;
+    }
+    outputs.into_iter().for_each(|output| drop(succeeded(output)));
+    true
+}
+
 #[test]
 fn separate_generators_merge_into_one_report() {
     in_turn(|dir| {
-        let cluster = cluster(dir);
-        let coordinators = cluster.manifest().coordinators().join(",");
-        let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10;
-        let generators = [0, 1].map(|index| {
-            let line = format!(
-                "generator storm --index {index} --count 2 --seed 7 --start-at {start} --rate 20k \
-                 {LIGHT} --coordinators {coordinators} --out {index}.json"
-            );
-            command(dir, &line).spawn().unwrap()
-        });
-        generators.into_iter().for_each(|child| drop(succeeded(child.wait_with_output().unwrap())));
+        assert!([6, 30, 150].into_iter().any(|lead| ran_separately(dir, lead)));
         let report = right_report(dir, "merge 0.json 1.json");
         assert!(report["order_checks_across_machines"].as_u64() > Some(0));
         assert!(refusal(dir, "merge 0.json").contains("lacks 1 generators"));
@@ -217,6 +299,8 @@ fn mistakes_are_refused_before_anything_is_loaded() {
         ("auction --keys many", "such as 500k"),
         ("auction --memory 1MiB", "raise --memory"),
         ("auction --kill-at 50", "within --duration"),
+        ("auction --excess-at 38", "must end within --duration"),
+        ("auction-ids --via valkey", "no writes with an id"),
         ("clustered --via valkey", "needs --via library"),
         ("merge nothing.json", "nothing.json"),
     ] {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::args::{Access, Load, Via};
-use crate::generator::{Dataset, Plan, Route, TICKS_PER_SECOND};
+use crate::generator::{Dataset, Incident, Plan, Route, TICKS_PER_SECOND};
 use crate::limits::{Limits, duration};
 use crate::rig::{sizes, valkey};
 use crate::target::{Endpoints, NodeSetup};
@@ -18,7 +18,12 @@ const VALKEY_GATHER: [f64; 2] = [0.15, 0.3];
 
 impl Load {
     pub fn dataset(&self, seed: u64, generators: u32) -> Result<Dataset> {
-        let workload = Workload::find(self.workload.as_deref().context("name a workload")?)?;
+        let workload = Workload::find(self.workload.as_deref().context("name a workload")?, seed)?;
+        if let Some(at) = self.excess_at {
+            ensure!((1.0..=100.0).contains(&self.excess), "--excess must be from 1 to 100");
+            let ends = at.saturating_add(self.excess_for);
+            ensure!(ends <= self.duration, "the excess must end within --duration");
+        }
         Ok(Dataset { workload, keys: self.keys, seed, generators, threads: self.generator_threads })
     }
 
@@ -46,16 +51,23 @@ impl Load {
     ) -> Plan {
         let measured =
             self.warm_up() * TICKS_PER_SECOND..(self.warm_up() + seconds) * TICKS_PER_SECOND;
-        Plan {
+        let mut plan = Plan {
             unix_start: at,
             lookups_per_s: rate,
             seed: xxh3_64_with_seed(&(ordinal as u64).to_le_bytes(), data.seed),
             shifts: Plan::shifts(&data.workload, &measured),
             measured,
-            deadline: self.deadline,
+            deadline: if self.tight_deadline { duration(limits.on_time_ms) } else { self.deadline },
+            tight_deadline: self.tight_deadline,
             cadence: self.cadence(&limits),
             limits,
-        }
+            incident: None,
+        };
+        plan.incident = self.excess_at.map(|at| Incident::Excess {
+            ticks: plan.tick_at(at)..plan.tick_at(at + self.excess_for),
+            factor: self.excess,
+        });
+        plan
     }
 }
 
@@ -77,6 +89,7 @@ impl Access {
             !self.no_copies && !self.unbatched_invalidations,
             "the comparison switches work only through the library"
         );
+        ensure!(self.via != Via::Valkey || !workload.budget_ids, "Valkey has no writes with an id");
         if workload.needs_layout() {
             bail!("{:?} follows hotshard's shards, so it needs --via library", workload.name);
         }
@@ -122,8 +135,9 @@ impl Access {
     ) -> Result<Vec<Route>> {
         let endpoints = |addresses, slots| {
             let gather = self.gather(limits);
+            let hash_fields = dataset.workload.data.hash_fields;
             let password_file = self.password_file.clone();
-            Route::Resp(Endpoints { addresses, slots, password_file, gather })
+            Route::Resp(Endpoints { addresses, slots, password_file, gather, hash_fields })
         };
         let count = dataset.generators as usize;
         Ok(match self.via {

@@ -49,8 +49,11 @@ pub struct Bench {
     #[arg(long, value_name = "SECONDS")]
     pub ageing: Option<u32>,
     /// Kill a node and a memory server together, this many seconds into the run
-    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["search", "rates", "via", "coordinators"])]
+    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["search", "rates", "excess_at", "via", "coordinators"])]
     pub kill_at: Option<u32>,
+    /// Hold one node to a fifth of its speed, from this many seconds into the run
+    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["search", "kill_at", "excess_at", "via", "coordinators"])]
+    pub slow_at: Option<u32>,
     /// Seed of the data and the traffic [default: a fresh one]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -76,7 +79,8 @@ pub struct Bench {
 #[derive(Debug, clap::Args)]
 pub struct Load {
     /// auction, storm, steady, clustered, heavy-shards, tight-memory, hot-counter, ycsb-a, ycsb-b,
-    /// ycsb-c, or a TOML file
+    /// ycsb-c, auction-ids, auction-hashes, surges, uneven, busy-bidder, rewrite, heavy-tail,
+    /// fleeting, or a TOML file
     #[arg(required = true)]
     pub workload: Option<String>,
     /// Keys to load
@@ -105,6 +109,19 @@ pub struct Load {
     /// Deadline of each auction, through the library
     #[arg(long = "deadline-ms", value_name = "MS", default_value = "1800", value_parser = units::millis)]
     pub deadline: Duration,
+    /// Give each auction only the time in which it counts as on time: 8 ms, or 40 ms at full shape.
+    /// A Redis port is told with HS.MGET
+    #[arg(long, conflicts_with = "deadline")]
+    pub tight_deadline: bool,
+    /// Offer more than the rate for a while, from this many seconds into the run
+    #[arg(long, value_name = "SECONDS")]
+    pub excess_at: Option<u32>,
+    /// For how long
+    #[arg(long, value_name = "SECONDS", default_value_t = 5, requires = "excess_at", value_parser = value_parser!(u32).range(1..=86_400))]
+    pub excess_for: u32,
+    /// How many times the rate
+    #[arg(long, value_name = "FACTOR", default_value_t = 2.0, requires = "excess_at")]
+    pub excess: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

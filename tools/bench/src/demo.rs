@@ -10,12 +10,17 @@ use crate::args::Bench;
 use crate::generator::{Plan, TICKS_PER_SECOND, Tick};
 use crate::local::Sitting;
 use crate::machine;
-use crate::report::Purpose;
+use crate::report::{Purpose, Run};
 use crate::traffic::Workload;
 use crate::units::Count;
 
 const SECONDS: u32 = 20;
-const WARM_UP: u32 = 2;
+const WARM_UP: u32 = 1;
+/// The first rate is halved at most this often.
+const HALVINGS: u32 = 4;
+
+const SLOW: &str = "Unless a note above names a process that died, this machine is too slow or \
+                    too busy for the limits, which assume a free core for each thread.";
 
 /// The arguments of `hotshard demo`.
 #[derive(Debug, clap::Args)]
@@ -25,7 +30,7 @@ pub struct DemoArgs {
     json: bool,
 }
 
-/// The `bench` arguments for a machine. They leave it half idle: the demo is not a search.
+/// The `bench` arguments for a machine. The rate is the first to try, and leaves a fast one half idle.
 fn sized(cpus: u32, memory: u64) -> String {
     let servers = if cpus >= 12 { 3 } else { 2 };
     let nodes = (cpus.saturating_sub(servers + 1) / 2).clamp(2, 10);
@@ -35,7 +40,7 @@ fn sized(cpus: u32, memory: u64) -> String {
     let keys = (u64::from(cpus) * 125_000).min(memory / 6000).clamp(20_000, 4_000_000);
     format!(
         "auction --nodes {nodes} --memory-servers {servers} --keys {keys} --rate {rate} \
-         --duration {SECONDS} --warm-up {WARM_UP}"
+         --duration {SECONDS} --warm-up {WARM_UP} --probe-duration 2"
     )
 }
 
@@ -43,19 +48,57 @@ fn sized(cpus: u32, memory: u64) -> String {
 pub fn demo(args: DemoArgs) -> Result<()> {
     let line = sized(machine::cpus()?.len() as u32, machine::available_memory()?);
     let bench = Bench::try_parse_from(["bench"].into_iter().chain(line.split(' ')))?;
-    eprintln!("This is `hotshard bench {line}`.");
     let mut sitting = Sitting::begin(&bench)?;
+    let rate = carried(bench.load.rate, |rate| {
+        let run = sitting.run(rate, Purpose::Probe, None)?;
+        eprintln!("Tried {} lookups/s: the p99 was {:.2} ms.", Count(rate), run.p99_ms);
+        Ok(run.pass || run.wrong_answers > 0)
+    })?;
+    let Bench { shape, load, .. } = &bench;
+    eprintln!(
+        "This is `hotshard bench auction --nodes {} --memory-servers {} --keys {} --rate {rate} \
+         --duration {SECONDS}`.",
+        shape.nodes, shape.memory_servers, load.keys
+    );
     let measured = WARM_UP * TICKS_PER_SECOND..(WARM_UP + SECONDS) * TICKS_PER_SECOND;
     let mut ticker = Ticker {
-        shifts: Plan::shifts(&Workload::find("auction")?, &measured),
+        shifts: Plan::shifts(&Workload::find("auction", 0)?, &measured),
         generators: bench.shape.nodes,
         seconds: BTreeMap::new(),
         out: if args.json { Box::new(std::io::stderr()) } else { Box::new(stdout()) },
     };
     ticker.line("second  lookups/s  updates/s   p50 ms   p99 ms  update p99  hot from copies");
-    sitting.run(bench.load.rate, Purpose::Full, Some(&mut |at, tick| ticker.take(at, tick)))?;
+    sitting.run(rate, Purpose::Full, Some(&mut |at, tick| ticker.take(at, tick)))?;
     ticker.line("");
-    sitting.report()?.deliver(args.json)
+    let report = sitting.report()?;
+    let delivered = report.deliver(args.json);
+    ticker.line(&format!("\n{}", meaning(&report.headline)));
+    delivered
+}
+
+/// The first rate that `passes`, halving from `first`, or else the lowest that is worth showing.
+fn carried(first: f64, mut passes: impl FnMut(f64) -> Result<bool>) -> Result<f64> {
+    let mut rate = first;
+    for _ in 0..HALVINGS {
+        if passes(rate)? {
+            break;
+        }
+        rate = (rate / 2.0).round();
+    }
+    Ok(rate)
+}
+
+/// What the verdict says about the store, and what only about the machine.
+fn meaning(run: &Run) -> String {
+    let failed = run.failed_auctions + run.failed_updates;
+    match (run.wrong_answers, run.pass, failed) {
+        (0, true, _) => "Every answer was right, and they came in time.".to_owned(),
+        (0, false, 0) => format!("Every answer was right, but too many were late. {SLOW}"),
+        (0, false, _) => format!("No answer was wrong, but {failed} requests got none. {SLOW}"),
+        (wrong, ..) => {
+            format!("{wrong} answers were WRONG. That is a fault in the store, on any machine.")
+        }
+    }
 }
 
 /// Prints a second when every generator has sent all of it.
@@ -99,6 +142,20 @@ impl Ticker {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slower_machine_gets_a_lower_rate() {
+        let rate = |most: f64| carried(1e6, |rate| Ok(rate <= most)).unwrap();
+        assert_eq!([2e6, 3e5, 0.0].map(rate), [1e6, 2.5e5, 62_500.0]);
+    }
+
+    #[test]
+    fn a_wrong_answer_is_told_apart_from_a_slow_machine() {
+        let slow = crate::report::tests::run("auction", 2e5, 30..430, Purpose::Full);
+        assert!(meaning(&slow).starts_with("Every answer was right, but"));
+        let wrong = meaning(&Run { wrong_answers: 3, ..slow });
+        assert!(wrong.starts_with("3 answers were WRONG") && !wrong.contains("slow"));
+    }
 
     #[test]
     fn it_fits_small_and_large_machines() {

@@ -14,12 +14,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::args::{Access, Load, Via};
 use crate::check::{Offset, best_reference};
-use crate::generator::{Dataset, Generator, Part, Plan, Route, Setup, TICK, unix_now};
+use crate::generator::{Dataset, Generator, Incident, Part, Plan, Route, Setup, TICK, unix_now};
 use crate::limits::Limits;
-use crate::observer::Observer;
+use crate::observer::{Observer, Repairing};
 use crate::report::{Conditions, FORMAT, Purpose, Raw, Report, Rules, Run};
 use crate::rig::valkey;
 use crate::target::Endpoints;
+use crate::worker::JOIN_PATIENCE;
 use crate::{machine, units};
 
 /// From a run's end until every generator's requests have ended, so that budgets can be audited.
@@ -54,6 +55,9 @@ pub struct GeneratorArgs {
     /// After loading, overwrite keys to set the cleaner going, at most until the start is near
     #[arg(long, requires = "coordinators")]
     wake_cleaner: bool,
+    /// You will kill processes this many seconds into the run. Report on what follows
+    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["rates", "excess_at"])]
+    kill_at: Option<u32>,
     /// The address that other nodes dial, if it is not --listen
     #[arg(long, value_name = "HOST:PORT", requires = "coordinators")]
     advertise: Option<String>,
@@ -91,7 +95,14 @@ struct Results {
     hardware: String,
     plans: Vec<Plan>,
     /// For the plans that it has carried out.
-    runs: Vec<(Part, Option<[Status; 2]>)>,
+    runs: Vec<(Part, Observed)>,
+}
+
+/// What the coordinators told the first generator.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Observed {
+    status: Option<[Status; 2]>,
+    repair: Vec<Repairing>,
 }
 
 impl Results {
@@ -120,13 +131,18 @@ pub fn generate(args: &GeneratorArgs) -> Result<()> {
     let GeneratorArgs { load, access, index, .. } = args;
     ensure!(*index < args.count, "--index must be below --count");
     ensure!(access.is_given(), "give --coordinators, or --addresses with --via");
+    ensure!(args.kill_at < Some(load.duration), "--kill-at must lie within --duration");
     let first = Duration::from_secs(args.start_at.into());
-    let patience = first.checked_sub(unix_now()).context("--start-at has passed")?;
+    let patience =
+        first.checked_sub(unix_now()).context("--start-at has passed")?.max(JOIN_PATIENCE);
     let dataset = load.dataset(args.seed, args.count)?;
     access.check(&dataset.workload)?;
     let length = Duration::from_secs((load.warm_up() + load.duration).into()) + DRAIN + AUDIT;
     let plan = |(at, rate)| {
-        load.plan(&dataset, Limits::STANDARD, at, rate, load.duration, first + length * at as u32)
+        let start = first + length * at as u32;
+        let plan = load.plan(&dataset, Limits::STANDARD, at, rate, load.duration, start);
+        let kill = args.kill_at.map(|at| Incident::Kill { at: plan.tick_at(at) });
+        Plan { incident: kill.or(plan.incident), ..plan }
     };
     let mut results = Results {
         format: FORMAT,
@@ -192,31 +208,33 @@ fn carry_out(
     plan: &Plan,
     access: &Access,
     observer: Option<&Observer>,
-) -> Result<(Part, Option<[Status; 2]>)> {
+) -> Result<(Part, Observed)> {
     let edges = [plan.measured.start, plan.measured.end].map(|tick| plan.unix_start + TICK * tick);
-    let observe = |at| {
-        let observer = observer?;
-        sleep_until(at);
-        observer.status().ok()
+    let observe = |observer: &Observer| {
+        sleep_until(edges[0]);
+        let (before, repair) = (observer.status().ok(), observer.follow_repair(plan));
+        sleep_until(edges[1]);
+        Observed { status: before.zip(observer.status().ok()).map(Into::into), repair }
     };
-    let start =
-        plan.start().context("this generator was not ready in time; give a later --start-at")?;
+    let ready = unix_now() < plan.unix_start;
+    ensure!(ready, "this generator was not ready in time; give a later --start-at");
+    let start = plan.start();
     let bracket = |address| {
         sleep_until(plan.unix_start - QUIET);
         let before = offset(address, access, start).ok()?;
         sleep_until(edges[1] + QUIET);
         Some(before.until(offset(address, access, start).ok()?))
     };
-    let (part, status, clocks) = std::thread::scope(|scope| {
-        let watcher = scope.spawn(|| observe(edges[0]).zip(observe(edges[1])));
+    let (part, observed, clocks) = std::thread::scope(|scope| {
+        let watcher = scope.spawn(|| observer.map(observe));
         let references = access.coordinators.iter().chain(&access.addresses).take(REFERENCES);
         let readers: Vec<_> = references.map(|address| scope.spawn(|| bracket(address))).collect();
         let part = generator.run_from(start, plan, |_, _| {});
         let clocks = readers.into_iter().map(|reader| reader.join().ok().flatten()).collect();
-        (part, watcher.join().ok().flatten(), clocks)
+        (part, watcher.join().ok().flatten().unwrap_or_default(), clocks)
     });
     sleep_until(edges[1] + DRAIN);
-    Ok((Part { audit: generator.audit()?, clocks, ..part? }, status.map(Into::into)))
+    Ok((Part { audit: generator.audit()?, clocks, ..part? }, observed))
 }
 
 /// Puts all parts' events on one clock. Returns the greatest doubt in any generator's times.
@@ -248,7 +266,7 @@ pub fn merge(args: &MergeArgs) -> Result<()> {
     let rules = Rules { waive_update_limit: args.waive_update_limit, separate_machines: true };
     let (mut runs, mut doubt) = (Vec::new(), Duration::ZERO);
     for (at, plan) in plans.into_iter().enumerate() {
-        let (mut parts, status): (Vec<_>, Vec<_>) =
+        let (mut parts, observed): (Vec<_>, Vec<Observed>) =
             files.iter().filter_map(|file| file.runs.get(at).cloned()).unzip();
         let missing = dataset.generators as usize - parts.len();
         ensure!(missing <= args.lost, "run {} lacks {missing} generators; see --lost", at + 1);
@@ -256,8 +274,10 @@ pub fn merge(args: &MergeArgs) -> Result<()> {
             format!("in run {}, no server's clock was read by all; see --clock-skew-ms", at + 1)
         });
         doubt = doubt.max(aligned?);
-        let (cpu, status) = (BTreeMap::new(), status.into_iter().flatten().next());
-        let raw = Raw { plan, parts, generator_kind, cpu, status, kill_tick: None };
+        let (cpu, observed) =
+            (BTreeMap::new(), observed.into_iter().find(|it| it.status.is_some()));
+        let Observed { status, repair } = observed.unwrap_or_default();
+        let raw = Raw { plan, parts, generator_kind, cpu, status, repair, running_share: 1.0 };
         runs.push(Run::new(&raw, &dataset, rules, Purpose::Full));
     }
     let hardware: BTreeSet<_> = files.into_iter().map(|file| file.hardware).collect();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 
 use crate::args::Bench;
-use crate::generator::{TICKS_PER_SECOND, Tick, unix_now};
+use crate::generator::{Incident, Tick, unix_now};
 use crate::report::{Purpose, Report, Rules, Run};
 use crate::rig::Rig;
 use crate::search::search;
@@ -25,11 +25,15 @@ pub fn bench(args: &Bench) -> Result<()> {
         let spare = args.shape.nodes >= 2 && args.shape.memory_servers >= 3;
         ensure!(spare, "--kill-at needs at least 2 nodes and 3 memory servers");
     }
+    if let Some(at) = args.slow_at {
+        ensure!(at < args.load.duration, "--slow-at must lie within --duration");
+        ensure!(args.shape.nodes >= 2, "--slow-at needs at least 2 nodes");
+    }
     let mut sitting = Sitting::begin(args)?;
     let mut attempt = |rate, purpose| {
         let run = sitting.run(rate, purpose, None)?;
         match args.brief {
-            true => writeln!(stdout(), "{}", run.summary())?,
+            true => write!(stdout(), "{}\n{}", run.summary(), run.incidents)?,
             false => eprintln!("{}", run.summary()),
         }
         anyhow::Ok((run.wrong_answers == 0).then_some(run.pass))
@@ -78,13 +82,15 @@ impl<'a> Sitting<'a> {
         purpose: Purpose,
         progress: Option<&mut dyn FnMut(u32, Tick)>,
     ) -> Result<&Run> {
-        let Bench { load, probe_duration, kill_at, waive_update_limit, .. } = self.args;
+        let Bench { load, probe_duration, kill_at, slow_at, waive_update_limit, .. } = self.args;
         let seconds = if purpose == Purpose::Probe { *probe_duration } else { load.duration };
         let start = unix_now() + self.rig.lead();
-        let plan =
+        let mut plan =
             load.plan(&self.rig.dataset, self.rig.limits, self.runs.len(), rate, seconds, start);
-        let kill_tick = kill_at.map(|at| plan.measured.start + at * TICKS_PER_SECOND);
-        let raw = self.rig.guarded(|rig| rig.run(plan, kill_tick, progress))?;
+        let kill = kill_at.map(|at| Incident::Kill { at: plan.tick_at(at) });
+        let slow = slow_at.map(|at| Incident::Slow { at: plan.tick_at(at) });
+        plan.incident = plan.incident.or(kill).or(slow);
+        let raw = self.rig.guarded(|rig| rig.run(plan, progress))?;
         let rules = Rules { waive_update_limit: *waive_update_limit, separate_machines: false };
         Ok(self.runs.push_mut(Run::new(&raw, &self.rig.dataset, rules, purpose)))
     }

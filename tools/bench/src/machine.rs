@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use procfs::process::{Process, Stat};
 use procfs::{CpuInfo, Current, Meminfo};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -20,9 +20,10 @@ pub fn pin(cpus: &[usize]) -> Result<()> {
     Ok(sched_setaffinity(None, &set)?)
 }
 
+/// What the host and this process's control groups leave.
 pub fn available_memory() -> Result<u64> {
-    let memory = Meminfo::current()?;
-    Ok(memory.mem_available.unwrap_or(memory.mem_free))
+    let room = hotshard_memory_server::Limits::find().room();
+    Ok(room.context("cannot tell how much memory is free")?.bytes)
 }
 
 /// The processor, its count, the memory and the kernel, in a line.

@@ -6,10 +6,22 @@ use anyhow::{Context, Result};
 use hotshard_client::Secret;
 use hotshard_control::Status;
 use hotshard_coordinator::admin::Client;
+use serde::{Deserialize, Serialize};
 
 use crate::args::Access;
-use crate::generator::{CHURN_ROUNDS, Dataset};
+use crate::generator::{CHURN_ROUNDS, Dataset, Incident, Plan, TICK};
 use crate::rig::sizes;
+
+/// How often the progress of a repair is read.
+const REPAIR_TICKS: usize = 2;
+
+/// How much a repair had left to do at one time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Repairing {
+    pub tick: u32,
+    /// Segments and tables that were short of a copy.
+    pub short: u64,
+}
 
 pub struct Observer(Client);
 
@@ -51,6 +63,19 @@ impl Observer {
             }
         }
         Ok(f64::from(rounds) / f64::from(CHURN_ROUNDS))
+    }
+
+    /// If the plan has a kill, follows the repair from then to the end of the run.
+    pub fn follow_repair(&self, plan: &Plan) -> Vec<Repairing> {
+        let Some(Incident::Kill { at }) = plan.incident else { return Vec::new() };
+        let (start, end) = (plan.start(), plan.measured.end);
+        let now = || (start.elapsed().as_nanos() / TICK.as_nanos()) as u32;
+        let read = |tick| {
+            plan.sleep_until(tick);
+            let short = self.status().ok()?.under_replicated;
+            Some(Repairing { tick: now().max(tick), short })
+        };
+        (at..end).step_by(REPAIR_TICKS).filter(|&tick| tick >= now()).filter_map(read).collect()
     }
 
     pub fn status(&self) -> Result<Status> {

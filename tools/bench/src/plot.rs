@@ -118,7 +118,7 @@ fn timeline(report: &Report, svg: &mut String) -> Result<()> {
     let (name, rate) = (&report.workload.name, Count(run.rate));
     let title = format!("{name} at {rate} lookups/s on {}", report.conditions.target);
     let areas = root.titled(&title, (FONT, 20))?.split_evenly((panels.len(), 1));
-    let kill = run.kill.iter().map(|kill| kill.at_s);
+    let kill = run.incidents.kill.iter().map(|kill| kill.at_s);
     let marks: Vec<f64> = run.shifts.iter().map(|shift| shift.at_s).chain(kill).collect();
     let last = panels.len().saturating_sub(1);
     for (at, (area, (y_label, lines))) in areas.iter().zip(panels).enumerate() {

@@ -23,17 +23,26 @@ const RESIDENT_PUTS: usize = 1 << 24;
 /// The most features that a generator on its own tracks. It then takes every n-th id.
 const MOST_TRACKED_ALONE: u32 = 1 << 22;
 
-/// The words of one key. Only a budget has the last two.
+/// The words of every key.
 pub const BEGUN: usize = 0;
 pub const FLOOR: usize = 1;
+/// The further words of a budget.
 pub const ACKNOWLEDGED: usize = 2;
 pub const REFUSED: usize = 3;
+/// The further words of a fleeting key. A write is open until it has a definite end.
+pub const OPEN_PUTS: usize = 2;
+pub const OPEN_DELETES: usize = 3;
+/// The highest reach of its acknowledged deletes.
+pub const DELETE_REACH: usize = 4;
+pub const ALIVE_UNTIL: usize = 5;
+const FLEETING_WORDS: usize = 8;
 
 pub struct Ledger {
     words: Words,
     space: Keyspace,
     stride_bits: u32,
     features_at: usize,
+    fleeting_at: usize,
     logs_at: usize,
     /// The threads that write here.
     writers: Range<u32>,
@@ -55,12 +64,15 @@ impl Ledger {
         let stride = if complete { 1 } else { space.features.div_ceil(MOST_TRACKED_ALONE) };
         let stride_bits = stride.next_power_of_two().ilog2();
         let features_at = space.budgets as usize * 4;
-        let logs_at = features_at + ((space.features >> stride_bits) as usize + 1) * 2;
+        let tracked = |count: u32| (count >> stride_bits) as usize + 1;
+        let fleeting_at =
+            (features_at + tracked(space.features) * 2).next_multiple_of(FLEETING_WORDS);
+        let logs_at = fleeting_at + tracked(space.fleeting) * FLEETING_WORDS;
         let words = Words::open(path, logs_at + writers.len() * LOG_WORDS)?;
         words.make_resident(0, logs_at);
         let puts = (space.features as usize * 8 / writers.len()).min(RESIDENT_PUTS);
         (0..writers.len()).for_each(|nth| words.make_resident(logs_at + nth * LOG_WORDS, puts));
-        Ok(Self { words, space, stride_bits, features_at, logs_at, writers, complete })
+        Ok(Self { words, space, stride_bits, features_at, fleeting_at, logs_at, writers, complete })
     }
 
     /// Whether it knows of every generator's writes.
@@ -80,13 +92,15 @@ impl Ledger {
     /// The words of `key`, if it is tracked.
     #[inline]
     pub fn entry(&self, key: Key) -> Option<&[AtomicU32]> {
-        let id = key.id as usize;
+        let (id, place) = (key.id as usize, (key.id >> self.stride_bits) as usize);
         match key.kind {
             Kind::Budget => Some(&self.words[id * 4..][..4]),
-            Kind::Feature if key.id.trailing_zeros() >= self.stride_bits => {
-                Some(&self.words[self.features_at + (id >> self.stride_bits) * 2..][..2])
+            _ if key.id.trailing_zeros() < self.stride_bits => None,
+            Kind::Feature => Some(&self.words[self.features_at + place * 2..][..2]),
+            Kind::Fleeting => {
+                Some(&self.words[self.fleeting_at + place * FLEETING_WORDS..][..FLEETING_WORDS])
             }
-            _ => None,
+            Kind::Missing => None,
         }
     }
 

@@ -1,4 +1,5 @@
 //! The unmeasured stages, which go as fast as the store answers: loading, overwriting and auditing.
+//! A workload's rewrite is such an overwriting too, beside the measured loop.
 
 use std::time::{Duration, Instant};
 
@@ -8,11 +9,11 @@ use hotshard_format::time::REQUEST_LIMIT;
 use slab::Slab;
 
 use super::Audit;
-use crate::check::{Judge, Seen};
+use crate::check::{Floor, Judge, Seen};
 use crate::target::Target;
 use crate::traffic::Key;
 
-const WINDOW: usize = 2048;
+pub const WINDOW: usize = 2048;
 /// A stage fails if nothing succeeds for this long.
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(1);
@@ -20,6 +21,7 @@ const PAUSE: Duration = Duration::from_millis(1);
 /// Makes a job of each item and ends it, again until `end` says that it succeeded.
 fn pump<S, I: Copy, T>(
     target: &mut impl Target,
+    window: usize,
     state: &mut S,
     mut items: impl Iterator<Item = I>,
     begin: impl Fn(&mut S, I) -> (T, Job),
@@ -28,7 +30,7 @@ fn pump<S, I: Copy, T>(
     let (mut flights, mut again, mut ended) = (Slab::new(), Vec::new(), Vec::new());
     let mut last_success = Instant::now();
     loop {
-        while flights.len() < WINDOW
+        while flights.len() < window
             && let Some(item) = again.pop().or_else(|| items.next())
         {
             let (ticket, job) = begin(state, item);
@@ -72,20 +74,26 @@ pub fn load(
     judge: &Judge,
     keys: impl Iterator<Item = Key>,
 ) -> Result<()> {
-    pump(target, &mut (), keys, |(), key| ((), judge.preload(key)), |(), (), done| written(&done))
+    pump(
+        target,
+        WINDOW,
+        &mut (),
+        keys,
+        |(), key| ((), judge.preload(key)),
+        |(), (), done| written(&done),
+    )
 }
 
+/// A put that finds the pool full is repeated too, since the cleaner may yet make room.
 pub fn overwrite(
     target: &mut impl Target,
+    window: usize,
     judge: &mut Judge,
     keys: impl Iterator<Item = Key>,
 ) -> Result<()> {
-    pump(target, judge, keys, Judge::begin, |judge, ticket, done| {
-        let succeeded = written(&done)?;
-        if let Done::Write(end) = done {
-            judge.end(ticket, &end)?;
-        }
-        Ok(succeeded)
+    pump(target, window, judge, keys, Judge::begin, |judge, ticket, done| {
+        let Done::Write(end) = done else { unreachable!("a put ended as {done:?}") };
+        Ok(judge.end(ticket, &end)?.is_some())
     })
 }
 
@@ -96,10 +104,10 @@ pub fn audit(target: &mut impl Target, judge: &Judge) -> Result<Audit> {
         lookups.push(&key.name()).expect("one short key fits");
         ((place, judge.floor(key)), Job::Lookups(lookups))
     };
-    let end = |audit: &mut Audit, (place, floor): (usize, u32), done| {
+    let end = |audit: &mut Audit, (place, floor): (usize, Floor), done| {
         let Done::Lookups(lookups) = done else { unreachable!("a lookup ended as {done:?}") };
         let total = &mut audit.totals[place];
-        match judge.read(total.key, floor, lookups.answer(0)) {
+        match judge.read(total.key, floor, lookups.content(0)) {
             Ok(Some(Seen::Count(count))) => total.found = Some(count),
             Ok(_) => return Ok(false),
             Err(wrong) => audit.wrongs.add(total.key, wrong),
@@ -107,6 +115,6 @@ pub fn audit(target: &mut impl Target, judge: &Judge) -> Result<Audit> {
         Ok(true)
     };
     let places = 0..audit.totals.len();
-    pump(target, &mut audit, places, begin, end)?;
+    pump(target, WINDOW, &mut audit, places, begin, end)?;
     Ok(audit)
 }

@@ -3,6 +3,7 @@
 mod bulk;
 mod open_loop;
 mod plan;
+mod reach;
 mod sampler;
 mod ticks;
 
@@ -17,18 +18,18 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use crate::check::{Judge, Ledger, Offset, SharedFile, Total, Wrongs};
-use crate::target::{
-    Caller, Callers, Embedded, Endpoints, NodeSetup, Resp, Target, Tasks, Threads,
-};
-use crate::traffic::{Arrivals, Key, Keyspace, Kind, Values, Workload};
+use crate::target::{Caller, Embedded, Endpoints, NodeSetup, Resp};
+use crate::traffic::{Arrivals, Key, Keyspace, Kind, Profile, Rewrite, Workload};
 pub use open_loop::Offered;
-pub use plan::{Plan, TICK, TICKS_PER_SECOND, unix_now};
+pub use plan::{Incident, Plan, TICK, TICKS_PER_SECOND, unix_now};
+use reach::{Reach, with_target};
 pub use sampler::{MapSample, Sample, Watched};
 use ticks::Merger;
 pub use ticks::Tick;
 
-/// The name of the thread that makes the load.
+/// The names of the threads that make the load.
 pub const THREAD: &str = "generator";
+pub const REWRITER: &str = "rewriter";
 /// So many rounds of overwriting make as many puts as there are features.
 pub const CHURN_ROUNDS: u32 = 50;
 /// What a generator without a node needs for its connections and a backlog.
@@ -47,9 +48,18 @@ pub struct Dataset {
 }
 
 impl Dataset {
-    /// The threads of all generators together.
-    pub fn writers(&self) -> u32 {
+    /// The threads of all generators that offer the run's rate.
+    pub fn all_threads(&self) -> u32 {
         self.generators * self.threads
+    }
+
+    /// The threads of one generator that write. One more may rewrite.
+    fn writers_each(&self) -> u32 {
+        self.threads + u32::from(self.workload.rewrite.is_some())
+    }
+
+    pub fn writers(&self) -> u32 {
+        self.generators * self.writers_each()
     }
 
     pub fn space(&self) -> Keyspace {
@@ -60,8 +70,26 @@ impl Dataset {
     fn arrivals(&self, plan: &Plan, generator: u32, thread: u32) -> Arrivals {
         let writer = generator * self.threads + thread;
         let seed = plan.seed.wrapping_add(u64::from(writer) + 1).rotate_left(17);
-        let rate = plan.lookups_per_s / f64::from(self.writers());
-        Arrivals::new(&self.workload, self.space(), rate, seed)
+        let rate = plan.lookups_per_s / f64::from(self.all_threads());
+        let ms = |tick: u32| tick * (1000 / TICKS_PER_SECOND);
+        let mut profile = Profile::draw(
+            &self.workload,
+            plan.seed,
+            ms(plan.measured.end),
+            generator,
+            self.generators,
+        );
+        if let Some(Incident::Excess { ticks, factor }) = &plan.incident {
+            profile.scale(ms(ticks.start)..ms(ticks.end), *factor);
+        }
+        Arrivals::new(&self.workload, self.space(), rate, profile, seed)
+    }
+
+    /// One generator's part of a rewrite, over and over.
+    fn to_rewrite(&self, rewrite: Rewrite, generator: u32) -> impl Iterator<Item = Key> + use<> {
+        let step = rewrite.bidders.min(self.generators) as usize;
+        let ids = (generator..self.space().features).step_by(step).cycle();
+        ids.map(|id| Key { kind: Kind::Feature, id })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -104,55 +132,10 @@ pub struct Audit {
     pub wrongs: Wrongs,
 }
 
-enum Reach {
-    Library(Store, Caller),
-    Resp(Endpoints),
-}
-
-impl Reach {
-    /// The life of a generator's thread number `nth`. It and its callers stay until `sampled` is
-    /// set, since the CPU time of a thread that has ended cannot be read.
-    fn offer(&self, run: open_loop::Run<'_>, nth: u32, sampled: &OnceLock<()>) -> Result<Offered> {
-        fn with(mut to: impl Target, run: open_loop::Run<'_>, sampled: &OnceLock<()>) -> Offered {
-            let offered = run.offer(&mut to);
-            sampled.wait();
-            offered
-        }
-        Ok(match self {
-            Self::Library(store, Caller::Threads) => {
-                with(Callers::new(store, Threads::new()), run, sampled)
-            }
-            Self::Library(store, Caller::Tokio) => {
-                with(Callers::new(store, Tasks::new()?), run, sampled)
-            }
-            Self::Library(store, caller) => {
-                with(Embedded::new(store, *caller == Caller::Drive && nth == 0), run, sampled)
-            }
-            Self::Resp(endpoints) => with(Resp::connect(endpoints)?, run, sampled),
-        })
-    }
-}
-
-/// Runs `$body` with a new target, so that nothing left over from one stage ends in the next.
-macro_rules! with_target {
-    ($reach:expr, |$target:ident| $body:expr) => {
-        match $reach {
-            Reach::Library(store, caller) => {
-                let $target = &mut Embedded::new(store, *caller == Caller::Drive);
-                $body
-            }
-            Reach::Resp(endpoints) => {
-                let $target = &mut Resp::connect(endpoints)?;
-                $body
-            }
-        }
-    };
-}
-
 pub struct Generator {
     dataset: Dataset,
     index: u32,
-    /// One for each thread. The unmeasured stages use the first.
+    /// One for each thread that writes. The unmeasured stages use the first.
     judges: Vec<Judge>,
     reach: Reach,
 }
@@ -161,14 +144,14 @@ impl Generator {
     /// Reaches the store, waiting up to `patience` for it to serve.
     pub fn new(setup: Setup, patience: Duration) -> Result<Self> {
         let Setup { dataset, index, ledger, route } = setup;
-        let writers = index * dataset.threads..(index + 1) * dataset.threads;
+        let writers = index * dataset.writers_each()..(index + 1) * dataset.writers_each();
         let ledger = match ledger {
             Some(path) => Ledger::shared(&path, dataset.space(), dataset.writers()),
             None => Ledger::alone(&SharedFile::new()?.path(), dataset.space(), writers.clone()),
         };
         let ledger = Arc::new(ledger.context("map the ledger")?);
-        let values = || Values::new(&dataset.workload, dataset.seed);
-        let judges = writers.map(|writer| Judge::new(ledger.clone(), values(), writer)).collect();
+        let judge = |writer| Judge::new(ledger.clone(), &dataset.workload, dataset.seed, writer);
+        let judges = writers.map(judge).collect();
         let reach = match route {
             Route::Library(node) => Reach::Library(node.join(patience)?, node.caller()),
             Route::Resp(endpoints) => {
@@ -197,7 +180,7 @@ impl Generator {
     /// Stores this generator's share of the keys.
     pub fn load(&mut self) -> Result<()> {
         let keys = self.dataset.space().share(self.index, self.dataset.generators);
-        with_target!(&self.reach, |target| bulk::load(target, &self.judges[0], keys))
+        with_target!(&self.reach, true, |target| bulk::load(target, &self.judges[0], keys))
     }
 
     /// Does one round of overwriting its share of the features, as fast as the store takes it.
@@ -207,12 +190,17 @@ impl Generator {
         let mut rng = rand::rng();
         let key = |_| Key { kind: Kind::Feature, id: index + step * rng.random_range(0..share) };
         let keys = (0..share.div_ceil(CHURN_ROUNDS)).map(key);
-        with_target!(&self.reach, |target| bulk::overwrite(target, &mut self.judges[0], keys))
+        with_target!(&self.reach, true, |target| bulk::overwrite(
+            target,
+            bulk::WINDOW,
+            &mut self.judges[0],
+            keys
+        ))
     }
 
     /// Offers this generator's share of the load, and tells `progress` of each tick as it ends.
     pub fn run(&mut self, plan: &Plan, progress: impl FnMut(u32, &Tick)) -> Result<Part> {
-        self.run_from(plan.start()?, plan, progress)
+        self.run_from(plan.start(), plan, progress)
     }
 
     /// The same, for a caller that has to know from when the events' times count.
@@ -235,7 +223,22 @@ impl Generator {
                 let offer = move || reach.offer(run, nth, sampled);
                 thread::Builder::new().name(THREAD.to_owned()).spawn_scoped(scope, offer)
             };
-            let threads: Vec<_> = (0..).zip(judges).map(spawn).collect();
+            let (judges, spare) = judges.split_at_mut(dataset.threads as usize);
+            let mut threads: Vec<_> = (0..).zip(judges).map(spawn).collect();
+            if let (Some(rewrite), [judge]) = (dataset.workload.rewrite, spare)
+                && *index < rewrite.bidders
+            {
+                let (keys, reach, sampled) =
+                    (dataset.to_rewrite(rewrite, *index), &*reach, &sampled);
+                let work = move || {
+                    let done = reach.rewrite(rewrite, plan, judge, keys);
+                    sampled.wait();
+                    done
+                };
+                threads.push(
+                    thread::Builder::new().name(REWRITER.to_owned()).spawn_scoped(scope, work),
+                );
+            }
             let watched = sampler.watch(start, || merger.collect(&mut progress));
             sampled.get_or_init(|| ());
             let mut offered = Offered::default();
@@ -248,6 +251,6 @@ impl Generator {
 
     /// Reads every budget that was incremented. Call it when no generator has an update under way.
     pub fn audit(&mut self) -> Result<Audit> {
-        with_target!(&self.reach, |target| bulk::audit(target, &self.judges[0]))
+        with_target!(&self.reach, true, |target| bulk::audit(target, &self.judges[0]))
     }
 }

@@ -8,15 +8,15 @@ use std::sync::OnceLock;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
-use hotshard_client::{Answer, Done, Job, Lookups};
+use hotshard_client::{Done, Error, Job, Lookups};
 use hotshard_format::time::REQUEST_LIMIT;
 use hotshard_wire::prefetch::prefetch;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use super::Plan;
-use super::ticks::{FAILED_MICROS, Tick, Ticks};
-use crate::check::{Event, Judge, Seen, Ticket, Wrong, Wrongs};
+use super::ticks::{Tick, Ticks};
+use crate::check::{Event, Floor, Judge, Seen, Ticket, Wrong, Wrongs};
 use crate::target::Target;
 use crate::traffic::{Arrivals, Heat, Kind, Pick};
 
@@ -36,8 +36,10 @@ pub struct Offered {
     pub wrongs: Wrongs,
     /// Sampled requests, if the ledger does not know every generator's writes.
     pub events: Vec<Event>,
-    /// Requests that were not sent, because too many were under way or they were 2 s overdue.
+    /// Requests that were not sent, because too many were under way or their deadline had passed.
     pub unsent: u64,
+    /// The puts of a rewrite that were acknowledged.
+    pub rewritten: u64,
     pub complaint: Option<String>,
 }
 
@@ -46,6 +48,7 @@ impl Offered {
         self.wrongs.merge(&other.wrongs);
         self.events.extend(other.events);
         self.unsent += other.unsent;
+        self.rewritten += other.rewritten;
         self.complaint = self.complaint.take().or(other.complaint);
     }
 }
@@ -64,7 +67,7 @@ pub struct Run<'a> {
 #[derive(Default)]
 struct Asked {
     picks: Vec<Pick>,
-    floors: Vec<u32>,
+    floors: Vec<Floor>,
 }
 
 /// A request that is due and has not started.
@@ -158,7 +161,9 @@ impl<T: Target> Loop<'_, T> {
         self.finish_all(&mut ended);
         now = self.now();
         for Flight { at, cargo } in self.flights.drain() {
-            self.ticks.at(at).end(matches!(cargo, Cargo::Auction(_)), now - at, true);
+            let (tick, auction) = (self.ticks.at(at), matches!(cargo, Cargo::Auction(_)));
+            tick.counts.unknown_updates += u64::from(!auction);
+            tick.end(auction, now - at, true);
         }
         self.ticks.close_before(now);
     }
@@ -188,21 +193,31 @@ impl<T: Target> Loop<'_, T> {
             return Drawn::Update(pick);
         }
         let (mut lookups, mut asked) = self.spare.pop().unwrap_or_default();
-        self.run.arrivals.next_auction(heat, &mut asked.picks);
-        asked.picks.iter().for_each(|pick| ledger.prefetch(pick.key));
         lookups.clear();
-        for pick in &asked.picks {
+        asked.picks.clear();
+        // Each ledger word loads while the next keys are drawn.
+        self.run.arrivals.next_auction(heat, |pick| {
+            ledger.prefetch(pick.key);
             lookups.push(&pick.key.name()).expect("the workload's batch was checked");
-        }
+            asked.picks.push(pick);
+        });
         Drawn::Auction(lookups, asked)
     }
 
     #[inline]
     fn start(&mut self, now: u64, at: u64, request: Drawn) {
         self.ticks.at(at).under_way += 1;
-        if self.keys_under_way >= MOST_UNDER_WAY || now - at > FAILED_MICROS * 1000 {
+        let (auction, plan) = (matches!(request, Drawn::Auction(..)), self.run.plan);
+        // The store must leave time for the answer to be collected.
+        let allowed =
+            if auction { plan.deadline.saturating_sub(plan.cadence) } else { REQUEST_LIMIT };
+        let left = allowed.saturating_sub(Duration::from_nanos(now - at));
+        if self.keys_under_way >= MOST_UNDER_WAY || left.is_zero() {
             self.found.unsent += 1;
-            return self.ticks.at(at).end(matches!(request, Drawn::Auction(..)), now - at, true);
+            if let Drawn::Auction(lookups, asked) = request {
+                self.spare.push((lookups, asked));
+            }
+            return self.ticks.at(at).end(auction, now - at, true);
         }
         let (cargo, job, within) = match request {
             Drawn::Auction(mut lookups, mut asked) => {
@@ -210,10 +225,12 @@ impl<T: Target> Loop<'_, T> {
                 asked.floors.extend(asked.picks.iter().map(|pick| self.run.judge.floor(pick.key)));
                 self.sample_copies(at, &mut lookups, &asked.picks);
                 self.keys_under_way += asked.picks.len();
-                (Cargo::Auction(asked), Job::Lookups(lookups), self.run.plan.deadline)
+                (Cargo::Auction(asked), Job::Lookups(lookups), left)
             }
             Drawn::Update(pick) => {
-                let (ticket, job) = self.run.judge.begin(pick.key);
+                let judge = &mut *self.run.judge;
+                let (ticket, job) =
+                    if pick.deletes { judge.begin_delete(pick.key) } else { judge.begin(pick.key) };
                 self.keys_under_way += 1;
                 (Cargo::Update(ticket, pick, now), job, REQUEST_LIMIT)
             }
@@ -242,7 +259,7 @@ impl<T: Target> Loop<'_, T> {
             if let Cargo::Update(ticket, ..) = &self.flights[*token as usize].cargo {
                 self.run.judge.ledger().prefetch(ticket.key);
             } else if let Done::Lookups(lookups) = done {
-                lookups.answers().for_each(prefetch_value);
+                prefetch_values(lookups);
             }
         }
         ended.drain(..).for_each(|(token, done)| self.finish(token, done, now));
@@ -255,7 +272,7 @@ impl<T: Target> Loop<'_, T> {
             (Cargo::Auction(asked), Done::Lookups(lookups)) => {
                 let mut answered = 0;
                 for (index, (&pick, &floor)) in asked.picks.iter().zip(&asked.floors).enumerate() {
-                    let verdict = self.run.judge.read(pick.key, floor, lookups.answer(index));
+                    let verdict = self.run.judge.read(pick.key, floor, lookups.content(index));
                     answered += usize::from(self.enter(pick, verdict, at, None));
                 }
                 self.ticks.at(at).end(true, now - at, answered < asked.picks.len());
@@ -267,6 +284,7 @@ impl<T: Target> Loop<'_, T> {
                 let verdict = self.run.judge.end(ticket, &end);
                 let acknowledged = self.enter(pick, verdict, began, Some(now));
                 self.ticks.at(at).end(false, now - at, !acknowledged);
+                self.ticks.at(at).counts.unknown_updates += u64::from(end == Err(Error::Unknown));
                 self.ticks.at(now).counts.updates_acknowledged += u64::from(acknowledged);
                 self.keys_under_way -= 1;
             }
@@ -296,11 +314,15 @@ impl<T: Target> Loop<'_, T> {
     }
 }
 
-/// A value was written on another core, so its first lines are asked for before they are checked.
+/// Values were written on another core, so their first lines are asked for before they are checked.
 #[inline]
-fn prefetch_value(answer: Answer<'_>) {
-    if let Answer::Value { value, .. } = answer {
-        value.iter().step_by(64).take(8).for_each(prefetch);
+fn prefetch_values(lookups: &Lookups) {
+    for index in 0..lookups.len() {
+        if let Ok(Some(content)) = lookups.content(index) {
+            (0..content.value.len().min(512))
+                .step_by(64)
+                .for_each(|at| prefetch(&content.value[at]));
+        }
     }
 }
 

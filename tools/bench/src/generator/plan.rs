@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::Limits;
@@ -24,11 +23,25 @@ pub struct Plan {
     pub measured: Range<u32>,
     /// The ticks at whose start the heat shifts.
     pub shifts: Vec<u32>,
-    /// The deadline of each auction.
+    /// The deadline of each auction, from its intended start.
     pub deadline: Duration,
+    /// Whether a Redis port is told of it too.
+    pub tight_deadline: bool,
     /// The least time between two wakes of a generator.
     pub cadence: Duration,
     pub limits: Limits,
+    pub incident: Option<Incident>,
+}
+
+/// Something that befalls a run, at the start of a tick.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Incident {
+    /// A node and a memory server die together.
+    Kill { at: u32 },
+    /// One node is held to a fraction of its speed for the rest of the run.
+    Slow { at: u32 },
+    /// The rate is multiplied for a while.
+    Excess { ticks: Range<u32>, factor: f64 },
 }
 
 pub fn unix_now() -> Duration {
@@ -47,9 +60,37 @@ impl Plan {
         (first..=last).step_by(period as usize).collect()
     }
 
-    pub fn start(&self) -> Result<Instant> {
-        let lead = self.unix_start.checked_sub(unix_now());
-        Ok(Instant::now() + lead.context("the run's start time passed before it could begin")?)
+    /// It may have passed. The requests that were due meanwhile are then late.
+    pub fn start(&self) -> Instant {
+        let (now, unix) = (Instant::now(), unix_now());
+        now + self.unix_start.saturating_sub(unix) - unix.saturating_sub(self.unix_start)
+    }
+
+    /// The tick that begins this long into the measured ones.
+    pub fn tick_at(&self, seconds: u32) -> u32 {
+        self.measured.start + seconds * TICKS_PER_SECOND
+    }
+
+    /// Returns when `tick` begins.
+    pub fn sleep_until(&self, tick: u32) {
+        std::thread::sleep((self.unix_start + TICK * tick).saturating_sub(unix_now()));
+    }
+
+    /// A run of these ticks at the standard limits.
+    #[cfg(test)]
+    pub fn plain(lookups_per_s: f64, measured: Range<u32>, shifts: Vec<u32>) -> Self {
+        Self {
+            unix_start: Duration::ZERO,
+            lookups_per_s,
+            seed: 2,
+            measured,
+            shifts,
+            deadline: hotshard_client::REQUEST_LIMIT,
+            tight_deadline: false,
+            cadence: Limits::STANDARD.cadence(),
+            limits: Limits::STANDARD,
+            incident: None,
+        }
     }
 
     /// The measured seconds.
@@ -64,7 +105,7 @@ mod tests {
 
     #[test]
     fn shifts_fit_the_run() {
-        let shifts = |name, measured| Plan::shifts(&Workload::find(name).unwrap(), &measured);
+        let shifts = |name, measured| Plan::shifts(&Workload::named(name), &measured);
         assert_eq!(shifts("auction", 30..430), [80, 180, 280, 380]);
         assert_eq!(shifts("auction", 30..90), [50]);
         assert_eq!(shifts("auction", 0..10), [3]);

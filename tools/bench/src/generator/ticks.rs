@@ -66,6 +66,8 @@ pub struct Tick {
     pub updates: Latencies,
     pub failed_auctions: u64,
     pub failed_updates: u64,
+    /// Those of the failed updates whose outcome is unknown.
+    pub unknown_updates: u64,
     /// By the tick in which they ended, so that a backlog does not pass for throughput.
     pub lookups_answered: u64,
     pub updates_acknowledged: u64,
@@ -82,6 +84,7 @@ impl Tick {
             updates: Latencies::merged(ticks.clone().map(|tick| &tick.updates)),
             failed_auctions: sum(|tick| tick.failed_auctions),
             failed_updates: sum(|tick| tick.failed_updates),
+            unknown_updates: sum(|tick| tick.unknown_updates),
             lookups_answered: sum(|tick| tick.lookups_answered),
             updates_acknowledged: sum(|tick| tick.updates_acknowledged),
             hot_features: sum(|tick| tick.hot_features),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::timeline::{self, Timeline};
 use super::{Raw, ratio, share};
-use crate::generator::{Dataset, THREAD, Tick};
+use crate::generator::{Dataset, REWRITER, THREAD, Tick};
 use crate::rig::sizes;
 
 /// In cores: CPU seconds for each second.
@@ -45,8 +45,9 @@ impl Cpu {
         }
         let own = raw.parts.iter().filter_map(|part| part.watched.threads.get(THREAD)).copied();
         let kinds = ["nodes", "stewards"].iter().filter_map(|kind| by_kind.get(*kind));
-        let embedded = by_thread.get(THREAD).filter(|_| raw.generator_kind == "nodes");
-        let store = kinds.fold(0.0, |sum, cores| sum + cores) - embedded.unwrap_or(&0.0);
+        let loading: f64 = [THREAD, REWRITER].iter().filter_map(|name| by_thread.get(*name)).sum();
+        let embedded = if raw.generator_kind == "nodes" { loading } else { 0.0 };
+        let store = kinds.fold(0.0, |sum, cores| sum + cores) - embedded;
         Self {
             cores_used: ratio(used, seconds),
             lookups_per_core: ratio(lookups, used).round(),

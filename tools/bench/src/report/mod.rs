@@ -1,6 +1,7 @@
 //! What a benchmark found: one JSON object, or the same in lines.
 
 mod costs;
+mod incidents;
 mod run;
 mod text;
 mod timeline;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::generator::{Dataset, Part, Plan};
 use crate::limits::CORES_PER_BIDDER;
+use crate::observer::Repairing;
 use crate::traffic::Workload;
 pub use run::{Purpose, Run};
 pub use timeline::Point;
@@ -32,7 +34,10 @@ pub struct Raw {
     pub cpu: BTreeMap<String, f64>,
     /// The coordinators' view at the start and the end of the measured ticks.
     pub status: Option<[Status; 2]>,
-    pub kill_tick: Option<u32>,
+    /// After a kill.
+    pub repair: Vec<Repairing>,
+    /// The share of the time for which a slowed node was let run.
+    pub running_share: f64,
 }
 
 /// How runs are judged.
@@ -141,4 +146,4 @@ fn share(part: u64, whole: u64) -> Option<f64> {
 }
 
 #[cfg(test)]
-mod tests;
+pub mod tests;

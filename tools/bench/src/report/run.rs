@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::costs::{Cpu, Nodes, Pool};
+use super::incidents::Incidents;
 use super::timeline::{Point, Timeline, seconds};
 use super::{Raw, Rules, ratio, share};
 use crate::check::{Wrongs, check_order, check_totals};
@@ -54,6 +55,10 @@ pub struct Run {
     pub update_p999_ms: f64,
     pub failed_auctions: u64,
     pub failed_updates: u64,
+    /// Those of the failed updates whose outcome is unknown.
+    pub unknown_updates: u64,
+    /// The puts of the workload's rewrite, for each second that it lasted.
+    pub rewrites_per_s: Option<f64>,
     /// Requests, warm-up included, that failed because a generator could not send them in time.
     pub unsent: u64,
     /// The first error that a server gave in words.
@@ -63,7 +68,8 @@ pub struct Run {
     /// For separate machines: sampled lookups that followed an update of their key.
     pub order_checks_across_machines: Option<u64>,
     pub shifts: Vec<Shift>,
-    pub kill: Option<Kill>,
+    #[serde(flatten)]
+    pub incidents: Incidents,
     pub cpu: Cpu,
     pub nodes: Option<Nodes>,
     pub pool: Option<Pool>,
@@ -85,14 +91,6 @@ pub struct Shift {
     pub busiest_over_mean: Option<f64>,
     /// In the 2 s after it.
     pub moves: Option<u32>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Kill {
-    pub at_s: f64,
-    /// Until five ticks in a row had such a p99. `None` if that never came.
-    pub under_10ms_after_ms: Option<u32>,
-    pub under_2ms_after_ms: Option<u32>,
 }
 
 impl Run {
@@ -142,17 +140,18 @@ impl Run {
             update_p999_ms: judged.updates.quantile_ms(0.999),
             failed_auctions: all.failed_auctions,
             failed_updates: all.failed_updates,
+            unknown_updates: all.unknown_updates,
+            rewrites_per_s: dataset.workload.rewrite.map(|rewrite| {
+                let puts: u64 = raw.parts.iter().map(|part| part.offered.rewritten).sum();
+                (puts as f64 / plan.seconds() / (1.0 - rewrite.start_share)).round()
+            }),
             unsent: raw.parts.iter().map(|part| part.offered.unsent).sum(),
             complaint: raw.parts.iter().find_map(|part| part.offered.complaint.clone()),
             lost_generators,
             budgets_audited: checks.budgets,
             order_checks_across_machines: checks.order,
             shifts,
-            kill: raw.kill_tick.map(|at| Kill {
-                at_s: seconds(plan, at),
-                under_10ms_after_ms: timeline.calm_after_ms(at, 10.0),
-                under_2ms_after_ms: timeline.calm_after_ms(at, 2.0),
-            }),
+            incidents: Incidents::new(raw, &timeline, batch, dataset.workload.updates_per_lookup),
             cpu: Cpu::new(raw, dataset, &all),
             nodes: Nodes::new(raw, &timeline, &all),
             pool: Pool::new(raw, dataset),

@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 
 use super::{Purpose, Report, Run};
 use crate::limits::Limits;
+use crate::traffic::Workload;
 use crate::units::Count;
 
 /// A figure with three decimals, or a dash.
@@ -14,7 +15,7 @@ fn figure(value: Option<f64>) -> String {
     value.map_or("-".to_owned(), |value| format!("{value:.3}"))
 }
 
-fn millis(value: Option<u32>) -> String {
+pub fn millis(value: Option<u32>) -> String {
     value.map_or("never".to_owned(), |ms| format!("after {ms} ms"))
 }
 
@@ -23,6 +24,19 @@ fn cores(parts: &BTreeMap<String, f64>) -> String {
     let shown = parts.iter().filter(|(_, cores)| **cores >= 0.05);
     let parts: Vec<_> = shown.map(|(name, cores)| format!("{name} {cores:.1}")).collect();
     parts.join(", ")
+}
+
+/// The parts of a workload whose numbers are commonly drawn afresh.
+fn untidiness(workload: &Workload) -> Option<String> {
+    let Workload { surges, uneven, rewrite, fleeting, data, .. } = workload;
+    let parts = [
+        surges.map(|it| format!("{it:.2?}")),
+        uneven.map(|it| format!("{it:.2?}")),
+        rewrite.map(|it| format!("{it:.2?}")),
+        fleeting.map(|it| format!("{it:.2?}, absent_share {:.2}", data.absent_share)),
+        data.pareto.map(|shape| format!("pareto {shape:.2}")),
+    ];
+    parts.into_iter().flatten().reduce(|all, part| format!("{all}; {part}"))
 }
 
 impl Run {
@@ -95,12 +109,13 @@ impl Run {
         )?;
         writeln!(
             f,
-            "updates    {}/s; p50 {:.3} ms, p99 {:.3} ms, p99.9 {:.3} ms; {} failed",
+            "updates    {}/s; p50 {:.3} ms, p99 {:.3} ms, p99.9 {:.3} ms; {} failed, {} of them unknown",
             Count(self.updates_per_s),
             self.update_p50_ms,
             self.update_p99_ms,
             self.update_p999_ms,
-            self.failed_updates
+            self.failed_updates,
+            self.unknown_updates
         )?;
         for shift in &self.shifts {
             let (at, before, after) = (shift.at_s, shift.before_p99_ms, shift.p99_ms);
@@ -110,10 +125,10 @@ impl Run {
                 "shift      at {at} s: p99 {before:.3} ms, then {after:.3} ms; calm {calm}"
             )?;
         }
-        if let Some(kill) = &self.kill {
-            let [ten, two] = [kill.under_10ms_after_ms, kill.under_2ms_after_ms].map(millis);
-            writeln!(f, "kill       at {} s: p99 under 10 ms {ten}, under 2 ms {two}", kill.at_s)?;
+        if let Some(rate) = self.rewrites_per_s {
+            writeln!(f, "rewrite    {} puts/s", Count(rate))?;
         }
+        self.incidents.fmt(f)?;
         self.complaint.iter().try_for_each(|text| writeln!(f, "error      {text}"))
     }
 
@@ -175,6 +190,9 @@ impl Display for Report {
         let conditions = &self.conditions;
         let shape = if self.headline.limits.full_shape { " at full shape" } else { "" };
         writeln!(f, "{name}{shape} on {}; {keys} keys, seed {}", conditions.target, self.seed)?;
+        if let Some(untidy) = untidiness(&self.workload) {
+            writeln!(f, "traffic    {untidy}")?;
+        }
         conditions.hardware.iter().try_for_each(|line| writeln!(f, "hardware   {line}"))?;
         self.runs.iter().try_for_each(|run| writeln!(f, "{}", run.summary()))?;
         writeln!(f, "\nAt {}/s:", Count(self.headline.rate))?;

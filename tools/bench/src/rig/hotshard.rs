@@ -66,8 +66,9 @@ pub fn spec(
     // The first touch of a huge page can stall a server for milliseconds.
     let prefault = spec.memory * spec.memory_servers as u64 <= machine::available_memory()? / 4 * 3;
     if prefault {
-        spec.add_flags(Role::MemoryServer, ["--prefault"]);
         spec.patience *= 4;
+    } else {
+        spec.add_flags(Role::MemoryServer, ["--no-prefault"]);
     }
     spec.add_flags(
         Role::Coordinator,

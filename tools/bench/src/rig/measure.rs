@@ -4,15 +4,19 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use hotshard_cluster::Role;
+use hotshard_cluster::{Role, Signal};
 use hotshard_control::Status;
 
 use super::crew::Replies;
 use super::{Rig, Servers};
-use crate::generator::{Plan, TICK, Tick};
+use crate::generator::{Incident, Part, Plan, TICK, Tick};
+use crate::limits::duration;
 use crate::machine;
 use crate::report::Raw;
 use crate::worker::{Order, Reply};
+
+/// The share of the time for which a slowed node runs.
+const SLOWED_SHARE: f64 = 0.2;
 
 impl Rig {
     /// Time for every generator to get its order and be ready.
@@ -32,13 +36,8 @@ impl Rig {
     }
 
     /// Carries out one plan. `progress`, if any, hears of each generator's ticks as they end.
-    pub fn run(
-        &mut self,
-        plan: Plan,
-        kill_tick: Option<u32>,
-        progress: Option<&mut dyn FnMut(u32, Tick)>,
-    ) -> Result<Raw> {
-        let (live, start) = (progress.is_some(), plan.start()?);
+    pub fn run(&mut self, plan: Plan, progress: Option<&mut dyn FnMut(u32, Tick)>) -> Result<Raw> {
+        let (live, start) = (progress.is_some(), plan.start());
         let (mut ignore, mut replies) = (|_, _| {}, Replies::new());
         let progress: &mut dyn FnMut(u32, Tick) = match progress {
             Some(progress) => progress,
@@ -54,10 +53,16 @@ impl Rig {
         self.crew.order(|_| Order::Run(plan.clone(), live))?;
         wait(self, Some(plan.measured.start))?;
         let (cpu_before, status_before) = (self.cpu_seconds(), self.status());
-        if kill_tick.is_some() {
-            wait(self, kill_tick)?;
-            self.kill()?;
+        let mut running_share = 1.0;
+        match plan.incident {
+            Some(Incident::Kill { at }) => wait(self, Some(at)).and_then(|()| self.kill())?,
+            Some(Incident::Slow { at }) => {
+                wait(self, Some(at))?;
+                running_share = self.slow_down(&plan)?;
+            }
+            Some(Incident::Excess { .. }) | None => {}
         }
+        let repair = self.observer.as_ref().map_or(Vec::new(), |it| it.follow_repair(&plan));
         wait(self, Some(plan.measured.end))?;
         let (seconds, status_after) =
             (machine::since(self.cpu_seconds(), &cpu_before), self.status());
@@ -67,30 +72,60 @@ impl Rig {
         seconds
             .iter()
             .for_each(|((kind, _), it)| *cpu.entry((*kind).to_owned()).or_default() += it);
-        let audits = self.crew.ask(|_| Order::Audit)?;
-        let join = |replies| match replies {
-            (Reply::Ran(part), Reply::Audited(audit)) => {
-                Ok(crate::generator::Part { audit, ..*part })
-            }
-            _ => bail!("a generator answered another order"),
-        };
+        let mut parts = self.audited(replies)?;
+        // The slowed node's generator was slowed with it, unless that node is a steward.
+        let slowed = matches!(plan.incident, Some(Incident::Slow { .. })) && !self.has_stewards();
+        if let Some(part) = parts.last_mut().filter(|_| slowed) {
+            part.ticks.clear();
+        }
         Ok(Raw {
             plan,
-            parts: replies
-                .into_values()
-                .zip(audits.into_values())
-                .map(join)
-                .collect::<Result<_>>()?,
+            parts,
             generator_kind: if self.embedded { "nodes" } else { "generators" },
             cpu,
             status: status_before.zip(status_after).map(Into::into),
-            kill_tick,
+            repair,
+            running_share,
         })
+    }
+
+    /// The generators' parts of a run, each with the budgets as it finds them now.
+    fn audited(&self, ran: Replies) -> Result<Vec<Part>> {
+        let join = |replies| match replies {
+            (Reply::Ran(part), Reply::Audited(audit)) => Ok(Part { audit, ..*part }),
+            _ => bail!("a generator answered another order"),
+        };
+        ran.into_values().zip(self.crew.ask(|_| Order::Audit)?.into_values()).map(join).collect()
+    }
+
+    fn has_stewards(&self) -> bool {
+        let Servers::Hotshard(cluster) = &self.store else { return false };
+        cluster.manifest().of(Role::Node).count() > self.dataset.generators as usize
     }
 
     /// A run is still worth its report if the coordinators did not answer.
     fn status(&self) -> Option<Status> {
         self.observer.as_ref()?.status().inspect_err(|error| eprintln!("{error:#}")).ok()
+    }
+
+    /// Stops and continues the last node's process until the run ends, twice within each limit on
+    /// the auctions' latency. Returns the share of the time for which it was let run.
+    fn slow_down(&self, plan: &Plan) -> Result<f64> {
+        let Servers::Hotshard(cluster) = &self.store else { bail!("there is no node to slow") };
+        let victim = cluster.manifest().of(Role::Node).count() - 1;
+        let (began, end) = (Instant::now(), plan.start() + TICK * plan.measured.end);
+        let (slice, mut ran) =
+            (duration(plan.limits.auction_ms / 2.0 * SLOWED_SHARE), Duration::ZERO);
+        while Instant::now() < end {
+            let continued = Instant::now();
+            std::thread::sleep(slice);
+            cluster.signal(Role::Node, victim, Signal::STOP)?;
+            // A slice that came out too long is made up for.
+            ran += continued.elapsed();
+            std::thread::sleep((began + ran.div_f64(SLOWED_SHARE)).min(end) - Instant::now());
+            cluster.signal(Role::Node, victim, Signal::CONT)?;
+        }
+        Ok(ran.as_secs_f64() / began.elapsed().as_secs_f64())
     }
 
     /// Kills the last node and the last memory server.
@@ -101,7 +136,7 @@ impl Rig {
         self.crew.dismiss(victims[0].1);
         // Reaping a large process takes a while, so both get the signal first.
         for (role, index) in victims {
-            cluster.signal(role, index, hotshard_cluster::Signal::KILL)?;
+            cluster.signal(role, index, Signal::KILL)?;
         }
         victims.into_iter().try_for_each(|(role, index)| Ok(cluster.kill(role, index)?))
     }

@@ -259,9 +259,9 @@ fn cores_wanted(args: &Bench, dataset: &Dataset) -> u32 {
     match (args.access.via, args.access.is_given()) {
         (Via::Library, false) => cluster,
         (Via::Library, true) => dataset.generators * shape.node_cores,
-        (Via::Redis, false) => dataset.writers() + cluster,
-        (Via::Valkey, false) => dataset.writers() + valkey::server_cores(shape),
-        (_, true) => dataset.writers(),
+        (Via::Redis, false) => dataset.all_threads() + cluster,
+        (Via::Valkey, false) => dataset.all_threads() + valkey::server_cores(shape),
+        (_, true) => dataset.all_threads(),
     }
 }
 
@@ -281,6 +281,7 @@ fn conditions(
         ("gather_us", json!(args.access.gather(limits)[0].as_micros())),
         ("cadence_us", json!(args.load.cadence(limits).as_micros())),
         ("generator_threads", json!(dataset.threads)),
+        ("tight_deadline", json!(args.load.tight_deadline)),
         ("caller", json!(args.access.caller)),
     ];
     conditions.settings.extend(settings.map(|(name, value)| (name.to_owned(), value)));
@@ -295,6 +296,7 @@ fn conditions(
         ),
         (args.waive_update_limit, "The limit on the updates' latency was waived."),
         (args.kill_at.is_some(), "The killed node's generator is in none of the figures."),
+        (args.slow_at.is_some(), "The slowed node's generator is in none of the latencies."),
     ];
     conditions.notes.extend(notes.iter().filter(|note| note.0).map(|note| note.1.to_owned()));
     Ok(conditions)

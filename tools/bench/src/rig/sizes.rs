@@ -70,7 +70,7 @@ mod tests {
 
     #[test]
     fn quarter_scale_meets_the_fixed_conditions() {
-        let workload = Workload::find("auction").unwrap();
+        let workload = Workload::named("auction");
         let dataset = Dataset { workload, keys: 20_000_000, seed: 0, generators: 10, threads: 1 };
         assert!(live_bytes(&dataset) as f64 / pool(&dataset, 10, 4 << 20) as f64 >= 0.6);
         assert!(node_memory(&dataset, 0.1) * 10 <= 20_000_000 * 375 / 5);

@@ -17,11 +17,17 @@ const WAIT: [&[u8]; 3] = [b"WAIT", b"1", b"1800"];
 #[derive(Clone, Copy, Debug)]
 pub enum Expected {
     Auth,
-    /// The header of an `MGET` with this many keys.
+    /// The header of an array with this many keys or fields.
     Array(usize),
     Key {
         job: usize,
         index: usize,
+    },
+    /// One of the values that `HMGET` gives for a key.
+    Field {
+        job: usize,
+        index: usize,
+        nth: u8,
     },
     Write {
         token: u64,
@@ -52,7 +58,8 @@ impl Connection {
         let stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
         // As the servers' sockets have it. BBR, where it is the default, would pace requests out.
-        rustix::net::sockopt::set_tcp_congestion(&stream, "reno")?;
+        // A host that disallows Reno only leaves it slower.
+        _ = rustix::net::sockopt::set_tcp_congestion(&stream, "reno");
         stream.set_nonblocking(true)?;
         Ok(Self {
             stream: Some(stream),
@@ -144,6 +151,8 @@ impl Connection {
                 (Expected::Array(keys), Reply::Error(_)) => {
                     self.expected.drain(..keys).for_each(|key| take(key, reply));
                 }
+                // `HS.MGET` wraps the word that says that a key was late.
+                (key @ Expected::Key { .. }, Reply::Array(1)) => self.expected.push_front(key),
                 (Expected::Array(_), _) => return Err(unasked()),
                 (expected, _) => {
                     self.confirming &= !matches!(expected, Expected::Wait);

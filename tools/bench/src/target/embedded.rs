@@ -6,7 +6,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use hotshard_client::{Config, Done, Job, Lookups, Pipeline, Secret, Store, Tuning};
+use hotshard_client::{
+    Config, Done, Job, Lookups, Pipeline, Secret, Store, Tuning, less_hand_back,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Target;
@@ -94,7 +96,8 @@ impl Embedded {
 impl Target for Embedded {
     #[inline]
     fn submit(&mut self, token: u64, job: Job, within: Duration) {
-        self.pipeline.submit(token, job, within);
+        let is_auction = matches!(job, Job::Lookups(_));
+        self.pipeline.submit(token, job, if is_auction { less_hand_back(within) } else { within });
     }
 
     #[inline]

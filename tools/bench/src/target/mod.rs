@@ -5,6 +5,7 @@ mod connection;
 mod embedded;
 mod reply;
 mod resp;
+mod sink;
 
 use std::time::Duration;
 

@@ -4,14 +4,15 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use hotshard_client::{Answer, Done, Error, Job, Lookups, Outcome, Write};
+use hotshard_client::{Done, Expiry, Job, Lookups, Write};
 use rustix::event::{Timespec, poll};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use super::Target;
 use super::connection::{Connection, Expected};
-use super::reply::Reply;
+use super::sink::{Partial, Sink};
+use crate::traffic::{Key, field_name};
 
 pub const SLOTS: usize = 16_384;
 
@@ -25,6 +26,8 @@ pub struct Endpoints {
     pub password_file: Option<PathBuf>,
     /// The time between two sends on a connection for lookups, and on one for writes.
     pub gather: [Duration; 2],
+    /// The fields of each feature, or zero if features are strings.
+    pub hash_fields: u8,
 }
 
 impl Endpoints {
@@ -37,8 +40,12 @@ impl Endpoints {
 pub struct Resp {
     /// For each address, one for lookups and then one for writes.
     connections: Vec<Connection>,
-    /// For each connection, the writes that wait for their `WAIT`.
-    unconfirmed: Vec<Vec<(u64, Outcome)>>,
+    partial: Vec<Partial>,
+    /// Whether a batch goes as `HS.MGET`, where any address takes any key.
+    pub tells_deadlines: bool,
+    field_names: Vec<[u8; 2]>,
+    /// The id of the last increment. The port takes an id's own bytes, which a [`Write`] lacks.
+    last_id: u128,
     slots: Option<Vec<u16>>,
     jobs: Slab<(u64, Lookups)>,
     submitted: usize,
@@ -63,9 +70,18 @@ impl Resp {
                 connections.push(connection);
             }
         }
-        let (unconfirmed, slots) = (vec![Vec::new(); connections.len()], endpoints.slots.clone());
-        let (jobs, ready) = (Slab::new(), Vec::new());
-        Ok(Self { connections, unconfirmed, slots, jobs, submitted: 0, ready, complaint: None })
+        Ok(Self {
+            partial: vec![Partial::default(); connections.len()],
+            connections,
+            tells_deadlines: false,
+            field_names: (0..endpoints.hash_fields).map(field_name).collect(),
+            last_id: rand::random(),
+            slots: endpoints.slots.clone(),
+            jobs: Slab::new(),
+            submitted: 0,
+            ready: Vec::new(),
+            complaint: None,
+        })
     }
 
     /// The connection for a key's lookups. The benchmark's keys have no hash tags.
@@ -76,24 +92,67 @@ impl Resp {
         2 * self.slots.as_ref().map_or_else(in_turn, |slots| usize::from(slots[slot()]))
     }
 
-    fn look_up(&mut self, token: u64, lookups: Lookups) {
+    fn look_up(&mut self, token: u64, lookups: Lookups, within: Duration) {
         let (job, count) = (self.jobs.vacant_key(), lookups.len());
-        if self.slots.is_none() {
-            let at = self.route(&[]);
+        if self.slots.is_none() && self.field_names.is_empty() {
+            let (at, mut digits) = (self.route(&[]), itoa::Buffer::new());
+            let head: &[&[u8]] = match self.tells_deadlines {
+                true => &[b"HS.MGET", digits.format(within.as_micros().max(1)).as_bytes()],
+                false => &[b"MGET"],
+            };
             let (connection, keys) = (&mut self.connections[at], 0..count);
             let words = keys.clone().map(|index| lookups.key(index));
-            connection.command(count + 1, [&b"MGET"[..]].into_iter().chain(words));
+            connection.command(head.len() + count, head.iter().copied().chain(words));
             connection.expect(Expected::Array(count));
             keys.for_each(|index| connection.expect(Expected::Key { job, index }));
         } else {
-            // A cluster refuses an MGET across slots.
-            for index in 0..count {
-                let at = self.route(lookups.key(index));
-                self.connections[at].command(2, [b"GET", lookups.key(index)]);
-                self.connections[at].expect(Expected::Key { job, index });
-            }
+            // A cluster refuses an MGET across slots, and no command reads several hashes.
+            (0..count).for_each(|index| self.look_up_one(lookups.key(index), job, index));
         }
         self.jobs.insert((token, lookups));
+    }
+
+    #[inline]
+    fn look_up_one(&mut self, key: &[u8], job: usize, index: usize) {
+        let at = self.route(key);
+        let (connection, names) = (&mut self.connections[at], &self.field_names);
+        if names.is_empty() || !Key::names_feature(key) {
+            connection.command(2, [b"GET", key]);
+            return connection.expect(Expected::Key { job, index });
+        }
+        let words = [b"HMGET", key].into_iter().chain(names.iter().map(|name| &name[..]));
+        connection.command(2 + names.len(), words);
+        connection.expect(Expected::Array(names.len()));
+        (0..names.len() as u8)
+            .for_each(|nth| connection.expect(Expected::Field { job, index, nth }));
+    }
+
+    #[inline]
+    fn write(&mut self, token: u64, key: &[u8], write: &Write) {
+        let at = self.route(key) + 1;
+        let connection = &mut self.connections[at];
+        match write {
+            Write::Put { value, expiry: Expiry::At(time), .. } => {
+                let mut digits = itoa::Buffer::new();
+                connection
+                    .command(5, [b"SET", key, value, b"PXAT", digits.format(time.0).as_bytes()]);
+            }
+            Write::Put { value, .. } => connection.command(3, [b"SET", key, value]),
+            // A feature always has the same fields, so setting them all replaces it.
+            Write::PutHash { fields, .. } => {
+                let pairs = fields.fields().iter().flat_map(<[_; 2]>::from);
+                connection
+                    .command(2 + pairs.clone().count(), [b"HSET", key].into_iter().chain(pairs));
+            }
+            Write::Delete { .. } => connection.command(2, [b"DEL", key]),
+            Write::Increment(1) => connection.command(2, [b"INCR", key]),
+            Write::IncrementOnce { by: 1, .. } => {
+                self.last_id = self.last_id.wrapping_add(1);
+                connection.command(4, [b"HS.INCRBY", key, b"1", &self.last_id.to_le_bytes()]);
+            }
+            write => unreachable!("the generator made {write:?}"),
+        }
+        connection.expect(Expected::Write { token });
     }
 
     /// Waits up to `most`, and lists the connections that are ready.
@@ -116,7 +175,9 @@ impl Resp {
     fn step(&mut self, at: usize, step: Step, ended: &mut Vec<(u64, Done)>) {
         let mut sink = Sink {
             jobs: &mut self.jobs,
-            unconfirmed: self.slots.as_ref().map(|_| &mut self.unconfirmed[at]),
+            partial: &mut self.partial[at],
+            confirms: self.slots.is_some(),
+            hash_fields: self.field_names.len(),
             complaint: &mut self.complaint,
             ended,
         };
@@ -139,20 +200,13 @@ enum Step {
 
 impl Target for Resp {
     #[inline]
-    fn submit(&mut self, token: u64, job: Job, _within: Duration) {
+    fn submit(&mut self, token: u64, job: Job, within: Duration) {
         self.submitted += 1;
-        let (key, write) = match job {
-            Job::Lookups(lookups) => return self.look_up(token, lookups),
-            Job::Write { key, write } => (key, write),
+        match job {
+            Job::Lookups(lookups) => self.look_up(token, lookups, within),
+            Job::Write { key, write } => self.write(token, &key, &write),
             job => unreachable!("the generator made {job:?}"),
-        };
-        let at = self.route(&key) + 1;
-        match &write {
-            Write::Put { value, .. } => self.connections[at].command(3, [&b"SET"[..], &key, value]),
-            Write::Increment(1) => self.connections[at].command(2, [&b"INCR"[..], &key]),
-            write => unreachable!("the generator made {write:?}"),
         }
-        self.connections[at].expect(Expected::Write { token });
     }
 
     fn turn(&mut self, ended: &mut Vec<(u64, Done)>) {
@@ -174,68 +228,5 @@ impl Target for Resp {
 
     fn complaint(&self) -> Option<String> {
         self.complaint.clone()
-    }
-}
-
-/// Turns one connection's replies into ends of jobs.
-struct Sink<'a> {
-    jobs: &'a mut Slab<(u64, Lookups)>,
-    unconfirmed: Option<&'a mut Vec<(u64, Outcome)>>,
-    complaint: &'a mut Option<String>,
-    ended: &'a mut Vec<(u64, Done)>,
-}
-
-impl Sink<'_> {
-    #[inline]
-    fn take(&mut self, expected: Expected, reply: Reply<'_>) {
-        if let Reply::Error(text) = reply {
-            self.complaint.get_or_insert_with(|| text.escape_ascii().to_string());
-        }
-        match expected {
-            Expected::Auth | Expected::Array(_) => {}
-            Expected::Key { job, index } => {
-                let lookups = &mut self.jobs[job].1;
-                let answer = match reply {
-                    Reply::Bulk(value) => Answer::Value { value, expires: None },
-                    Reply::Null => Answer::Absent,
-                    _ => Answer::Unavailable(error_of(reply)),
-                };
-                lookups.set(index, answer);
-                if lookups.unanswered() == 0 {
-                    let (token, lookups) = self.jobs.remove(job);
-                    self.ended.push((token, Done::Lookups(lookups)));
-                }
-            }
-            Expected::Write { token } => match (outcome_of(reply), &mut self.unconfirmed) {
-                (Ok(outcome), Some(unconfirmed)) => unconfirmed.push((token, outcome)),
-                (end, _) => self.ended.push((token, Done::Write(end))),
-            },
-            Expected::Wait => {
-                let replicated = matches!(reply, Reply::Integer(1..));
-                for (token, outcome) in self.unconfirmed.iter_mut().flat_map(|all| all.drain(..)) {
-                    let end = if replicated { Ok(outcome) } else { Err(Error::Unknown) };
-                    self.ended.push((token, Done::Write(end)));
-                }
-            }
-        }
-    }
-}
-
-fn outcome_of(reply: Reply<'_>) -> Result<Outcome, Error> {
-    let applied = Outcome { applied: true, ..Outcome::default() };
-    match reply {
-        Reply::Status => Ok(applied),
-        Reply::Integer(number) => Ok(Outcome { number, ..applied }),
-        _ => Err(error_of(reply)),
-    }
-}
-
-fn error_of(reply: Reply<'_>) -> Error {
-    let Reply::Error(text) = reply else { return Error::Unknown };
-    match text.split(|&byte| byte == b' ').next() {
-        Some(b"TRYAGAIN" | b"MOVED" | b"ASK" | b"CLUSTERDOWN" | b"LOADING") => Error::TryAgain,
-        Some(b"OOM") => Error::OutOfMemory,
-        Some(b"DATALOSS") => Error::DataLoss,
-        _ => Error::Unknown,
     }
 }

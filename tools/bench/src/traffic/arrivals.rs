@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 
 use super::zipf::Zipf;
-use super::{Heat, Key, Keyspace, Kind, Workload};
+use super::{Heat, Key, Keyspace, Kind, Profile, Workload};
 
 /// A prime that scatters Zipf ranks over the ids.
 const SCATTER: u64 = 4_294_967_291;
@@ -20,18 +20,29 @@ pub struct Pick {
     pub hot: bool,
     /// Whether its order is also checked across machines.
     pub sampled: bool,
+    /// For an update: whether it deletes the key.
+    pub deletes: bool,
+}
+
+#[derive(Clone, Copy)]
+struct FleetingChances {
+    lookup: Bernoulli,
+    update: Bernoulli,
+    delete: Bernoulli,
 }
 
 pub struct Arrivals {
     rng: Xoshiro256PlusPlus,
     space: Keyspace,
     batch: [(Kind, u32); 2],
+    profile: Profile,
     nanos: f64,
     mean_gap_nanos: f64,
     update: Bernoulli,
     hot: Bernoulli,
     increment: Bernoulli,
     absent: Bernoulli,
+    fleeting: Option<FleetingChances>,
     /// Whether to insist on a hot shard. The other draws land on hot shards too, by chance.
     hot_shard: Option<Bernoulli>,
     hot_budgets: Zipf,
@@ -40,7 +51,13 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn new(workload: &Workload, space: Keyspace, lookups_per_s: f64, seed: u64) -> Self {
+    pub fn new(
+        workload: &Workload,
+        space: Keyspace,
+        lookups_per_s: f64,
+        profile: Profile,
+        seed: u64,
+    ) -> Self {
         let chance = |share| Bernoulli::new(share).expect("the workload's shares were checked");
         let auctions = lookups_per_s / f64::from(workload.batch_keys());
         let updates = lookups_per_s * workload.updates_per_lookup;
@@ -53,12 +70,18 @@ impl Arrivals {
                 (Kind::Budget, workload.batch.budgets),
                 (Kind::Feature, workload.batch.features),
             ],
+            profile,
             nanos: 0.0,
             mean_gap_nanos: 1e9 / (auctions + updates),
             update: chance(updates / (auctions + updates)),
             hot: chance(hot.map_or(0.0, |hot| hot.share)),
             increment: chance(hot.map_or(0.0, |hot| hot.increment_share)),
             absent: chance(workload.data.absent_share),
+            fleeting: workload.fleeting.map(|it| FleetingChances {
+                lookup: chance(it.lookup_share),
+                update: chance(it.update_share),
+                delete: chance(it.delete_share),
+            }),
             hot_shard: workload
                 .hot_shards
                 .map(|hot| chance((hot.share - hot.shard_share) / (1.0 - hot.shard_share))),
@@ -71,7 +94,8 @@ impl Arrivals {
     /// When the next request is to start, in nanoseconds from the start of the run.
     #[inline]
     pub fn next_time(&mut self) -> u64 {
-        self.nanos += self.rng.sample::<f64, _>(Exp1) * self.mean_gap_nanos;
+        let gap = self.rng.sample::<f64, _>(Exp1) * self.mean_gap_nanos;
+        self.nanos = self.profile.after(self.nanos, gap);
         self.nanos as u64
     }
 
@@ -80,7 +104,7 @@ impl Arrivals {
     pub fn next_update(&mut self, heat: &Heat) -> Option<Pick> {
         self.rng.sample(self.update).then(|| {
             if !self.rng.sample(self.hot) {
-                self.cold(Kind::Feature, heat)
+                self.cold_update(heat)
             } else if self.rng.sample(self.increment) {
                 self.ranked(Kind::Budget, heat)
             } else {
@@ -89,20 +113,38 @@ impl Arrivals {
         })
     }
 
-    /// Draws an auction. Its keys replace those in `picks`.
     #[inline]
-    pub fn next_auction(&mut self, heat: &Heat, picks: &mut Vec<Pick>) {
-        picks.clear();
+    fn cold_update(&mut self, heat: &Heat) -> Pick {
+        match self.fleeting.filter(|chances| self.rng.sample(chances.update)) {
+            Some(it) => {
+                Pick { deletes: self.rng.sample(it.delete), ..self.cold(Kind::Fleeting, heat) }
+            }
+            None => self.cold(Kind::Feature, heat),
+        }
+    }
+
+    /// Draws an auction, and passes each key on as soon as it is drawn.
+    #[inline]
+    pub fn next_auction(&mut self, heat: &Heat, mut take: impl FnMut(Pick)) {
         for (kind, count) in self.batch {
             for _ in 0..count {
-                picks.push(if self.rng.sample(self.hot) {
+                take(if self.rng.sample(self.hot) {
                     self.ranked(kind, heat)
                 } else {
-                    let absent = self.rng.sample(self.absent) & (kind == Kind::Feature);
-                    self.cold(if absent { Kind::Missing } else { kind }, heat)
+                    let kind = if kind == Kind::Feature { self.cold_feature() } else { kind };
+                    self.cold(kind, heat)
                 });
             }
         }
+    }
+
+    /// What a lookup of a feature outside the hot set asks for.
+    #[inline]
+    fn cold_feature(&mut self) -> Kind {
+        if self.fleeting.is_some_and(|chances| self.rng.sample(chances.lookup)) {
+            return Kind::Fleeting;
+        }
+        if self.rng.sample(self.absent) { Kind::Missing } else { Kind::Feature }
     }
 
     #[inline]
@@ -113,7 +155,7 @@ impl Arrivals {
         };
         let rank = ranks.draw(&mut self.rng);
         let sampled = in_sample(rank) || ids.len() == 1;
-        Pick { key: Key { kind, id: ids[rank as usize] }, hot: true, sampled }
+        Pick { key: Key { kind, id: ids[rank as usize] }, hot: true, sampled, deletes: false }
     }
 
     #[inline]
@@ -143,7 +185,7 @@ impl Arrivals {
                 (id, id)
             }
         };
-        Pick { key: Key { kind, id }, hot: false, sampled: in_sample(position) }
+        Pick { key: Key { kind, id }, hot: false, sampled: in_sample(position), deletes: false }
     }
 }
 
@@ -161,17 +203,16 @@ mod tests {
 
     /// The lookups and updates of one second at a million lookups a second.
     fn second(name: &str) -> (Vec<Pick>, Vec<Pick>, Heat) {
-        let workload = Workload::find(name).unwrap();
+        let workload = Workload::named(name);
         let space = Keyspace::new(&workload, 1_000_000);
         let heat = Heat::draw(&workload, space, 1, 0, layout());
-        let mut arrivals = Arrivals::new(&workload, space, 1e6, 2);
-        let (mut lookups, mut updates, mut picks) = (Vec::new(), Vec::new(), Vec::new());
+        let mut arrivals = Arrivals::new(&workload, space, 1e6, Profile::default(), 2);
+        let (mut lookups, mut updates) = (Vec::new(), Vec::new());
         while arrivals.next_time() < 1_000_000_000 {
             if let Some(pick) = arrivals.next_update(&heat) {
                 updates.push(pick);
             } else {
-                arrivals.next_auction(&heat, &mut picks);
-                lookups.extend(&picks);
+                arrivals.next_auction(&heat, |pick| lookups.push(pick));
             }
         }
         (lookups, updates, heat)
@@ -193,6 +234,18 @@ mod tests {
         assert_share(&lookups, 0.85 * 2.0 / 3.0 * 0.05, |pick| pick.key.kind == Kind::Missing);
         assert_share(&updates, 1.0 / 3.0, |pick| pick.hot);
         assert_share(&updates, 0.99 / 3.0, |pick| pick.key.kind == Kind::Budget);
+    }
+
+    #[test]
+    fn fleeting_keys_get_their_shares() {
+        let ((lookups, updates, _), shares) =
+            (second("fleeting"), Workload::named("fleeting").fleeting.unwrap());
+        let is_fleeting = |pick: &Pick| pick.key.kind == Kind::Fleeting;
+        assert_share(&lookups, 0.85 * 2.0 / 3.0 * shares.lookup_share, is_fleeting);
+        assert_share(&updates, 2.0 / 3.0 * shares.update_share, is_fleeting);
+        assert_share(&updates, 2.0 / 3.0 * shares.update_share * shares.delete_share, |it| {
+            it.deletes
+        });
     }
 
     #[test]

@@ -117,7 +117,7 @@ pub(super) mod tests {
     }
 
     fn heat(name: &str, shift: u32, layout: Layout) -> Heat {
-        let workload = Workload::find(name).unwrap();
+        let workload = Workload::named(name);
         Heat::draw(&workload, Keyspace::new(&workload, 20_000_000), 4, shift, layout)
     }
 

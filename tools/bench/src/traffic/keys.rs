@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Workload;
 
 pub const KEY_BYTES: usize = 16;
+const PREFIXES: [[u8; 8]; 4] = [*b"budgets:", *b"feature:", *b"missing:", *b"session:"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Kind {
@@ -12,6 +13,8 @@ pub enum Kind {
     Feature,
     /// Asked for, and never written.
     Missing,
+    /// Absent at first. It is put with a short expiry, and deleted.
+    Fleeting,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,7 +27,6 @@ impl Key {
     /// Its kind and its id in hex, such as `feature:0001e240`.
     #[inline]
     pub fn name(self) -> [u8; KEY_BYTES] {
-        const PREFIXES: [[u8; 8]; 3] = [*b"budgets:", *b"feature:", *b"missing:"];
         const ONES: u64 = 0x0101_0101_0101_0101;
         // Spreads the eight nibbles over eight bytes, then turns all into digits at once.
         let mut nibbles = u64::from(self.id);
@@ -37,6 +39,14 @@ impl Key {
         name[..8].copy_from_slice(&PREFIXES[self.kind as usize]);
         name[8..].copy_from_slice(&digits.to_be_bytes());
         name
+    }
+
+    /// Whether a name is that of a feature, be it one that does not exist.
+    #[inline]
+    pub fn names_feature(name: &[u8]) -> bool {
+        [Kind::Feature, Kind::Missing]
+            .iter()
+            .any(|&kind| name.starts_with(&PREFIXES[kind as usize]))
     }
 
     /// What a budget holds before its first increment. No two budgets ever hold the same number,
@@ -58,31 +68,41 @@ impl std::fmt::Display for Key {
 pub struct Keyspace {
     pub budgets: u32,
     pub features: u32,
+    /// These come on top of the data set's keys.
+    pub fleeting: u32,
 }
 
 impl Keyspace {
     pub fn new(workload: &Workload, keys: u32) -> Self {
-        let budgets = (f64::from(keys) * workload.data.budget_share).ceil() as u32;
-        Self { budgets, features: keys - budgets }
+        let part = |share: f64| (f64::from(keys) * share).ceil() as u32;
+        let budgets = part(workload.data.budget_share);
+        let fleeting = workload.fleeting.map_or(0, |fleeting| part(fleeting.key_share));
+        Self { budgets, features: keys - budgets, fleeting }
     }
 
     /// The number of ids that keys of this kind can have.
     #[inline]
     pub fn count(&self, kind: Kind) -> u32 {
-        if kind == Kind::Budget { self.budgets } else { self.features }
+        match kind {
+            Kind::Budget => self.budgets,
+            Kind::Feature | Kind::Missing => self.features,
+            Kind::Fleeting => self.fleeting,
+        }
     }
 
-    /// The existing keys that generator `index` of `count` loads.
+    /// The keys that generator `index` of `count` loads.
     pub fn share(self, index: u32, count: u32) -> impl Iterator<Item = Key> {
-        [Kind::Budget, Kind::Feature].into_iter().flat_map(move |kind| {
+        [Kind::Budget, Kind::Feature, Kind::Fleeting].into_iter().flat_map(move |kind| {
             (index..self.count(kind)).step_by(count as usize).map(move |id| Key { kind, id })
         })
     }
 
-    /// The size of all keys and values. A budget's value has about 16 digits.
+    /// The size of all keys and values. A budget's value has about 16 digits, and a field has 4
+    /// bytes beside its value.
     pub fn data_bytes(&self, workload: &Workload) -> u64 {
         u64::from(self.budgets) * (KEY_BYTES as u64 + 16)
-            + u64::from(self.features) * u64::from(workload.data.feature_bytes)
+            + u64::from(self.features)
+                * u64::from(workload.data.feature_bytes + 4 * u32::from(workload.data.hash_fields))
     }
 }
 
@@ -99,7 +119,7 @@ mod tests {
 
     #[test]
     fn shares_cover_each_key_once() {
-        let space = Keyspace { budgets: 2, features: 101 };
+        let space = Keyspace { budgets: 2, features: 100, fleeting: 1 };
         let all: Vec<Key> = (0..7).flat_map(|index| space.share(index, 7)).collect();
         assert_eq!(all.len(), 103);
         assert_eq!(all.iter().collect::<std::collections::HashSet<_>>().len(), 103);

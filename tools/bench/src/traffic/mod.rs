@@ -3,6 +3,8 @@
 mod arrivals;
 mod heat;
 mod keys;
+mod profile;
+mod recipe;
 mod values;
 mod workload;
 mod zipf;
@@ -10,5 +12,6 @@ mod zipf;
 pub use arrivals::{Arrivals, Pick};
 pub use heat::{Heat, Layout};
 pub use keys::{Key, Keyspace, Kind};
-pub use values::{Stamp, Values};
-pub use workload::Workload;
+pub use profile::Profile;
+pub use values::{Stamp, Values, field_name};
+pub use workload::{Rewrite, Workload};

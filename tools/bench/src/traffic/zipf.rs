@@ -29,7 +29,12 @@ impl Zipf {
 
     #[inline]
     pub fn draw(&self, rng: &mut impl Rng) -> u32 {
-        let (first, width) = self.spans[rng.sample(&self.bins)];
+        let bin = rng.sample(&self.bins);
+        // The first bins have one rank each, and take most draws.
+        if bin < 2 * FINENESS as usize {
+            return bin as u32;
+        }
+        let (first, width) = self.spans[bin];
         first + rng.random_range(0..width)
     }
 }

@@ -2,14 +2,15 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::check::SharedFile;
-use crate::traffic::{Keyspace, Workload};
+use crate::traffic::Keyspace;
 
-const SPACE: Keyspace = Keyspace { budgets: 10, features: 100 };
+const SPACE: Keyspace = Keyspace { budgets: 10, features: 100, fleeting: 10 };
 const FEATURE: Key = Key { kind: Kind::Feature, id: 7 };
+const FLEETING: Key = Key { kind: Kind::Fleeting, id: 7 };
 const BUDGET: Key = Key { kind: Kind::Budget, id: 3 };
 
 fn judge(ledger: Ledger, writer: u32) -> Judge {
-    Judge::new(ledger.into(), Values::new(&Workload::find("auction").unwrap(), 1), writer)
+    Judge::new(ledger.into(), &Workload::named("fleeting"), 1, writer)
 }
 
 /// Two generators on one machine.
@@ -28,7 +29,15 @@ fn applied(number: i64) -> Result<Outcome, Error> {
 }
 
 fn read(judge: &Judge, key: Key, value: &[u8]) -> Result<(), Wrong> {
-    judge.read(key, judge.floor(key), Answer::Value { value, expires: None }).map(drop)
+    judge.read(key, judge.floor(key), Ok(Some(string(value)))).map(drop)
+}
+
+fn string(value: &[u8]) -> Content<'_> {
+    Content { kind: ValueKind::String, value, expires: None }
+}
+
+fn read_absent(judge: &Judge, key: Key) -> Result<(), Wrong> {
+    judge.read(key, judge.floor(key), Ok(None)).map(drop)
 }
 
 fn balance(count: i64) -> Vec<u8> {
@@ -56,9 +65,9 @@ fn torn_missing_and_phantom_values_are_wrong() {
     assert_eq!(read(&judge, Key { id: 8, ..FEATURE }, &other), Err(Wrong::Damaged));
     assert_eq!(read(&judge, Key { kind: Kind::Missing, id: 7 }, &other), Err(Wrong::Phantom));
     for key in [FEATURE, BUDGET] {
-        assert_eq!(judge.read(key, 0, Answer::Absent), Err(Wrong::Missing));
-        assert_eq!(judge.read(key, 0, Answer::Unavailable(Error::DataLoss)), Err(Wrong::Missing));
-        assert_eq!(judge.read(key, 0, Answer::Unavailable(Error::TryAgain)), Ok(None));
+        assert_eq!(read_absent(&judge, key), Err(Wrong::Missing));
+        assert_eq!(judge.read(key, Floor::default(), Err(Error::DataLoss)), Err(Wrong::Missing));
+        assert_eq!(judge.read(key, Floor::default(), Err(Error::TryAgain)), Ok(None));
     }
 }
 
@@ -129,4 +138,57 @@ fn a_generator_on_its_own_accepts_foreign_writes_but_no_step_back() {
     assert_eq!(read(&here, FEATURE, &value_of(here.preload(FEATURE))), Err(Wrong::Stale));
     assert_eq!(read(&here, BUDGET, &balance(9)), Ok(()));
     assert_eq!(read(&here, BUDGET, &balance(8)), Err(Wrong::Stale));
+}
+
+#[test]
+fn a_fleeting_key_is_absent_only_if_a_delete_may_be_its_latest_write() {
+    let [mut writer, reader] = pair();
+    writer.lifetime_ms = 3_600_000;
+    let verdicts = |value| (read(&reader, FLEETING, value), read_absent(&reader, FLEETING));
+    let (put, job) = writer.begin(FLEETING);
+    let value = value_of(job);
+    assert_eq!(verdicts(&value), (Ok(()), Ok(())));
+    writer.end(put, &applied(0)).unwrap();
+    assert_eq!(verdicts(&value), (Ok(()), Err(Wrong::Missing)));
+    let refused = writer.begin_delete(FLEETING).0;
+    assert_eq!(verdicts(&value), (Ok(()), Ok(())));
+    writer.end(refused, &Err(Error::TryAgain)).unwrap();
+    assert_eq!(verdicts(&value), (Ok(()), Err(Wrong::Missing)));
+    writer.end(writer.begin_delete(FLEETING).0, &applied(0)).unwrap();
+    assert_eq!(verdicts(&value), (Err(Wrong::Stale), Ok(())));
+
+    // A delete that overlaps a put may come after it, whichever began first.
+    let (delete, put) = (writer.begin_delete(FLEETING).0, writer.begin(FLEETING).0);
+    writer.end(delete, &Ok(Outcome::default())).unwrap();
+    writer.end(put, &applied(0)).unwrap();
+    assert_eq!(read_absent(&reader, FLEETING), Ok(()));
+    let put = writer.begin(FLEETING).0;
+    writer.end(put, &applied(0)).unwrap();
+    assert_eq!(read_absent(&reader, FLEETING), Err(Wrong::Missing));
+}
+
+#[test]
+fn a_fleeting_key_must_be_gone_after_its_expiry() {
+    let [mut writer, reader] = pair();
+    writer.lifetime_ms = 0;
+    let (put, job) = writer.begin(FLEETING);
+    let (value, early) = (value_of(job), reader.floor(FEATURE));
+    writer.end(put, &applied(0)).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    assert!(reader.read(FLEETING, early, Ok(Some(string(&value)))).is_ok());
+    assert_eq!(read(&reader, FLEETING, &value), Err(Wrong::Expired));
+    assert_eq!(read_absent(&reader, FLEETING), Ok(()));
+    assert_eq!(read(&reader, Key { id: 8, ..FLEETING }, &value), Err(Wrong::Damaged));
+}
+
+#[test]
+fn no_two_increments_have_the_same_id() {
+    let (file, workload) = (SharedFile::new().unwrap(), Workload::named("auction-ids"));
+    let ledger = Arc::new(Ledger::shared(&file.path(), SPACE, 2).unwrap());
+    let mut judges = [0, 1].map(|writer| Judge::new(ledger.clone(), &workload, 1, writer));
+    let id = |nth: usize| match judges[nth % 2].begin(BUDGET).1 {
+        Job::Write { write: Write::IncrementOnce { id, .. }, .. } => id,
+        job => panic!("{job:?}"),
+    };
+    assert_eq!((0..100).map(id).collect::<std::collections::HashSet<_>>().len(), 100);
 }

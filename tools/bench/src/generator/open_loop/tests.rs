@@ -1,14 +1,13 @@
 //! The whole loop against a store in a hash map that can be told to misbehave.
 
-use hotshard_client::{Error, Outcome, Write};
+use hotshard_client::{Answer, Outcome, Write};
 use hotshard_format::write::parse_counter;
 use rustc_hash::FxHashMap;
 
 use super::*;
 use crate::check::{Ledger, SharedFile, check_totals};
 use crate::generator::bulk;
-use crate::limits::Limits;
-use crate::traffic::{Keyspace, Layout, Values, Workload};
+use crate::traffic::{Keyspace, Layout, Profile, Workload};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Fault {
@@ -88,26 +87,17 @@ impl Target for Fake {
 
 /// Half a second of `storm` with one shift, and then the audit.
 fn run(fault: Fault) -> (Wrongs, Tick) {
-    let workload = Workload::find("storm").unwrap();
+    let workload = Workload::named("storm");
     let space = Keyspace::new(&workload, 5000);
     let ledger = Ledger::shared(&SharedFile::new().unwrap().path(), space, 1).unwrap();
-    let judge = &mut Judge::new(ledger.into(), Values::new(&workload, 1), 0);
+    let judge = &mut Judge::new(ledger.into(), &workload, 1, 0);
     let mut store = Fake::default();
     bulk::load(&mut store, judge, space.share(0, 1)).unwrap();
     store.fault = fault;
-    let plan = &Plan {
-        unix_start: Duration::ZERO,
-        lookups_per_s: 100_000.0,
-        seed: 2,
-        measured: 0..5,
-        shifts: vec![2],
-        deadline: REQUEST_LIMIT,
-        cadence: Limits::STANDARD.cadence(),
-        limits: Limits::STANDARD,
-    };
+    let plan = &Plan::plain(100_000.0, 0..5, vec![2]);
     let heats =
         &[0, 1].map(|shift| Heat::draw(&workload, space, 2, shift, Layout::default()).into());
-    let arrivals = Arrivals::new(&workload, space, plan.lookups_per_s, 3);
+    let arrivals = Arrivals::new(&workload, space, plan.lookups_per_s, Profile::default(), 3);
     let (ended, ticks) = std::sync::mpsc::channel();
     let run = Run { plan, start: Instant::now(), heats, arrivals, judge, ended };
     let mut wrongs = run.offer(&mut store).wrongs;

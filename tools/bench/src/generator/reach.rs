@@ -1,0 +1,90 @@
+//! A generator's way to the store, from which each of its threads makes a target of its own.
+
+use std::sync::OnceLock;
+use std::time::Instant;
+
+use anyhow::Result;
+use hotshard_client::Store;
+
+use super::{Offered, Plan, TICK, bulk, open_loop};
+use crate::check::Judge;
+use crate::target::{Caller, Callers, Embedded, Endpoints, Resp, Target, Tasks, Threads};
+use crate::traffic::{Key, Rewrite};
+
+/// Runs `$body` with a new target, so that nothing left over from one stage ends in the next.
+macro_rules! with_target {
+    ($reach:expr, $may_drive:expr, |$target:ident| $body:expr) => {
+        match $reach {
+            Reach::Library(store, caller) => {
+                let $target = &mut Embedded::new(store, $may_drive && *caller == Caller::Drive);
+                $body
+            }
+            Reach::Resp(endpoints) => {
+                let $target = &mut Resp::connect(endpoints)?;
+                $body
+            }
+        }
+    };
+}
+
+pub(super) use with_target;
+
+pub enum Reach {
+    Library(Store, Caller),
+    Resp(Endpoints),
+}
+
+impl Reach {
+    /// The life of a generator's thread number `nth`. It and its callers stay until `sampled` is
+    /// set, since the CPU time of a thread that has ended cannot be read.
+    pub fn offer(
+        &self,
+        run: open_loop::Run<'_>,
+        nth: u32,
+        sampled: &OnceLock<()>,
+    ) -> Result<Offered> {
+        fn with(mut to: impl Target, run: open_loop::Run<'_>, sampled: &OnceLock<()>) -> Offered {
+            let offered = run.offer(&mut to);
+            sampled.wait();
+            offered
+        }
+        Ok(match self {
+            Self::Library(store, Caller::Threads) => {
+                with(Callers::new(store, Threads::new()), run, sampled)
+            }
+            Self::Library(store, Caller::Tokio) => {
+                with(Callers::new(store, Tasks::new()?), run, sampled)
+            }
+            Self::Library(store, caller) => {
+                with(Embedded::new(store, *caller == Caller::Drive && nth == 0), run, sampled)
+            }
+            Self::Resp(endpoints) => {
+                let mut target = Resp::connect(endpoints)?;
+                target.tells_deadlines = run.plan.tight_deadline;
+                with(target, run, sampled)
+            }
+        })
+    }
+
+    /// Puts `keys` as fast as the store takes them, in the part of the run that `rewrite` says.
+    pub fn rewrite(
+        &self,
+        rewrite: Rewrite,
+        plan: &Plan,
+        judge: &mut Judge,
+        keys: impl Iterator<Item = Key>,
+    ) -> Result<Offered> {
+        plan.sleep_until(
+            plan.measured.start + (plan.measured.len() as f64 * rewrite.start_share) as u32,
+        );
+        let (end, mut rewritten) = (plan.start() + TICK * plan.measured.end, 0);
+        let keys = keys.take_while(|_| Instant::now() < end).inspect(|_| rewritten += 1);
+        with_target!(self, false, |target| bulk::overwrite(
+            target,
+            rewrite.window as usize,
+            judge,
+            keys
+        ))?;
+        Ok(Offered { rewritten, ..Offered::default() })
+    }
+}
