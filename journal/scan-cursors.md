@@ -42,6 +42,7 @@ before are of a release build, and those after of a development build.
 |---|---|---|
 | 3 in 1,024 | 91, 109, 100 ms | 2, 2, 2 ms |
 | 3 in 65,536 | 6.9, 6.2 s (redis-py) | 19, 10, 10 ms |
+| 3 in 65,536, nearly all pooled | Not measured | 527 ms, which read the tables; then 14, 7 ms |
 | 20,000 in 1,024 | 1.5, 1.2, 1.0 s, with 235 missing | 1.4, 1.2, 1.1 s |
 | 20,000 in 65,536 | Not measured | 2.8, 2.2, 2.1 s |
 

@@ -1,5 +1,7 @@
 //! Puts a [`Status`] together.
 
+use std::collections::BTreeMap;
+
 use hotshard_format::time::LEASE;
 use hotshard_map::{Map, MemberState, Report, Space};
 
@@ -126,18 +128,23 @@ fn servers(view: View) -> Vec<ServerStatus> {
     list.collect()
 }
 
+/// Each node reports its own callers' requests, so a key's rate is the sum.
 fn hot_keys(view: View, leader: &Leader) -> Vec<HotKeyStatus> {
-    let reports = leader.reports.fresh(view.awake).map(|(owner, heard)| (owner, &heard.report));
-    let mut keys: Vec<HotKeyStatus> = reports
-        .flat_map(|(owner, report)| {
-            report.hot_keys.iter().map(move |hot| HotKeyStatus {
-                key: hot.key.escape_ascii().to_string(),
-                owner,
-                requests_per_s: per_second(hot.requests.into(), report),
-                sharers: hot.sharers,
-            })
-        })
-        .collect();
+    let mut sums = BTreeMap::new();
+    for hot in leader.reports.fresh(view.awake).flat_map(|(_, heard)| &heard.report.hot_keys) {
+        let Some(shard) = view.map.shards.get(hot.of.shard().index()) else { continue };
+        let sum = sums.entry(hot.of).or_insert_with(|| HotKeyStatus {
+            key: hot.key.escape_ascii().to_string(),
+            owner: shard.placement.steward,
+            requests_per_s: 0.0,
+            writes_per_s: 0.0,
+            sharers: 0,
+        });
+        sum.requests_per_s += hot.requests_per_s as f64;
+        sum.writes_per_s += hot.writes_per_s as f64;
+        sum.sharers += u16::from(hot.has_copy);
+    }
+    let mut keys = Vec::from_iter(sums.into_values());
     keys.sort_by(|a, b| b.requests_per_s.total_cmp(&a.requests_per_s));
     keys.truncate(HOTTEST);
     keys

@@ -116,6 +116,9 @@ pub struct HotKeyStatus {
     /// With every byte that is not printable ASCII escaped.
     pub key: String,
     pub owner: Incarnation,
+    /// Lookups, those that copies answered included, and writes. Both rates come from a sample.
     pub requests_per_s: f64,
+    pub writes_per_s: f64,
+    /// The nodes that ask for it often and have a copy.
     pub sharers: u16,
 }

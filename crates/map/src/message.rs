@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::time::{Moment, UnixMillis};
 use serde::{Deserialize, Serialize};
@@ -117,12 +118,16 @@ pub struct ShardLoad {
     pub writes: u32,
 }
 
-/// One of the keys that cost its owner the most requests.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One of the keys that a node's callers asked for most in the last second, by a sample.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HotKey {
+    /// The key, or the start of a long one.
     pub key: Vec<u8>,
-    pub requests: u32,
-    pub sharers: u16,
+    pub of: Fingerprint,
+    /// Lookups, whatever answered them, and writes.
+    pub requests_per_s: u64,
+    pub writes_per_s: u64,
+    pub has_copy: bool,
 }
 
 /// The live bytes that a steward found in each segment, over the shards that it has just walked in

@@ -12,6 +12,7 @@ mod copies;
 mod density;
 mod departure;
 mod dial;
+mod hot_keys;
 mod io;
 mod job;
 mod lookups;

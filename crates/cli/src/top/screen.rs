@@ -36,7 +36,8 @@ impl Widget for Screen<'_> {
         self.head().render(head, buffer);
         self.charts(charts, buffer);
         Widget::render(self.nodes(nodes.height), nodes, buffer);
-        let [keys, shards] = hot.layout(&Layout::horizontal([Constraint::Fill(1); 2]).spacing(2));
+        let [keys, shards] =
+            hot.layout(&Layout::horizontal([3, 2].map(Constraint::Fill)).spacing(2));
         Widget::render(self.hot_keys(), keys, buffer);
         Widget::render(self.hot_shards(), shards, buffer);
         Widget::render(self.servers(), servers, buffer);
@@ -137,9 +138,9 @@ impl Screen<'_> {
     fn hot_keys(&self) -> Table<'_> {
         let rows = self.status().hot_keys.iter().map(|hot| {
             let (rate, sharers) = (short(hot.requests_per_s), hot.sharers.to_string());
-            vec![hot.key.clone(), self.node_name(hot.owner), rate, sharers]
+            vec![hot.key.clone(), self.node_name(hot.owner), rate, short(hot.writes_per_s), sharers]
         });
-        let columns = [("key", 0), ("owner", 0), ("asked/s", 7), ("sharers", 7)];
+        let columns = [("key", 0), ("owner", 0), ("asked/s", 7), ("writes/s", 8), ("sharers", 7)];
         table("Hottest keys".to_owned(), &columns, rows)
     }
 

@@ -3,6 +3,8 @@
 use std::fs;
 use std::io::{self, Write};
 use std::net::TcpListener;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use hotshard_cluster::{Role, Signal, http_get};
 use redis::Commands;
@@ -105,6 +107,45 @@ fn top_shows_a_hot_key_with_its_control_characters_escaped() {
     assert!(!screen.contains('\x1b'));
     for part in ["Healthy", "node-2", "memory-server-2", "local copy", "Hottest shards"] {
         assert!(screen.contains(part), "{part} is not in:\n{screen}");
+    }
+}
+
+#[test]
+fn a_key_that_copies_answer_is_listed_with_all_its_lookups() {
+    let local = Local::start();
+    let stores = [local.embed(), local.embed()];
+    stores[0].put("sale", "1").wait().unwrap();
+    let done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _stop = Raise(&done);
+        for store in &stores {
+            scope.spawn(|| {
+                while !done.load(Relaxed) {
+                    let keys = ["sale", "sale", "sale", "absent"].repeat(50);
+                    store.get_many(keys, PATIENCE).wait().unwrap();
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            });
+        }
+        // The machine sets the rates, but the batches set their ratio.
+        eventually("both keys are listed at their shares", || {
+            let keys = &local.json("status")["hot_keys"];
+            let rate = |at: usize| keys[at]["requests_per_s"].as_f64().unwrap_or(f64::NAN);
+            (keys[0]["key"] == "sale" && keys[1]["key"] == "absent" && keys[0]["sharers"] == 2)
+                && (2.7..3.3).contains(&(rate(0) / rate(1)))
+        });
+        assert!(succeeds(&mut local.command("top")).contains("sale"));
+    });
+    let counted = stores[1].status().counters;
+    assert!(counted.lookups_local > counted.lookups_owner, "{counted:?}");
+}
+
+/// Sets a flag however its scope ends.
+struct Raise<'a>(&'a AtomicBool);
+
+impl Drop for Raise<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
     }
 }
 

@@ -20,7 +20,7 @@ use crate::model::traffic::Traffic;
 use crate::model::{self, STEP, World};
 use crate::node::Link;
 
-const HOT_KEYS: usize = 8;
+const HOT_KEYS: usize = 32;
 
 /// Answers probes as the world's `nth` server, for as long as this process lives.
 pub fn serve_probes(nth: usize, world: Arc<Mutex<World>>) {
@@ -128,7 +128,7 @@ impl Life {
             ToCoordinator::Report(id, report) => {
                 let Report { shards, busy_micros, .. } =
                     self.traffic.report(*id, map, 1.0, &mut self.random);
-                let hot = HotKey { key: vec![b'k'; 24], requests: 1000, sharers: 39 };
+                let hot = HotKey { key: vec![b'k'; 24], requests_per_s: 1000, ..HotKey::default() };
                 (report.shards, report.busy_micros) = (shards, busy_micros);
                 report.hot_keys = vec![hot; HOT_KEYS];
             }

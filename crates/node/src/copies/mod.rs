@@ -17,6 +17,7 @@ use parking_lot::RwLock;
 
 pub use self::sharer::Sharer;
 use crate::Lookups;
+use crate::hot_keys::Sampler;
 use crate::owned_record::OwnedRecord;
 use crate::session::Peer;
 
@@ -68,6 +69,8 @@ pub struct Copies {
     leases: Box<[PairLease]>,
     wall_offset: AtomicI64,
     hits: AtomicU64,
+    /// It is here because every lookup passes here first.
+    sampler: Sampler,
 }
 
 impl Copies {
@@ -81,6 +84,7 @@ impl Copies {
             leases: (0..FENCE_WORDS).map(|_| PairLease::default()).collect(),
             wall_offset: AtomicI64::new(UNKNOWN_OFFSET),
             hits: AtomicU64::new(0),
+            sampler: Sampler::default(),
         }
     }
 
@@ -94,6 +98,7 @@ impl Copies {
     /// `now` must be read after the request began.
     pub fn answer(&self, lookups: &mut Lookups, now: Now) {
         let Some(settings) = self.settings.get() else { return };
+        self.sampler.offer_lookups(lookups, settings, now.moment.0);
         let (wall, before) = (self.wall(now), lookups.unanswered());
         for first in (0..lookups.len()).step_by(STRIDE) {
             let stride = first..lookups.len().min(first + STRIDE);

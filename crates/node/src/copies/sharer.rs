@@ -9,10 +9,11 @@ use hotshard_format::Fingerprint;
 use hotshard_format::ids::Seat;
 use hotshard_format::record::Record;
 use hotshard_format::time::{Moment, Now, UnixMillis};
-use hotshard_map::Settings;
+use hotshard_map::{HotKey, Settings};
 use hotshard_wire::region::FENCE_WORDS;
 
 use super::{Copies, Copy, UNKNOWN_OFFSET, WAYS};
+use crate::hot_keys::HotKeys;
 use crate::pace::Every;
 use crate::session::Peer;
 
@@ -31,6 +32,8 @@ pub struct Sharer {
     held: Vec<u32>,
     evictor: usize,
     aging: Every,
+    hot_keys: HotKeys,
+    writes: u64,
 }
 
 impl Sharer {
@@ -41,6 +44,8 @@ impl Sharer {
             held: vec![0; FENCE_WORDS.into()],
             evictor: 0,
             aging: Default::default(),
+            hot_keys: HotKeys::default(),
+            writes: 0,
         }
     }
 
@@ -59,6 +64,23 @@ impl Sharer {
     /// The number of lookups that copies have answered.
     pub fn hits(&self) -> u64 {
         self.copies.hits.load(Relaxed)
+    }
+
+    /// Counts a write towards the hot keys.
+    #[inline]
+    pub fn written(&mut self, key: &[u8]) {
+        self.writes += 1;
+        if let Some(settings) = self.copies.settings.get() {
+            self.copies.sampler.offer_write(key, settings, self.writes);
+        }
+    }
+
+    /// The keys that this node's callers ask for most.
+    pub fn hot_keys(&mut self, now: Moment) -> Vec<HotKey> {
+        let hottest = self.hot_keys.collect(&self.copies.sampler, now).iter();
+        hottest
+            .map(|hot| HotKey { has_copy: self.copies.find(hot.of).is_some(), ..hot.clone() })
+            .collect()
     }
 
     pub fn holds_copies_of(&self, seat: Seat) -> bool {

@@ -108,6 +108,7 @@ impl Node {
                 .map(|(shard, lookups)| ShardLoad { shard, lookups, writes: 0 })
                 .collect(),
             counters: ctx.counters,
+            hot_keys: self.sharer.hot_keys(ctx.now),
             copy_bytes: self.sharer.bytes(),
             ..Report::default()
         };

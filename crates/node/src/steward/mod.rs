@@ -23,7 +23,6 @@ use self::log::catch_up::CatchUp;
 use self::log::missed::Missed;
 pub use self::log::write_back::Swap;
 use self::log::write_back::WriteBack;
-use self::read::cache::Hottest;
 use self::read::sketch::Sketch;
 use self::shard::growth::Growth;
 use self::shard::index::Retired;
@@ -97,7 +96,6 @@ pub struct Steward {
     /// Lookups to answer at the next poll, all together.
     lookups: Vec<(Asker, Fingerprint)>,
     sketch: Sketch,
-    hottest: Hottest,
     queues: KeyQueues,
     ids: Ids,
     /// More key queues were ready than the last poll advanced.
@@ -277,7 +275,7 @@ impl Steward {
         for _ in 0..self.shards.ids.len().div_ceil(10) {
             self.evictor = (self.evictor + 1) % self.shards.ids.len();
             if let Some(held) = self.shards.get_mut(self.shards.ids[self.evictor]) {
-                held.cache.evict(ctx, held.id, pressed, |seen| self.hottest.offer(seen));
+                held.cache.evict(ctx, held.id, pressed);
                 held.histories.sweep(ctx, &self.ids);
             }
         }
@@ -286,7 +284,6 @@ impl Steward {
     /// Adds its part to a report, and starts counting again.
     pub fn report(&mut self, report: &mut Report) {
         (report.index_bytes, report.cache_bytes) = (self.index_bytes, self.cache_bytes);
-        report.hot_keys = std::mem::take(&mut self.hottest.0);
         self.shards.for_each(|held| {
             if held.load.lookups > 0 || held.load.writes > 0 {
                 report.shards.push(held.load);

@@ -2,8 +2,6 @@
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Seat, ShardId};
-use hotshard_format::record::Record;
-use hotshard_map::HotKey;
 use hotshard_wire::prefetch::{prefetch_at, prefetch_whole};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -33,7 +31,6 @@ pub struct Cached {
     credit: i32,
     /// The count of the steward's lookups at this key's last.
     read_at: u32,
-    requests: u32,
     idle: u16,
 }
 
@@ -69,8 +66,8 @@ impl Cached {
     }
 
     #[inline]
-    pub fn requested(&mut self, requests: u32) {
-        (self.requests, self.idle) = (self.requests.saturating_add(requests), 0);
+    pub fn requested(&mut self) {
+        self.idle = 0;
     }
 
     pub fn share_with(&mut self, seat: Seat) {
@@ -141,8 +138,7 @@ impl Cache {
     /// Adds a record if it fits in `room`, and takes its size from that.
     pub fn admit(&mut self, tag: u32, record: OwnedRecord, room: &mut u64) {
         let (sharers, recalls) = Default::default();
-        let cached =
-            Cached { record, sharers, recalls, credit: 0, read_at: 0, requests: 0, idle: 0 };
+        let cached = Cached { record, sharers, recalls, credit: 0, read_at: 0, idle: 0 };
         if let Some(left) = room.checked_sub(cached.bytes())
             && !self.entries.contains_key(&tag)
         {
@@ -179,21 +175,11 @@ impl Cache {
     }
 
     /// Drops idle entries, or when `pressed` all that were unused since the last visit, once their
-    /// copies are recalled. Shows `hot` each entry that had requests.
-    pub fn evict(
-        &mut self,
-        ctx: &mut Context,
-        shard: ShardId,
-        pressed: bool,
-        mut hot: impl FnMut(Seen<'_>),
-    ) {
+    /// copies are recalled.
+    pub fn evict(&mut self, ctx: &mut Context, shard: ShardId, pressed: bool) {
         self.filter = Filter::default();
         self.entries.retain(|&tag, cached| {
             self.filter.add(tag);
-            let requests = std::mem::take(&mut cached.requests);
-            if requests > 0 {
-                hot(Seen { record: cached.record.get(), requests, sharers: cached.sharers.len() });
-            }
             cached.idle = cached.idle.saturating_add(1);
             let limit = match (pressed, cached.sharers.is_empty()) {
                 (true, true) => 1,
@@ -210,29 +196,5 @@ impl Cache {
             !recalled
         });
         self.entries.shrink_to(self.entries.len() * 2);
-    }
-}
-
-/// An entry that had requests since the evictor's last visit.
-pub struct Seen<'a> {
-    record: Record<'a>,
-    requests: u32,
-    sharers: usize,
-}
-
-/// The keys with the most requests, for the report.
-#[derive(Default)]
-pub struct Hottest(pub Vec<HotKey>);
-
-impl Hottest {
-    const KEYS: usize = 8;
-
-    pub fn offer(&mut self, Seen { record, requests, sharers }: Seen<'_>) {
-        let at = self.0.partition_point(|hot| hot.requests >= requests);
-        if at < Self::KEYS && self.0.iter().all(|hot| hot.key != record.key) {
-            self.0
-                .insert(at, HotKey { key: record.key.to_vec(), requests, sharers: sharers as u16 });
-            self.0.truncate(Self::KEYS);
-        }
     }
 }

@@ -51,7 +51,7 @@ impl Steward {
         // A lookup that gets a copy will not come again, so it is no reason to move the shard.
         let mut is_load = true;
         if let Some(cached) = held.cache.get_mut(of.tag()) {
-            cached.requested(1);
+            cached.requested();
             let (length, now) = (cached.record.get().value.len(), ctx.now);
             let link = ctx.peers.session(asker.peer);
             let has_room = [false, true].map(|is_copy| {

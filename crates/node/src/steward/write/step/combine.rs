@@ -160,7 +160,7 @@ impl WriteStep<'_> {
         self.ctx.counters.writes_served += requests as u64;
         self.ctx.counters.ids_repeated += state.ids.repeats as u64;
         if let Some(cached) = self.held.cache.get_mut(self.of.tag()) {
-            cached.requested(requests as u32);
+            cached.requested();
         }
     }
 }
