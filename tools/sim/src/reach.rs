@@ -1,6 +1,6 @@
 //! Tallies the states that a run must be seen to reach, as the map and the planner show them.
 
-use hotshard_format::ids::{Incarnation, ServerId};
+use hotshard_format::ids::{Incarnation, SegmentId, ServerId};
 use hotshard_map::{Advice, Change, Delta, Map, MemberState, Recovery, SegmentState, Shard, Space};
 
 use crate::world::World;
@@ -47,7 +47,8 @@ impl World {
                 Change::Segment(_, Some(row)) => {
                     paths.push(("segments kept", matches!(row.state, SegmentState::Kept(_))));
                 }
-                Change::Segment(_, None) => paths.extend([
+                Change::Segment(id, None) => paths.extend([
+                    ("spares freed for a recovery", is_dead_spare(*id, &self.map_before)),
                     ("segments freed", true),
                     ("segments freed past lost tables", map.shards.iter().any(is_lost)),
                 ]),
@@ -68,6 +69,14 @@ impl World {
 
 fn is_lost(row: &Shard) -> bool {
     row.tables.are_lost()
+}
+
+/// Whether the segment is open for a node that is evicted, and whose tail is not decided.
+fn is_dead_spare(id: SegmentId, map: &Map) -> bool {
+    let Some(SegmentState::Open(writer)) = map.segment(id).map(|row| row.state) else {
+        return false;
+    };
+    map.recoveries.get(&writer).is_some_and(|row| row.tail.is_none())
 }
 
 fn is_short(map: &Map) -> bool {

@@ -157,7 +157,8 @@ fn a_table_out_of_reach_does_not_make_a_tail_too_long_for_the_reserve() {
 
 #[test]
 fn the_last_of_many_recoveries_finds_room_in_a_full_pool() {
-    assert_reaches(&["many recoveries while space is short"], 8, |seed| {
+    let paths = ["many recoveries while space is short", "spares freed for a recovery"];
+    assert_reaches(&paths, 8, |seed| {
         let mut plan = overfull(seed);
         (plan.setup.nodes, plan.setup.shards, plan.setup.region_bytes) = (8, 8, 112 * SEGMENT);
         (plan.load.keys, plan.load.delete_percent) = (1000, 10);
