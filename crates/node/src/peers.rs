@@ -245,6 +245,10 @@ impl Peers {
         }
     }
 
+    pub fn audit(&self) {
+        self.all().for_each(Session::audit);
+    }
+
     /// One more than the highest seat.
     pub fn seats(&self) -> usize {
         self.by_seat.len()

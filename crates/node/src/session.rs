@@ -270,6 +270,14 @@ impl Session {
             || self.kept_bytes < BACKED_UP.1 && (is_copy || self.lag(now) <= BACKED_UP.0)
     }
 
+    pub fn audit(&self) {
+        let bytes = self.kept.iter().map(|kept| kept.bytes.len()).sum();
+        assert_eq!(self.kept_bytes, bytes, "the bytes of the frames that are kept");
+        assert!(self.carried <= self.kept.len(), "only frames that are kept count as carried");
+        let has_unsent = !self.open.is_empty() || self.carried < self.kept.len();
+        assert!(!has_unsent || self.due != Moment::NEVER, "what is not sent is due at some time");
+    }
+
     /// The age of the oldest frame that is not confirmed.
     #[inline]
     pub fn lag(&self, now: Moment) -> Duration {

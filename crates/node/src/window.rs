@@ -34,6 +34,10 @@ impl<const MILLIS: u64> Window<MILLIS> {
         self.in_flight -= bytes;
     }
 
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
     /// Whether what is in flight fills the window `times` over. `least` is its smallest size.
     #[inline]
     pub fn is_full(&self, least: usize, times: usize) -> bool {

@@ -14,6 +14,8 @@ impl Node {
     pub fn audit(&self) {
         let (ctx, steward) = (&self.ctx, &self.life.steward);
         self.origin.audit();
+        ctx.pool.audit();
+        ctx.peers.audit();
         if !ctx.is_member() {
             assert_eq!(ctx.lease, Moment::default(), "only a member has a lease");
             let parts = (ctx.peers.len(), ctx.pool.len(), steward.has_shards());

@@ -358,6 +358,10 @@ impl Pool {
         true
     }
 
+    pub fn audit(&self) {
+        self.servers.iter().for_each(Server::audit);
+    }
+
     /// When to watch again.
     pub fn wake(&self) -> Moment {
         let prompt = self.servers.iter().filter(|server| !server.slow);

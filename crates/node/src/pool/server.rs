@@ -178,6 +178,14 @@ impl Server {
         self.sent.front().map_or(Moment::NEVER, |sent| sent.at.max(self.heard) + patience)
     }
 
+    pub fn audit(&self) {
+        let all = || self.sent.iter().flat_map(|sent| &sent.purposes).chain(&self.open);
+        let bytes: usize = all().map(|&(_, length)| length as usize).sum();
+        let kept = (self.outstanding, self.replies.in_flight());
+        assert_eq!(kept, (all().count(), bytes), "what a memory server owes");
+        assert!(self.dial.open().is_some() || !self.ready, "a server that is ready has a link");
+    }
+
     /// Forgets the connection, and returns the purposes that it leaves unanswered, in order.
     pub fn abandon(&mut self) -> impl Iterator<Item = Purpose> {
         (self.ready, self.slow, self.outstanding, self.open_reply) = (false, false, 0, 0);
