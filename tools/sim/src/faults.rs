@@ -19,6 +19,8 @@ pub struct Faults {
     pub leaving: [bool; MOST_NODES],
     /// The one memory server that may be draining, and since when.
     pub server_drain: Option<(ServerId, Nanos)>,
+    /// The one memory server in which bits may have flipped.
+    pub damaged: Option<usize>,
     /// When the last fault that has begun, or is scheduled, ends.
     pub healed_at: Nanos,
     pub excuses: Excuses,
@@ -32,6 +34,7 @@ impl Faults {
             paused_until: [0; HOSTS],
             leaving: [false; MOST_NODES],
             server_drain: None,
+            damaged: None,
             healed_at: 0,
             excuses: Excuses::default(),
         }
@@ -143,6 +146,7 @@ impl World {
                 self.elect(c);
             }
             (Fault::Reshape { moved, owned }, Host::Node(n)) => self.advise(n, moved, owned),
+            (Fault::Damage, Host::Server(s)) => self.damage(s),
             (Fault::Leave, Host::Node(n)) => self.leave(n),
             (Fault::Drain, Host::Node(n)) => self.drain_node(n),
             (Fault::Drain, Host::Server(s)) => self.begin_server_drain(s),

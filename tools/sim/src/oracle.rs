@@ -64,6 +64,9 @@ impl World {
         if !self.map().servers.values().any(|row| row.address == address) {
             return true;
         }
+        if self.faults.damaged.is_some() {
+            return false;
+        }
         let whole = !self.faults.excuses.unrepaired_loss
             && self
                 .map()

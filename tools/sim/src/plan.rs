@@ -187,6 +187,9 @@ pub enum Fault {
     StepWall {
         millis: i64,
     },
+    /// Bits flip in a memory server's copies of sealed segments. Only the first server that this
+    /// befalls is damaged, and from then on none is lost, so each record keeps a good copy.
+    Damage,
     /// A coordinator applies nothing.
     Lag(Nanos),
     /// A coordinator's proposals are lost, or committed late.

@@ -187,9 +187,9 @@ impl World {
         }
     }
 
-    /// No fault changes a server's bytes, so a node that reports damage is mistaken.
+    /// Unless a fault has changed a server's bytes, a node that reports damage is mistaken.
     fn check_no_damage(&self) -> Phase {
-        if !self.tally.counts.contains_key("damaged_records") {
+        if self.faults.damaged.is_some() || !self.tally.counts.contains_key("damaged_records") {
             return Ok(());
         }
         let detail = "a node took a record for damaged".into();

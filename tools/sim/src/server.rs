@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_control::Probed;
+use hotshard_map::{Extent, SegmentState};
 use hotshard_memory_server::{Place, Region};
 use hotshard_wire::region::CLAIM;
 use hotshard_wire::verb::Verb;
@@ -15,6 +16,8 @@ use crate::report::Check;
 use crate::world::World;
 
 const IDLE: Nanos = 2 * SECOND;
+/// Damage flips one bit in about this many bytes.
+const BYTES_FOR_FLIP: u32 = 256;
 
 pub struct Server {
     pub incarnation: u64,
@@ -28,9 +31,8 @@ pub struct Server {
 impl Server {
     /// What a coordinator's probe does.
     pub fn claim(&mut self, cluster: u64) -> Probed {
-        let (mut request, new) = (Vec::new(), cluster.to_le_bytes());
-        Verb::Swap { offset: CLAIM, expected: &[0; 8], new: &new }.encode(&mut request);
-        self.region.execute(&request, &mut Vec::new()).expect("the claim word is in range");
+        let new = cluster.to_le_bytes();
+        self.run(Verb::Swap { offset: CLAIM, expected: &[0; 8], new: &new });
         let (incarnation, bytes) = (self.incarnation, self.region.bytes());
         match bytes[CLAIM as usize..].starts_with(&new) {
             true => Probed::Found {
@@ -41,6 +43,12 @@ impl Server {
             },
             false => Probed::Foreign,
         }
+    }
+
+    fn run(&mut self, verb: Verb<'_>) {
+        let mut request = Vec::new();
+        verb.encode(&mut request);
+        self.region.execute(&request, &mut Vec::new()).expect("the verb is in range");
     }
 
     fn detach(&mut self, socket: SocketId) {
@@ -88,6 +96,22 @@ impl World {
             }
             Packet::Closed => server.detach(socket),
             Packet::Welcome(_) => unreachable!("memory servers do not dial"),
+        }
+    }
+
+    pub(crate) fn damage(&mut self, s: usize) {
+        let s = *self.faults.damaged.get_or_insert(s);
+        let (Some(server), map) = (&mut self.servers[s], self.raft.state.map()) else { return };
+        let is_here = |copy: &&Extent| map.servers[&copy.server].incarnation == server.incarnation;
+        let sealed = map.all_segments().filter(|(_, row)| row.state == SegmentState::Sealed);
+        let copies = Vec::from_iter(sealed.filter_map(|(_, row)| row.copies.iter().find(is_here)));
+        for copy in copies {
+            for _ in 0..self.setup.segment_bytes / BYTES_FOR_FLIP {
+                let offset =
+                    copy.offset + self.dice.below(self.setup.segment_bytes as usize) as u64;
+                let flipped = server.region.bytes()[offset as usize] ^ 1 << self.dice.below(8);
+                server.run(Verb::Write { offset, bytes: &[flipped] });
+            }
         }
     }
 

@@ -19,7 +19,7 @@ use crate::scenes::{self, Author, Story};
 pub enum Theme {
     /// A random subset of the common stories.
     Mixed,
-    /// Moves and drains only, so no error is allowed.
+    /// Moves, drains and damage to single copies, so no error is allowed.
     Calm,
     /// A node, a memory server and a coordinator die together, so no outcome may be unknown.
     Promise,
@@ -71,6 +71,7 @@ impl Theme {
     fn stories(self, dice: &mut Dice) -> Vec<Story> {
         use scenes::*;
         let own: &[Story] = match self {
+            Self::Calm if dice.percent(30) => return vec![reshape, flood, damage],
             Self::Calm => return vec![reshape, reshape, burst, flood, drain, election],
             Self::Promise | Self::Cuts => return vec![reshape, burst],
             Self::Mixed | Self::Full | Self::Large | Self::Overload => &[],
