@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::{xxh3_64_with_secret, xxh3_64_with_seed};
 use crate::ids::{MapVersion, SegmentId};
 
 /// An offset in one generation of a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Address {
     pub segment: SegmentId,
     pub born: MapVersion,

@@ -6,6 +6,7 @@ use hotshard_format::ids::ServerId;
 use hotshard_format::record::Record;
 
 use super::Node;
+use crate::context::Context;
 use crate::pool::{Purpose, Reader};
 
 /// How many results ahead of the present one memory is asked for.
@@ -60,7 +61,7 @@ impl Node {
     #[inline]
     fn result(&mut self, server: ServerId, purpose: Purpose, result: Option<&[u8]>) {
         let (ctx, life) = (&mut self.ctx, &mut self.life);
-        let record = |at| Record::decode(result?, at, &ctx.checksums);
+        let mut record = |at| record(ctx, server, at, result?);
         match purpose {
             Purpose::Heartbeat => drop(result.map(|word| ctx.pool.passes_fence(word))),
             Purpose::Segment(at, Reader::Lane(of, slot)) => match record(at) {
@@ -108,7 +109,7 @@ impl Node {
         result: Option<&[u8]>,
     ) {
         let (ctx, origin) = (&mut self.ctx, &mut self.origin);
-        let record = |at| Record::decode(result?, at, &ctx.checksums);
+        let mut record = |at| record(ctx, server, at, result?);
         match purpose {
             Purpose::Segment(at, Reader::Lookup(request)) => {
                 let record = record(at);
@@ -135,6 +136,20 @@ impl Node {
     }
 }
 
-fn batch(ctx: &crate::context::Context, at: Address, bytes: Option<&[u8]>) -> Option<Stored> {
+#[inline]
+fn record<'a>(
+    ctx: &mut Context,
+    server: ServerId,
+    at: Address,
+    bytes: &'a [u8],
+) -> Option<Record<'a>> {
+    let record = Record::decode(bytes, at, &ctx.checksums);
+    if record.is_none() {
+        ctx.pool.avoid_copy(server, at);
+    }
+    record
+}
+
+fn batch(ctx: &Context, at: Address, bytes: Option<&[u8]>) -> Option<Stored> {
     Stored::decode(bytes?, at, &ctx.checksums).ok()
 }

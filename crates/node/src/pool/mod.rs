@@ -12,6 +12,7 @@ use hotshard_format::time::Moment;
 use hotshard_map::{Counters, Map};
 use hotshard_wire::verb::{DONE, Verb};
 use hotshard_wire::{Identity, Role, region};
+use rustc_hash::FxHashMap;
 
 pub use self::purpose::{Purpose, Reader, Step};
 pub use self::server::Purposes;
@@ -31,6 +32,9 @@ const HEDGE_EVERY: Duration = Duration::from_millis(2);
 /// Hedged reads may be one part in this many of what the pool sends, and may run this many bytes ahead.
 const HEDGE_SHARE: usize = 32;
 const HEDGE_AHEAD: usize = 4 << 20;
+
+/// The most bad copies that are remembered. One that is forgotten is just read again.
+const BAD_COPIES: usize = 1 << 14;
 
 /// In reading a whole segment, which may well be an empty spare: the first read, and the later ones.
 pub const CHUNKS: (u32, u32) = (4 << 10, 256 << 10);
@@ -58,6 +62,8 @@ pub struct Pool {
     verbs: u64,
     /// The bytes of hedged reads that replies have not paid for yet.
     hedged: usize,
+    /// Copies that did not hold the record that was expected there.
+    bad_copies: FxHashMap<Address, ServerId>,
 }
 
 impl Pool {
@@ -144,6 +150,15 @@ impl Pool {
         Ok(())
     }
 
+    /// Makes the next read of this address go to the other copy. By chance alone, a request that needs
+    /// several damaged records might never get the good copy of each.
+    pub fn avoid_copy(&mut self, server: ServerId, at: Address) {
+        if self.bad_copies.len() >= BAD_COPIES {
+            self.bad_copies.clear();
+        }
+        self.bad_copies.insert(at, server);
+    }
+
     #[inline]
     fn best_copy(&mut self, map: &Map, at: Address) -> Result<(usize, u64), Unreadable> {
         let segment = map.segment(at.segment).filter(|segment| segment.born == at.born);
@@ -152,10 +167,12 @@ impl Pool {
             return Err(Unreadable::Lost);
         }
         self.turn ^= 1;
+        let bad = self.bad_copies.get(&at).copied();
         let ready = copies.iter().enumerate().filter_map(|(which, copy)| {
             let position = self.position(copy.server)?;
             let server = &self.servers[position];
             let trouble = usize::from(server.is_full(1)) + usize::from(server.slow);
+            let trouble = trouble + 4 * usize::from(bad == Some(copy.server));
             let cost = (trouble << 40 | server.outstanding << 1) + (which ^ self.turn);
             server.ready.then_some((cost, position, copy.offset + u64::from(at.offset)))
         });

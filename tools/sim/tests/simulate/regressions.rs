@@ -91,6 +91,17 @@ fn a_scan_ignores_the_replies_in_a_recovered_tail() {
 }
 
 #[test]
+fn a_scan_finds_the_good_copy_of_each_damaged_record() {
+    assert_reaches(&["damaged_records", "whole scans"], 6, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.servers, plan.setup.first_buckets) = (2, 32);
+        (plan.load.keys, plan.load.most_value_bytes, plan.load.scan_every) = (300, 2000, Some(50));
+        plan.scenes = vec![at(500, Who::AnyServer, &[(0, Who::Subject, Fault::Damage)])];
+        plan
+    });
+}
+
+#[test]
 fn a_full_pool_goes_on_cleaning_recovering_and_repairing() {
     assert_reaches(&["full pools", "relocations", "recoveries"], 12, overfull);
 }

@@ -25,6 +25,7 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
         "atomic lists",
         "catch_ups",
         "cued scenes",
+        "damaged_records",
         "departures",
         "doubts that a repeat settled",
         "drafts",
