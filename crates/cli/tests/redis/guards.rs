@@ -70,6 +70,17 @@ fn pipelined_spends_from_two_nodes_never_overdraw() {
 }
 
 #[test]
+fn a_line_of_writes_that_returns_more_than_one_list_can_runs_one_by_one() -> RedisResult<()> {
+    let rig = Rig::new();
+    let (mut client, value) = (rig.redis(0), "v".repeat(MAX_VALUE / 2));
+    let mut pipeline = redis::pipe();
+    pipeline.set("a", &value).ignore();
+    (0..20).for_each(|_| _ = pipeline.cmd("GETEX").arg(("a", "EX", 1000)));
+    assert!(pipeline.query::<Vec<String>>(&mut client)? == vec![value; 20]);
+    Ok(())
+}
+
+#[test]
 fn with_the_pool_out_of_reach_requests_end_with_honest_errors() -> RedisResult<()> {
     let rig = Rig::new();
     let mut client = rig.redis(0);

@@ -88,7 +88,8 @@ fn absorb(combined: &mut Option<Write>, first: &Write, later: &Write) -> bool {
         *combined = Some(both);
         return true;
     }
-    if !is_short(later) {
+    // Room for returned values is set aside by the first write.
+    if !is_short(later) || (most_returned(later) > 0 && most_returned(first) == 0) {
         return false;
     }
     if combined.is_none() && is_short(first) {
@@ -99,12 +100,10 @@ fn absorb(combined: &mut Option<Write>, first: &Write, later: &Write) -> bool {
     true
 }
 
-/// Whether the longest line of such writes, and their results, fit in one list.
+/// Whether the longest line of such writes fits in one list.
 fn is_short(write: &Write) -> bool {
     const LINE: usize = MAX_BLOCKED + 1;
-    write.steps().len() <= MAX_STEPS / LINE
-        && write.payload() <= MAX_LIST_BYTES / LINE
-        && most_returned(write) == 0
+    write.steps().len() <= MAX_STEPS / LINE && write.payload() <= MAX_LIST_BYTES / LINE
 }
 
 /// The results of `writes`, from that of the list of all their steps.

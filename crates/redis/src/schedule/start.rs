@@ -3,9 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Instant;
 
-use hotshard_client::{
-    Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, MAX_VALUE, REQUEST_LIMIT, Write,
-};
+use hotshard_client::{Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, REQUEST_LIMIT, Write};
 
 use super::{Due, Place, ROUND, Schedule, Spares, WINDOW, Work};
 use crate::budget::Share;
@@ -169,10 +167,10 @@ impl Schedule {
     }
 }
 
-/// The most bytes of values that a write can return. It cannot be put off and run again, as a lookup
-/// can, so it sets that much aside.
+/// The most bytes of values that a write, or a list that it is merged into, can return.
+/// It cannot be put off and run again, as a lookup can, so it sets that much aside.
 pub(super) fn most_returned(write: &Write) -> usize {
-    let returns = |step: &&Write| {
+    let returns = |step: &Write| {
         matches!(
             step,
             Write::Put { return_old: true, .. }
@@ -182,5 +180,5 @@ pub(super) fn most_returned(write: &Write) -> usize {
                 | Write::Inspect
         )
     };
-    (write.steps().iter().filter(returns).count() * MAX_VALUE).min(MAX_LIST_BYTES)
+    if write.steps().iter().any(returns) { MAX_LIST_BYTES } else { 0 }
 }
