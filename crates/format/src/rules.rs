@@ -71,6 +71,8 @@ pub enum Rule {
     LoadChunks,
     /// Ids are dated and forgotten by the coordinators' clocks, and not by a node's own.
     SharedClock,
+    /// A pair lease counts only once every frame that was sent before it has been acted on.
+    LeaseInOrder,
 }
 
 /// Whether `rule` is in force.
