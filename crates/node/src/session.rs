@@ -416,9 +416,20 @@ impl Session {
     pub fn audit(&self) {
         let bytes = self.kept.iter().map(|kept| kept.bytes.len()).sum();
         assert_eq!(self.kept_bytes, bytes, "the bytes of the frames that are kept");
-        assert!(self.carried <= self.kept.len(), "only frames that are kept count as carried");
-        let has_unsent = !self.open.is_empty() || self.carried < self.kept.len();
-        assert!(!has_unsent || self.due != Moment::NEVER, "what is not sent is due at some time");
+        assert!(
+            self.streamed <= self.sent && self.sent <= self.kept.len(),
+            "only frames that are kept count as sent"
+        );
+        let has_unsent = !self.open.is_empty() || self.sent < self.kept.len();
+        assert!(
+            !has_unsent || self.due(Duration::ZERO) != Moment::NEVER,
+            "what is not sent is due at some time"
+        );
+        let is_watched = self.lost_at != Moment::NEVER || self.due != Moment::NEVER;
+        assert!(
+            self.streamed == self.sent || is_watched,
+            "a datagram is watched until it is confirmed"
+        );
     }
 
     /// The age of the oldest frame that is not confirmed.

@@ -40,8 +40,7 @@ impl Node {
     pub fn strains(&self) -> impl Iterator<Item = &'static str> {
         let ctx = &self.ctx;
         let strains = [
-            ("sending densely", ctx.density.is_dense()),
-            ("sending in parts", self.lap != 0),
+            ("pacing rounds", self.is_paced()),
             ("pool links congested", ctx.pool.is_congested(ctx.now)),
             ("steward behind", self.life.steward.behind),
         ];

@@ -3,6 +3,8 @@
 mod purpose;
 mod server;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_format::checksum::Address;
@@ -25,7 +27,7 @@ const HEARTBEAT: Duration = Duration::from_millis(80);
 /// A server that has not answered for this long is reported.
 const SILENT: Duration = Duration::from_millis(200);
 /// A link whose oldest frame has waited this long is dialled again.
-const BROKEN: Duration = Duration::from_millis(1000);
+pub const BROKEN: Duration = Duration::from_millis(1000);
 
 /// Copying this many bytes costs several times what their frame does.
 const LADEN: usize = 128 << 10;
@@ -54,6 +56,8 @@ pub enum Unreadable {
 #[derive(Debug, Default)]
 pub struct Pool {
     servers: Vec<Server>,
+    /// The map's rows for them.
+    rows: Arc<BTreeMap<ServerId, hotshard_map::Server>>,
     seat: Seat,
     me: Incarnation,
     /// Breaks ties between copies.
@@ -144,7 +148,7 @@ impl Pool {
         length: u32,
         reader: Reader,
     ) -> Result<(), Unreadable> {
-        let (server, offset) = self.best_copy(map, at)?;
+        let (server, offset) = self.best_copy(map, at, |_| 0)?;
         let purpose = Purpose::Segment(at, reader);
         if !self.servers[server].takes(&purpose) {
             return Err(Unreadable::ForNow);
@@ -162,8 +166,15 @@ impl Pool {
         self.bad_copies.insert(at, server);
     }
 
+    /// The copy that is likely to answer first: its server's place in the pool, and the offset there.
+    /// `planned` gives, by a server's place, the reads that it will get by other links.
     #[inline]
-    fn best_copy(&mut self, map: &Map, at: Address) -> Result<(usize, u64), Unreadable> {
+    pub fn best_copy(
+        &mut self,
+        map: &Map,
+        at: Address,
+        planned: impl Fn(usize) -> usize,
+    ) -> Result<(usize, u64), Unreadable> {
         let segment = map.segment(at.segment).filter(|segment| segment.born == at.born);
         let copies = &segment.ok_or(Unreadable::ForNow)?.copies;
         if copies.is_empty() {
@@ -176,7 +187,8 @@ impl Pool {
             let server = &self.servers[position];
             let trouble = usize::from(server.is_full(1)) + usize::from(server.slow);
             let trouble = trouble + 4 * usize::from(bad == Some(copy.server));
-            let cost = (trouble << 40 | server.outstanding << 1) + (which ^ self.turn);
+            let cost = (trouble << 40 | (server.outstanding + planned(position)) << 1)
+                + (which ^ self.turn);
             server.ready.then_some((cost, position, copy.offset + u64::from(at.offset)))
         });
         let (_, position, offset) = ready.min_by_key(|copy| copy.0).ok_or(Unreadable::ForNow)?;
@@ -192,7 +204,7 @@ impl Pool {
                 break;
             }
             if let Purpose::Segment(at, _) = *purpose
-                && let Ok((other, offset)) = self.best_copy(map, at)
+                && let Ok((other, offset)) = self.best_copy(map, at, |_| 0)
                 && self.servers[other].is_healthy()
                 && !self.servers[other].is_full(1)
             {
@@ -226,6 +238,9 @@ impl Pool {
             }
         }
         self.servers.iter_mut().for_each(|server| server.version = map.version);
+        if *self.rows != map.servers {
+            self.rows = Arc::new(map.servers.clone());
+        }
     }
 
     #[inline]
@@ -351,6 +366,16 @@ impl Pool {
     /// The number of servers.
     pub fn len(&self) -> usize {
         self.servers.len()
+    }
+
+    pub fn rows(&self) -> Arc<BTreeMap<ServerId, hotshard_map::Server>> {
+        self.rows.clone()
+    }
+
+    /// An empty list for each server, in the order of their places, with room for its share of `reads`.
+    pub fn no_reads<T>(&self, reads: usize) -> Vec<(ServerId, Vec<T>)> {
+        let share = reads * 3 / 2 / self.servers.len().max(1);
+        self.servers.iter().map(|server| (server.id, Vec::with_capacity(share))).collect()
     }
 
     /// Whether a lookup waits for verbs that have not left.

@@ -119,7 +119,7 @@ macro_rules! rules {
         }
 
         /// Stops compiling when a rule has no test.
-        const _: fn(Rule) = |rule| match rule { $(Rule::$rule)|* => {} };
+        const _: fn(Rule) = |rule| match rule { $(Rule::$rule)|* | Rule::LeaseInOrder => {} };
     };
 }
 

@@ -4,13 +4,12 @@ use hotshard_sim::{Plan, Theme, run};
 
 use crate::script::{assert_passes, assert_reaches};
 
-const UNDER_LOAD: [&str; 7] = [
+const UNDER_LOAD: [&str; 6] = [
     "jobs queued for admission",
     "large reads queued",
     "moves for load",
     "pool links congested",
-    "sending densely",
-    "sending in parts",
+    "pacing rounds",
     "steward behind",
 ];
 
