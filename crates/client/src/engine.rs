@@ -91,7 +91,11 @@ impl Engine {
         }
         self.shared.close(&mut self.outputs.jobs.arrived);
         self.outputs.jobs.abandon();
-        self.shared.publish(Status { phase: Phase::Left, ..self.shared.status() });
+        self.shared.publish(Status {
+            phase: Phase::Left,
+            trouble: Some(crate::Trouble::Stopped),
+            ..self.shared.status()
+        });
         false
     }
 

@@ -51,7 +51,7 @@ pub use hotshard_format::{MAX_ID, MAX_KEY, MAX_KEYS, MAX_LIST_BYTES, MAX_STEPS, 
 pub use hotshard_link::{Secret, SecretError, ask_for_short_slices};
 pub use hotshard_map::Counters;
 pub use hotshard_metrics::Endpoint;
-pub use hotshard_node::{Answer, Done, Entry, Job, Lookups, Page, Phase, Status, Tuning};
+pub use hotshard_node::{Answer, Done, Entry, Job, Lookups, Page, Phase, Status, Trouble, Tuning};
 pub use metrics::Metrics;
 pub use pending::Pending;
 pub use pipeline::Pipeline;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use hotshard_metrics::{Endpoint, Histogram, Samples, Subject};
 
-use crate::Phase;
+use crate::Trouble;
 use crate::shared::Shared;
 
 /// How long requests took, from the caller's call until the result was handed back.
@@ -36,14 +36,13 @@ impl Metrics {
 
     /// Whether the node serves, or why not.
     pub fn health(&self) -> Result<(), String> {
-        match self.0.status().phase {
-            _ if self.0.is_stopped() => Err("the node has stopped".to_owned()),
-            Phase::Serving => Ok(()),
-            Phase::Joining => Err(match &*self.0.last_dial_error.lock() {
-                Some(error) => format!("joining; the last failure to connect: {error}"),
-                None => "joining".to_owned(),
-            }),
-            Phase::Draining | Phase::Left => Err("leaving".to_owned()),
+        match (self.0.status().trouble, &*self.0.last_dial_error.lock()) {
+            _ if self.0.is_stopped() => Err(Trouble::Stopped.to_string()),
+            (None, _) => Ok(()),
+            (Some(trouble @ (Trouble::Joining | Trouble::NoPool)), Some(error)) => {
+                Err(format!("{trouble}; the last failure to connect: {error}"))
+            }
+            (Some(trouble), _) => Err(trouble.to_string()),
         }
     }
 

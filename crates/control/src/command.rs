@@ -115,4 +115,9 @@ pub(crate) enum Step {
         from: String,
         to: String,
     },
+    /// Like `BeginRound`, for the lost segments and these damaged ones. What cannot be read is deleted.
+    Forfeit {
+        ordinal: u64,
+        damaged: Vec<(SegmentId, MapVersion)>,
+    },
 }

@@ -109,6 +109,9 @@ pub enum Request {
     RemoveServer { address: String, lose_data: bool },
     /// Done when the node has handed over its shards and left.
     DrainNode(Incarnation),
+    /// Done when every key that was lost is absent, and every shard has tables. Refused while a server
+    /// that is down has a last copy, unless `give_up_servers` is set.
+    AcceptLoss { give_up_servers: bool },
 }
 
 /// How far a [`Request`] has come.
@@ -134,4 +137,8 @@ pub enum Refusal {
     LastCopies(u64),
     #[error("the memory server cannot be used: {0}")]
     Unusable(String),
+    #[error("memory servers that are down may still hold the last copy of some data: {0:?}")]
+    MayReturn(Vec<String>),
+    #[error("fewer than two memory servers are up")]
+    NoPool,
 }

@@ -38,6 +38,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         least_move_gap_ms: view.moves.least_gap.map(|gap| gap.as_millis() as u64),
         under_replicated: count(|homes, map| homes.short(map)),
         unreadable: count(|homes, map| !homes.readable(map)),
+        lost: state.census.lost(),
         shards_stale: state.census.count(|kind, _| kind == Kind::Stale),
         segments_repaired: state.tally.segments_repaired,
         evictions: state.tally.evictions,
@@ -181,6 +182,7 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         (status.shards_recovering.into(), "shards are being recovered"),
         (status.under_replicated, "segments and tables are short of a copy"),
         (status.unreadable, "segments and tables have no copy that can be read"),
+        (status.lost, "segments and tables are lost; `hotshard accept-loss` goes on without them"),
         (status.shards_stale, "shards have a stale table, which has to catch up or be replaced"),
         (damaged, "segments hold a record with no good copy"),
     ];
@@ -202,5 +204,6 @@ fn warnings(status: &Status) -> Vec<String> {
             room.unsigned_abs().div_ceil(1 << 20)
         ),
     });
-    loss.into_iter().collect()
+    let crowded = "the pool is crowded: new keys and longer values are refused, so that the rest can be written";
+    loss.into_iter().chain((status.space == Space::Crowded).then(|| crowded.to_owned())).collect()
 }

@@ -39,6 +39,8 @@ pub struct Status {
     pub under_replicated: u64,
     /// Segments and tables with no copy on a server that is up.
     pub unreadable: u64,
+    /// Those of them that have no copy at all. Their keys answer `DATALOSS` until the loss is accepted.
+    pub lost: u64,
     /// Shards with a table that fell behind while its server was down.
     pub shards_stale: u64,
     /// Segments that were short of a copy and have been emptied, since the cluster was created.

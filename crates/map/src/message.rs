@@ -23,6 +23,9 @@ pub enum ToCoordinator {
     Propose(Incarnation, Vec<Proposal>),
     Report(Incarnation, Box<Report>),
     Survey(Incarnation, Survey),
+    /// By how many bytes the sender's live data has grown since it last said so. The next survey makes
+    /// up for one that is lost.
+    Grown(i64),
     Reach(Incarnation, Reach),
 }
 
@@ -67,6 +70,9 @@ pub enum ToNode {
     /// The whole map, for a node that is too far behind for deltas.
     Map(Box<Map>),
     Advice(Vec<Advice>),
+    /// An operator has accepted that the tables of these shards, in these epochs, are lost. Their
+    /// steward rebuilds them from whatever it has in memory.
+    Forfeit(Vec<(ShardId, Epoch)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -66,6 +66,8 @@ pub enum Phase {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Status {
     pub phase: Phase,
+    /// What keeps it from serving every key, if anything does.
+    pub trouble: Option<crate::Trouble>,
     pub incarnation: Option<Incarnation>,
     /// The number of shards in the cluster.
     pub shards: u32,

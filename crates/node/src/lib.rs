@@ -30,6 +30,7 @@ mod session;
 mod slab_map;
 mod steward;
 mod sweep;
+mod trouble;
 mod window;
 
 pub use config::{Config, Phase, Status, Tuning};
@@ -40,3 +41,4 @@ pub use job::{Done, Entry, Job, Page, Ticket};
 pub use lookups::{Answer, Lookups};
 pub use node::Node;
 pub use scheduler::start_by;
+pub use trouble::Trouble;

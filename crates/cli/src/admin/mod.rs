@@ -1,6 +1,7 @@
 //! The commands that talk to the coordinators.
 
 pub mod drain;
+pub mod loss;
 pub mod members;
 pub mod status;
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::ArgAction;
 use hotshard_coordinator::{ClusterConfig, Config, Monitor, Phase, Policy, Status};
+use hotshard_map::Space;
 use hotshard_metrics::{Samples, Subject};
 use serde::de::{Deserialize, IntoDeserializer, value};
 
@@ -103,8 +104,14 @@ struct Measured(Monitor);
 
 impl Subject for Measured {
     fn health(&self) -> Result<(), String> {
-        let health = self.0.health();
+        let (health, status) = (self.0.health(), self.0.status());
         match (health.phase, health.leader) {
+            (Phase::Serving, Some(_)) if status.formed && status.memory_servers < 2 => {
+                Err("fewer than two memory servers are up".to_owned())
+            }
+            (Phase::Serving, Some(_)) if status.unreadable > 0 => {
+                Err("some data has no copy that can be read".to_owned())
+            }
             (Phase::Serving, Some(_)) => Ok(()),
             (Phase::Asking, _) => Err("waiting to hear from the other coordinators".to_owned()),
             (_, None) => Err("there is no leader".to_owned()),
@@ -161,6 +168,12 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
         ("shards_recovering", "Shards whose steward is dead", status.shards_recovering.into()),
         ("under_replicated", "Segments and tables short of a copy", status.under_replicated),
         ("unreadable", "Segments and tables with no copy that is up", status.unreadable),
+        ("lost", "Segments and tables whose loss has yet to be accepted", status.lost),
+        (
+            "pool_crowded",
+            "Whether new keys and longer values are refused",
+            (status.space == Space::Crowded).into(),
+        ),
         ("pool_bytes", "The size of the servers that are up", status.pool_bytes),
         (
             "pool_used_bytes",

@@ -2,6 +2,7 @@
 
 mod damage;
 mod library;
+mod loss;
 mod maintenance;
 #[path = "../../../memory-server/tests/client/mod.rs"]
 mod memory_client;

@@ -1,18 +1,9 @@
 //! Whether the pool could do without one of its servers.
 
-use std::time::Duration;
-
 use hotshard_format::ids::ServerId;
-use hotshard_map::Counters;
 
 use super::{Cleaner, DENSE};
 use crate::leader::View;
-use crate::pool::Supply;
-
-/// While the answer is in doubt, the data is surveyed again once this share of the pool has been
-/// written, or after this long if there were any writes. Deletes take next to no room.
-const RESURVEY_SHARE: u64 = 32;
-const RESURVEY_AFTER: Duration = Duration::from_secs(30);
 
 impl Cleaner {
     /// Whether the other servers hold two copies of everything, with room to clean. If only a survey
@@ -31,19 +22,10 @@ impl Cleaner {
         self.room_without(view.state.pool.largest(view.map)?, view)
     }
 
-    pub(super) fn doubts_room_after_loss(
-        &self,
-        supply: Supply,
-        view: View,
-        totals: &Counters,
-    ) -> bool {
+    /// Whether only a survey can say if the pool could do without its largest server.
+    pub(super) fn doubts_room_after_loss(&self, view: View) -> bool {
         let largest = view.state.pool.largest(view.map);
         largest.is_some_and(|server| self.is_plain(server, view).is_none())
-            && self.findings.as_ref().is_none_or(|(at, found)| {
-                view.state.tally.segments_opened - found.opened
-                    > supply.capacity / RESURVEY_SHARE + view.map.members.len() as u64
-                    || view.awake - *at > RESURVEY_AFTER && self.planned.wrote(totals)
-            })
     }
 
     /// Whether the data fits without this server, if that does not depend on how much is garbage.

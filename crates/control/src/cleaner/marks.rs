@@ -13,6 +13,8 @@ const LEAD_SECONDS: f64 = 1.0;
 /// The bounds on that headroom, as shares of the pool. Each round makes every steward walk its index,
 /// so below the first, the walks would cost more than is saved by leaving victims longer to die.
 const LEAD_SHARES: (f64, f64) = (1.0 / 20.0, 1.0 / 8.0);
+/// The most of the spare room that is kept free in case a server is lost.
+const CUSHION_SHARE: f64 = 1.0 / 3.0;
 /// The low mark is this many times that headroom above the reserve.
 const EARLY: f64 = 1.25;
 /// A round that begins with too little headroom frees this share of it, so that it grows by a quarter.
@@ -70,11 +72,15 @@ pub(super) struct Marks {
 }
 
 impl Marks {
-    pub fn new(supply: Supply, demand: &Demand) -> Self {
+    /// `spare` is the segments above the reserve that the live data does not need.
+    pub fn new(supply: Supply, spare: u64, demand: &Demand) -> Self {
         let [free, capacity, reserve, deep, headroom] =
             [supply.free, supply.capacity, supply.reserve, supply.deep, supply.headroom()]
                 .map(|count| count as f64);
         let (least, most) = (capacity * LEAD_SHARES.0, capacity * LEAD_SHARES.1);
+        // A lost server takes up to a third of what is free, the reserve included. In a small pool
+        // that would stop puts, so its lead is as long as the reserve if the garbage allows.
+        let least = reserve.min(spare as f64 * CUSHION_SHARE).clamp(least, most);
         let lead = (demand.rate * LEAD_SECONDS).clamp(least, most).max(1.0);
         // Even with nothing to allocate, the members' open segments have some room.
         let room = ((free.min(reserve) - deep) / 2.0).max(if free > deep { 1.0 } else { 0.25 });

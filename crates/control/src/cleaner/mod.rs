@@ -2,6 +2,8 @@
 //! Repair is the cleaning of segments that are short of a copy.
 
 mod balance;
+mod crowding;
+mod forfeit;
 mod loss;
 mod marks;
 mod shortage;
@@ -23,6 +25,7 @@ use crate::leader::{ServerWatch, View};
 use crate::pool::{Supply, usable};
 use crate::state::{Homes, Kind, Round, State, Tally};
 use balance::Balance;
+use crowding::Growth;
 use marks::{Demand, Marks};
 use shortage::Shortage;
 use sites::Clearer;
@@ -43,6 +46,10 @@ const IDLE_PAUSE: Duration = Duration::from_secs(2);
 const STALL: Duration = Duration::from_secs(5);
 /// The same, without doubling, when there is no space to move records to.
 const STARVED: Duration = Duration::from_secs(1);
+/// While a decision depends on the live data, that is surveyed again once this share of the pool has
+/// been written, or after this long if there were any writes. Deletes take next to no room.
+const RESURVEY_SHARE: u64 = 32;
+const RESURVEY_AFTER: Duration = Duration::from_secs(30);
 /// Segments with more than this share live are not worth cleaning for space.
 const DENSE: f64 = 0.9;
 
@@ -82,13 +89,14 @@ pub(crate) struct Cleaner {
     demand: Demand,
     clearer: Clearer,
     balance: Balance,
+    growth: Growth,
     /// The newest round's findings. Some may arrive after it has ended.
     gathering: Option<Findings>,
     findings: Option<(Awake, Findings)>,
     running: Option<Running>,
     abandoned: u32,
     shortage: Option<Shortage>,
-    /// Only fresh findings can say whether the data would fit without some server.
+    /// Some decision waits for fresh findings.
     wants_survey: bool,
     planned: Plan,
     /// The births of segments that hold a record with no good copy, and so cannot be emptied.
@@ -101,6 +109,7 @@ impl Cleaner {
             demand: Demand::new(view),
             clearer: Clearer::default(),
             balance: Balance::default(),
+            growth: Growth::default(),
             gathering: None,
             findings: None,
             running: None,
@@ -118,6 +127,7 @@ impl Cleaner {
         let begun = map.globals.round.filter(|round| *round == map.version);
         if begun.is_some() && self.gathering.as_ref().map(|findings| findings.round) != begun {
             self.gathering = Some(Findings::new(state));
+            self.growth.round_began();
         }
     }
 
@@ -167,28 +177,12 @@ impl Cleaner {
         self.demand.sample(view, totals);
         self.damaged.retain(|id, born| view.map.segment(*id).is_some_and(|row| row.born == *born));
         let supply = view.state.supply();
-        let spare = supply.capacity.saturating_sub(supply.reserve + self.needed(view) as u64);
+        let spare = self.spare(supply, view);
         steps.extend(self.clearer.decide(view, supply, spare, &self.damaged));
         if let Some((round, name)) = view.state.round.as_ref().zip(view.map.globals.round) {
             steps.extend(self.supervise(round, name, supply, view, totals));
         } else {
-            // A short round may have come and gone since the last call.
-            if self.planned.finished < view.state.tally.rounds_finished {
-                self.abandoned = 0;
-                if let Some((gain, shortage)) =
-                    self.planned.promised.take().zip(self.shortage.as_mut())
-                {
-                    shortage.learn(gain, supply, view);
-                }
-            }
-            if let Some(findings) = self.gathering.take_if(|found| found.complete(&view.state)) {
-                (self.findings, self.wants_survey) = (Some((view.awake, findings)), false);
-            }
-            let findings = self.findings.as_ref().map(|(_, findings)| findings);
-            let calm = servers.is_calm(view);
-            self.balance.review(findings, calm, view);
-            self.wants_survey |= calm && self.balance.needs_survey(findings, view)
-                || self.doubts_room_after_loss(supply, view, totals);
+            self.take_stock(supply, view, totals, servers);
             steps.extend(self.begin(supply, view, totals, servers));
         }
         steps.extend(self.balance.favour(view));
@@ -203,13 +197,40 @@ impl Cleaner {
         }
     }
 
+    /// Between rounds, takes in what the last one has shown, and sees whether a survey is needed.
+    fn take_stock(&mut self, supply: Supply, view: View, totals: &Counters, servers: &ServerWatch) {
+        // A short round may have come and gone since the last call.
+        if self.planned.finished < view.state.tally.rounds_finished {
+            self.abandoned = 0;
+            if let Some((gain, shortage)) = self.planned.promised.take().zip(self.shortage.as_mut())
+            {
+                shortage.learn(gain, supply, view);
+            }
+        }
+        if let Some(findings) = self.gathering.take_if(|found| found.complete(&view.state)) {
+            (self.findings, self.wants_survey) = (Some((view.awake, findings)), false);
+            self.growth.round_surveyed();
+        }
+        let are_old = self.findings.as_ref().is_none_or(|(at, found)| {
+            let opened = view.state.tally.segments_opened - found.opened;
+            opened > supply.capacity / RESURVEY_SHARE + view.map.members.len() as u64
+                || view.awake - *at > RESURVEY_AFTER && self.planned.wrote(totals)
+        });
+        let (findings, calm) = (self.findings.as_ref().map(|(_, it)| it), servers.is_calm(view));
+        self.balance.review(findings, calm, view);
+        self.wants_survey |= are_old
+            && (self.doubts_room_after_loss(view) || self.may_be_crowded(view))
+            || self.doubts_crowding(view)
+            || calm && self.balance.needs_survey(findings, view);
+    }
+
     fn space(&mut self, supply: Supply, view: View, servers: &ServerWatch) -> Space {
         // Puts must not take the space that the round in progress still needs.
         let roomy = supply.free > supply.reserve
             && supply.soon_free > (supply.reserve + supply.deep) / 2 + owed(view);
         if roomy && !self.repair_needs_the_rest(supply, view) {
             self.shortage = None;
-            return Space::Ample;
+            return self.crowding(view);
         }
         let shortage = self.shortage.get_or_insert_with(|| {
             self.planned.fruitless = false;
@@ -237,6 +258,11 @@ impl Cleaner {
         (surveyed / DENSE + since as f64).min(segments as f64)
     }
 
+    /// The segments above the reserve that the live data does not need.
+    fn spare(&self, supply: Supply, view: View) -> u64 {
+        supply.capacity.saturating_sub(supply.reserve + self.needed(view) as u64)
+    }
+
     /// Whether the free space only looks free, because the missing second copies will take it all.
     fn repair_needs_the_rest(&self, supply: Supply, view: View) -> bool {
         let repairable = |kind, homes: Homes| {
@@ -256,7 +282,7 @@ impl Cleaner {
         view: View,
         totals: &Counters,
     ) -> Option<Step> {
-        let advanced = ((round.pending.len(), totals.relocations), view.awake);
+        let advanced = ((round.pending.len(), totals.relocations + totals.forfeits), view.awake);
         let running = match &mut self.running {
             Some(running) if running.round == name => running,
             other => other.insert(Running { round: name, advanced }),
@@ -288,7 +314,7 @@ impl Cleaner {
         totals: &Counters,
         servers: &ServerWatch,
     ) -> Option<Step> {
-        let mut marks = Marks::new(supply, &self.demand);
+        let mut marks = Marks::new(supply, self.spare(supply, view), &self.demand);
         let overdue = |homes| needs_repair(homes, view, servers);
         let repair = self.clearer.waits
             || self.balance.is_wanted()

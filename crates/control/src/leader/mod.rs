@@ -3,6 +3,7 @@
 
 mod batcher;
 pub(crate) mod group;
+mod loss;
 mod members;
 mod probes;
 mod reports;
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use hotshard_format::POOL_FORMAT;
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Map, Proposal, Settings, Space, ToCoordinator, ToNode};
+use hotshard_map::{Map, Proposal, Settings, ToCoordinator, ToNode};
 use tracing::warn;
 
 use crate::cleaner::Cleaner;
@@ -27,6 +28,7 @@ use crate::planner::Planner;
 use crate::{Output, Probe, Probed, State};
 use batcher::Batcher;
 use group::LASTING;
+use loss::Acceptance;
 use members::MemberWatch;
 pub(crate) use reports::Reports;
 pub(crate) use servers::ServerWatch;
@@ -64,6 +66,7 @@ pub(crate) struct Leader {
     pub cleaner: Cleaner,
     pub planner: Planner,
     spreader: Spreader,
+    acceptance: Acceptance,
     next_tick: Moment,
     next_review: Moment,
     next_form: Awake,
@@ -83,6 +86,7 @@ impl Leader {
             cleaner: Cleaner::new(view),
             planner: Planner::default(),
             spreader: Spreader::default(),
+            acceptance: Acceptance::default(),
             next_tick: view.now,
             next_review: view.now,
             next_form: view.awake,
@@ -121,6 +125,7 @@ impl Leader {
             ToCoordinator::Report(from, report) if state.may_propose(from) => {
                 self.reports.record(from, *report, view.awake);
             }
+            ToCoordinator::Grown(bytes) => self.cleaner.grown(bytes),
             ToCoordinator::Survey(from, survey) if state.may_propose(from) => {
                 self.cleaner.surveyed(from, &survey);
             }
@@ -141,6 +146,7 @@ impl Leader {
         if view.now >= self.next_tick {
             self.next_tick = view.now + TICK;
             self.reports.follow(view);
+            self.acceptance.poll(view, feed, out);
             self.offer_lead(view, out);
             self.servers.probes.probe(view, out);
             for (steward, advice) in self.planner.poll(view, &self.reports) {
@@ -234,7 +240,7 @@ impl Leader {
 /// While there is room, a node asks for segments well ahead of its need, unless it has to get away
 /// from a server.
 fn is_routine(proposal: &Proposal, map: &Map) -> bool {
-    map.globals.space == Space::Ample
+    map.globals.space.has_room()
         && match proposal {
             Proposal::Allocate { avoid, .. } => avoid.iter().all(Option::is_none),
             Proposal::Seal { segments, .. } | Proposal::SealPlain { segments, .. } => {

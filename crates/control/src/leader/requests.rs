@@ -18,6 +18,7 @@ impl Leader {
             Request::RemoveServer { address, lose_data } => {
                 self.remove_server(address, lose_data, view)
             }
+            Request::AcceptLoss { give_up_servers } => self.accept_loss(give_up_servers, view),
             Request::DrainNode(node) => self.drain_node(node, view),
         }
     }

@@ -50,9 +50,20 @@ impl Pool {
     /// The segments above the reserve that the other usable servers would hold, beside all tables.
     /// It is negative if they could not even hold the tables and the reserve.
     pub fn room_without(&self, lost: ServerId, map: &Map) -> i64 {
+        self.room_on(self.usable(map).filter(|(id, ..)| *id != lost).map(|(.., size)| size), map)
+    }
+
+    /// The same for all servers that are not draining. One that is down will be back, or be replaced.
+    pub fn room_with_all(&self, map: &Map) -> i64 {
+        self.room_on(
+            map.servers.values().filter(|row| !row.draining).map(|row| row.region_bytes),
+            map,
+        )
+    }
+
+    fn room_on(&self, regions: impl Iterator<Item = u64>, map: &Map) -> i64 {
         let block = u64::from(map.settings.segment_bytes).max(1);
-        let others = self.usable(map).filter(|(id, ..)| *id != lost);
-        let all = pairs(others.map(|(.., size)| size / block));
+        let all = pairs(regions.map(|size| size / block));
         let tables = self.arenas.values().map(|it| it.table_bytes).sum::<u64>().div_ceil(2 * block);
         all as i64 - (tables + reserves(all.saturating_sub(tables), map).1) as i64
     }

@@ -84,6 +84,11 @@ impl Census {
         self.0.iter().filter(|&(&(kind, homes), _)| wanted(kind, homes)).map(|(_, n)| n).sum()
     }
 
+    /// The segments and tables that have no copy left.
+    pub fn lost(&self) -> u64 {
+        self.count(|_, homes| homes.servers().next().is_none())
+    }
+
     /// Orders a new pair so that the server with fewer primaries of these kinds gets this one.
     pub fn order(&self, mut pair: [Extent; 2], kinds: &[Kind]) -> Extents {
         pair.sort_by_key(|copy| {

@@ -164,6 +164,7 @@ impl State {
             Step::BeginRound { ordinal, victims, live_bytes } => {
                 self.begin_round(ordinal, &victims, live_bytes);
             }
+            Step::Forfeit { ordinal, damaged } => self.forfeit(ordinal, &damaged),
             Step::AbandonRound(round) => self.abandon_round(round),
             Step::Watch { address, watched, revision } => self.watch(address, watched, revision),
             Step::AddServer { address, incarnation, region_bytes } => {

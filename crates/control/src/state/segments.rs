@@ -133,6 +133,27 @@ impl State {
                 victims.push(id);
             }
         }
+        self.open_round(victims, live_bytes);
+    }
+
+    /// Begins a round, in place of any other, whose victims are the lost segments and these.
+    pub(super) fn forfeit(&mut self, ordinal: u64, damaged: &[(SegmentId, MapVersion)]) {
+        if !self.formed() || ordinal != self.tally.rounds_begun {
+            return;
+        }
+        if let Some(round) = self.map.globals.round {
+            self.abandon_round(round);
+        }
+        let doomed = self.map.all_segments().filter(|(id, row)| {
+            row.state == SegmentState::Sealed
+                && (row.copies.is_empty() || damaged.contains(&(*id, row.born)))
+        });
+        let victims: Vec<SegmentId> = doomed.map(|(id, _)| id).collect();
+        victims.iter().for_each(|id| self.set_segment_state(*id, SegmentState::Forfeit));
+        self.open_round(victims, 0);
+    }
+
+    fn open_round(&mut self, victims: Vec<SegmentId>, live_bytes: u64) {
         let pending = self.map.all_shards().map(|(id, _)| id).collect();
         self.round = Some(Round { victims, live_bytes, pending });
         self.map.globals.round = Some(self.next_version());
@@ -153,7 +174,8 @@ impl State {
 
     pub(super) fn spare(&mut self, round: MapVersion, id: SegmentId) {
         let present = self.round.as_mut().filter(|_| self.map.globals.round == Some(round));
-        if let Some(present) = present.filter(|present| present.victims.contains(&id)) {
+        let is_victim = self.map.segment(id).is_some_and(|row| row.state == SegmentState::Victim);
+        if let Some(present) = present.filter(|_| is_victim) {
             present.victims.retain(|victim| *victim != id);
             self.seal(id);
         }

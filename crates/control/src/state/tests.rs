@@ -42,6 +42,8 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
             victims: segments(),
             live_bytes: 0,
         },
+        11 if b < 4 => Step::Forfeit { ordinal: state.tally.rounds_begun, damaged: segments() },
+        11 if b < 8 => Step::Favour { server: server?, turns: c as u64 },
         11 if b < 16 => Step::AbandonRound(map.globals.round?),
         11 | 12 => {
             let up = !map.servers[&server?].up || b < 32;

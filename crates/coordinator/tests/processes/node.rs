@@ -140,7 +140,7 @@ impl Node {
                     }
                 }
             }
-            ToNode::Grant(_) | ToNode::Advice(_) => {}
+            ToNode::Grant(_) | ToNode::Advice(_) | ToNode::Forfeit(_) => {}
         }
         Ok(Some(message))
     }

@@ -9,6 +9,7 @@ use hotshard_format::time::LEASE;
 use hotshard_map::{Change, Delta, Map, ToNode};
 
 use super::Node;
+use crate::Trouble;
 use crate::departure::Stage;
 use crate::peers::Peers;
 use crate::pool::Pool;
@@ -35,12 +36,13 @@ impl Node {
             ToNode::Grant(grant)
                 if cluster != 0 && grant.cluster != 0 && grant.cluster != cluster =>
             {
-                tracing::error!(
-                    "a coordinator belongs to another cluster; restart this node to join that one"
-                );
+                if !std::mem::replace(&mut self.met_other_cluster, true) {
+                    tracing::error!("{}", Trouble::OtherCluster);
+                }
                 return None;
             }
             ToNode::Grant(grant) => {
+                self.met_other_cluster &= grant.lease_from.is_none();
                 let lease = self.coordinators.granted(which, grant, self.ctx.now);
                 if self.departure.stage < Stage::Departing {
                     self.ctx.lease = lease;
@@ -57,6 +59,11 @@ impl Node {
                 self.follow(Touched::everything(&self.ctx.map));
             }
             ToNode::Map(_) => {}
+            ToNode::Forfeit(all) => {
+                for (shard, epoch) in all {
+                    self.life.steward.forfeit(&self.ctx, shard, epoch);
+                }
+            }
             ToNode::Advice(all) => {
                 all.into_iter().for_each(|advice| self.life.steward.advised(&mut self.ctx, advice))
             }
@@ -83,6 +90,7 @@ impl Node {
 
     /// Brings every part in line with the map. No verb is issued between the two.
     fn follow(&mut self, mut touched: Touched) {
+        self.loss.follow(&self.ctx.map, &touched.shards, &touched.segments);
         if self.ctx.is_member() && !self.ctx.map.members.contains_key(&self.ctx.me) {
             return self.end_life();
         }

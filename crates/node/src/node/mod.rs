@@ -30,6 +30,7 @@ use crate::recovery::Recoverer;
 use crate::session::{Peer, Terms, Way};
 use crate::steward::Steward;
 use crate::sweep::Sweeper;
+use crate::trouble::{Loss, Trouble};
 use crate::{Config, Copies, Io, Job, LinkId, Phase, Status, Ticket};
 
 /// The longest time between polls, which is what drives the slow timers.
@@ -59,6 +60,9 @@ pub struct Node {
     sharer: Sharer,
     copies_used: Moment,
     departure: Departure,
+    loss: Loss,
+    /// A coordinator has been found to belong to another cluster.
+    met_other_cluster: bool,
     reporter: Reporter,
     tick: Every,
     /// When the last pool round began, and whether anything has come in since.
@@ -83,6 +87,8 @@ impl Node {
             sharer: Sharer::new(copies),
             copies_used: Moment::default(),
             departure: Departure::default(),
+            loss: Loss::default(),
+            met_other_cluster: false,
             reporter: Reporter::default(),
             tick: Every::default(),
             lap_began: Moment::default(),
@@ -293,6 +299,7 @@ impl Node {
         };
         Status {
             phase,
+            trouble: self.trouble(phase),
             incarnation: ctx.is_member().then_some(ctx.me),
             shards: ctx.map.shards.len() as u32,
             counters: hotshard_map::Counters { lookups_local: self.sharer.hits(), ..ctx.counters },
@@ -301,6 +308,20 @@ impl Node {
             cache_bytes: steward.cache_bytes,
             copy_bytes: self.sharer.bytes(),
             has_copies: self.sharer.has_copies(),
+        }
+    }
+
+    fn trouble(&self, phase: Phase) -> Option<Trouble> {
+        let ctx = &self.ctx;
+        let silent = ctx.pool.silent(ctx.now);
+        let reached = ctx.map.servers.iter().filter(|(id, row)| row.up && !silent.contains(id));
+        match phase {
+            Phase::Joining if self.met_other_cluster => Some(Trouble::OtherCluster),
+            Phase::Joining => Some(Trouble::Joining),
+            Phase::Draining => Some(Trouble::Leaving),
+            Phase::Left => Some(Trouble::Stopped),
+            Phase::Serving if reached.count() < 2 => Some(Trouble::NoPool),
+            Phase::Serving => self.loss.exists().then_some(Trouble::DataLost),
         }
     }
 

@@ -6,3 +6,4 @@ mod regressions;
 mod sabotage;
 mod script;
 mod seeds;
+mod space;

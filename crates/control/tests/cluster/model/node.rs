@@ -93,7 +93,7 @@ impl Node {
                 self.map = *map;
                 self.steward.see_all(&self.map, self.id);
             }
-            ToNode::Map(_) => {}
+            ToNode::Map(_) | ToNode::Forfeit(_) => {}
             ToNode::Advice(advice) => self.advice.extend(advice),
         }
     }

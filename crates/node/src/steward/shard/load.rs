@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use hotshard_format::ids::{Epoch, ServerId};
+use hotshard_format::ids::{Epoch, ServerId, ShardId};
 use hotshard_format::slot::buckets_of;
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 
@@ -24,6 +24,14 @@ pub fn bulk_rate(ctx: &Context) -> u64 {
 }
 
 impl Steward {
+    /// Takes an operator's word that the shard's lost tables are not coming back.
+    pub fn forfeit(&mut self, ctx: &Context, shard: ShardId, epoch: Epoch) {
+        if let Some(held) = self.shards.get_mut(shard).filter(|held| held.epoch == epoch) {
+            held.forfeit |= ctx.shard(shard).tables.are_lost();
+            self.hasten_review();
+        }
+    }
+
     /// Brings the next review forward. It takes time for each shard, so while many shards change,
     /// most of the time is still left to requests.
     pub fn hasten_review(&mut self) {

@@ -1,0 +1,178 @@
+//! Going on after memory servers have lost data, and a pool that a load has filled.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{Read, Write as _};
+use std::net::TcpStream;
+
+use hotshard_client::{Error, Store, Trouble};
+use hotshard_cluster::{Role, Signal};
+use redis::Commands;
+
+use crate::support::{Content, Local, eventually, fails, succeeds};
+
+fn budget(nth: usize) -> String {
+    format!("budget:{nth}")
+}
+
+/// Whether `/health` says 200 on a node and on a coordinator.
+fn health(local: &Local) -> [bool; 2] {
+    [Role::Node, Role::Coordinator].map(|role| {
+        let mut stream =
+            TcpStream::connect(local.cluster.process(role, 0).metrics.unwrap()).unwrap();
+        stream.write_all(b"GET /health HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n").unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).unwrap();
+        reply.starts_with("HTTP/1.1 200")
+    })
+}
+
+/// Repeats a read for as long as it is refused.
+fn read(store: &Store, key: &str) -> Result<Option<Vec<u8>>, Error> {
+    let mut result = Err(Error::TryAgain);
+    eventually("the key is answered", || {
+        result = store.get(key).wait();
+        result != Err(Error::TryAgain)
+    });
+    result
+}
+
+fn spend(store: &Store, key: &str, id: usize) -> i64 {
+    let mut left = None;
+    eventually("the spend ends", || {
+        match store.spend_once(key, 1, id.to_string()).wait() {
+            Ok(outcome) if outcome.applied => left = Some(outcome.number),
+            Err(Error::TryAgain | Error::Unknown) => {}
+            other => panic!("{key}: {other:?}"),
+        }
+        left.is_some()
+    });
+    left.unwrap()
+}
+
+/// With `lose_a_node`, some indexes are lost too, and not only the records.
+fn restore_budgets_after_a_power_cut(policy: &str, lose_a_node: bool) {
+    const BUDGETS: usize = 300;
+    let mut local = Local::with(|spec| spec.add_flags(Role::Coordinator, ["--policy", policy]));
+    let features = local.fill(3000);
+    (0..BUDGETS).for_each(|nth| local.redis(0).set(budget(nth), 1000).unwrap());
+    succeeds(&mut local.command("dump budgets.dump --prefix budget:"));
+    let bidder = local.embed();
+    assert_eq!((bidder.status().trouble, health(&local)), (None, [true; 2]));
+    // These turn hot, so stewards cache them and the bidder gets copies.
+    let hot = || (0..8).map(|nth| (nth, read(&bidder, &budget(nth))));
+    (0..8).for_each(|nth| assert_eq!(spend(&bidder, &budget(nth), 0), 999));
+    (0..200).for_each(|_| hot().for_each(drop));
+
+    (0..3).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    if lose_a_node {
+        local.cluster.kill(Role::Node, 2).unwrap();
+    }
+    eventually("all say that the pool is gone", || {
+        bidder.status().trouble == Some(Trouble::NoPool) && health(&local) == [false; 2]
+    });
+    (0..3).for_each(|nth| local.cluster.restart(Role::MemoryServer, nth).unwrap());
+    eventually("the loss shows", || bidder.status().trouble == Some(Trouble::DataLost));
+    for nth in 0..BUDGETS {
+        let found = read(&bidder, &budget(nth));
+        assert!(
+            found == Err(Error::DataLoss) || nth < 8 && found == Ok(Some("999".into())),
+            "{found:?}"
+        );
+    }
+    assert_eq!(health(&local), [false; 2]);
+
+    assert!(local.json("accept-loss")["given_up"].as_u64() > Some(0));
+    // A value that a steward still had is saved, and then the dump's older one must not replace it.
+    let saved: BTreeSet<usize> =
+        hot().filter(|(_, found)| found.as_ref().unwrap().is_some()).map(|(nth, _)| nth).collect();
+    assert_eq!(read(&bidder, "key:7"), Ok(None));
+    let () = local.redis(0).set(budget(100), 5).unwrap();
+    succeeds(&mut local.command("load budgets.dump --if-absent"));
+    for nth in 0..BUDGETS {
+        let left = if nth == 100 { 4 } else { 999 - i64::from(saved.contains(&nth)) };
+        assert_eq!(spend(&bidder, &budget(nth), 1), left, "{}", budget(nth));
+        assert_eq!(read(&bidder, &budget(nth)), Ok(Some(left.to_string().into())));
+    }
+    eventually("all is well", || {
+        bidder.status().trouble.is_none()
+            && health(&local) == [true; 2]
+            && local.json("status")["healthy"] == true
+    });
+    let () = local.redis(0).del(Vec::from_iter((0..BUDGETS).map(budget))).unwrap();
+    local.fill(3000);
+    local.assert_holds(1, &features);
+}
+
+#[test]
+fn budgets_are_restored_after_the_whole_pool_is_killed() {
+    restore_budgets_after_a_power_cut("planner", false);
+}
+
+#[test]
+fn budgets_are_restored_after_a_node_is_killed_with_the_pool() {
+    restore_budgets_after_a_power_cut("planner", true);
+}
+
+#[test]
+fn budgets_are_restored_when_no_index_was_in_memory() {
+    restore_budgets_after_a_power_cut("pooled", false);
+}
+
+#[test]
+fn accepting_a_loss_keeps_what_survived_and_gives_up_no_server_unasked() {
+    let mut local = Local::with(|spec| (spec.memory_servers, spec.segment_bytes) = (5, 4 << 20));
+    let pair = |nth: usize| (format!("key:{nth}").into(), format!("{nth:10}").repeat(1000).into());
+    let mut content: Content = (0..12_000).map(pair).collect();
+    for pairs in Vec::from_iter(&content).chunks(100) {
+        let () = local.redis(0).mset(pairs).unwrap();
+    }
+    assert_eq!(local.json("accept-loss")["given_up"], 0);
+    local.assert_holds(0, &content);
+
+    // Three of the ten pairs of servers are away, and the keys fill thirty segments.
+    (0..3).for_each(|nth| local.cluster.signal(Role::MemoryServer, nth, Signal::STOP).unwrap());
+    fails(&mut local.command("accept-loss"), "--give-up-down-servers");
+    (0..3).for_each(|nth| local.cluster.signal(Role::MemoryServer, nth, Signal::CONT).unwrap());
+    local.wait_serving();
+    local.assert_holds(0, &content);
+
+    (0..3).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    succeeds(&mut local.command("accept-loss --give-up-down-servers"));
+    let bidder = local.embed();
+    content.retain(|key, _| read(&bidder, str::from_utf8(key).unwrap()).unwrap().is_some());
+    assert!((3000..12_000).contains(&content.len()), "{} keys are left", content.len());
+    local.assert_holds(0, &content);
+}
+
+#[test]
+fn a_load_that_is_too_large_leaves_room_to_spend_and_overwrite() {
+    const MEMORY: usize = 256 << 20;
+    let local = Local::with(|spec| (spec.memory, spec.segment_bytes) = (MEMORY as u64, 4 << 20));
+    let (bidder, value) = (local.embed(), "x".repeat(10_000));
+    let () = local.redis(0).set(budget(0), 1_000_000).unwrap();
+    let rows = (0..2 * MEMORY / value.len()).map(|nth| format!("feature:{nth},{value}\n"));
+    fs::write(local.path("large.csv"), rows.fold("key,value\n".to_owned(), |all, row| all + &row))
+        .unwrap();
+    fails(&mut local.command("load large.csv"), "full");
+    // The load's own nodes have left, so the reserve has shrunk a little.
+    let mut extra = (0..).map(|nth| bidder.put(format!("extra:{nth}"), &*value).wait());
+    eventually("status warns", || {
+        extra.find(|result| *result == Err(Error::OutOfMemory));
+        local.json("status")["warnings"].to_string().contains("crowded")
+    });
+
+    // Together these write more than is free, so the cleaner must keep up.
+    for nth in 1..=MEMORY / 2 / value.len() {
+        assert_eq!(spend(&bidder, &budget(0), nth), 1_000_000 - nth as i64);
+        eventually("the overwrite ends", || {
+            match bidder.put(format!("feature:{}", nth % 2000), &*value).wait() {
+                Err(Error::TryAgain | Error::Unknown) => false,
+                result => result.unwrap().applied,
+            }
+        });
+    }
+    let () =
+        local.redis(0).del(Vec::from_iter((0..5000).map(|nth| format!("feature:{nth}")))).unwrap();
+    eventually("new keys are taken again", || bidder.put("new", "1").wait().is_ok());
+}

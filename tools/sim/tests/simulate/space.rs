@@ -1,0 +1,22 @@
+//! Scripts about the pool's space.
+
+use hotshard_sim::*;
+
+use crate::script::{SEGMENT, assert_passes, at, plan};
+
+/// The table's rebuild is so slow that it stays stale while clients write the pool over.
+#[test]
+fn records_are_cleaned_while_a_table_is_stale() {
+    let tally = assert_passes(4, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.first_buckets, plan.setup.region_bytes) = (256, 100 * SEGMENT);
+        plan.setup.tuning.bulk_bytes_per_second = Some(40_000);
+        (plan.load.most_value_bytes, plan.load.rate, plan.load.span) =
+            (SEGMENT / 4, 1000, 5 * SECOND);
+        let away = [(0, Who::Subject, Fault::Pause(4 * SECOND))];
+        plan.scenes = vec![at(500, Who::AnyServer, &away)];
+        plan
+    });
+    let [kept, freed] = ["segments kept", "segments freed"].map(|name| tally.counts[name]);
+    assert!(kept * 10 < freed, "{kept} segments were kept, and {freed} freed");
+}
