@@ -171,8 +171,10 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
     for server in status.server_list.iter().filter(|server| !server.up) {
         problems.push(format!("memory server {} is down", server.address.escape_debug()));
     }
-    if let Some(leader) = leader.filter(|_| !status.formed) {
-        problems.extend(view.state.roster.watched().filter_map(|address| {
+    if let Some(leader) = leader {
+        // A drained server may go on running, so once the cluster has formed, a vacancy is no problem.
+        let matters = |address: &&String| !status.formed || view.state.server_at(address).is_some();
+        problems.extend(view.state.roster.watched().filter(matters).filter_map(|address| {
             let objection = leader.servers.probes.objection(address, view)?;
             Some(format!("memory server {} cannot be used: {objection}", address.escape_debug()))
         }));

@@ -72,6 +72,7 @@ fn last_copies_are_never_given_up_on_the_word_of_a_name() {
     let (now, request) = (cluster.now, Request::AddServer("server-0".to_owned()));
     let answer = cluster.control().request(request, now);
     assert!(matches!(&answer, Err(Refusal::Unusable(why)) if why.contains("--lose-data")));
+    assert!(cluster.status().problems.iter().any(|it| it.contains("the wrong host")));
     set_right(&mut cluster, &pairs);
     assert_whole_again(&mut cluster, &before);
 }
