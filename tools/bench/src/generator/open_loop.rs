@@ -36,8 +36,6 @@ pub struct Offered {
     pub wrongs: Wrongs,
     /// Sampled requests, if the ledger does not know every generator's writes.
     pub events: Vec<Event>,
-    /// Requests that were not sent, because too many were under way or their deadline had passed.
-    pub unsent: u64,
     /// The puts of a rewrite that were acknowledged.
     pub rewritten: u64,
     pub complaint: Option<String>,
@@ -47,7 +45,6 @@ impl Offered {
     pub fn merge(&mut self, other: Self) {
         self.wrongs.merge(&other.wrongs);
         self.events.extend(other.events);
-        self.unsent += other.unsent;
         self.rewritten += other.rewritten;
         self.complaint = self.complaint.take().or(other.complaint);
     }
@@ -74,6 +71,9 @@ struct Asked {
 enum Drawn {
     Auction(Lookups, Asked),
     Update(Pick),
+    /// An auction that has lost half of its time already. Dropping it costs next to nothing, so a
+    /// generator that is behind still gives the store the others in good time.
+    Overdue,
 }
 
 /// A request under way, with its intended start.
@@ -172,7 +172,7 @@ impl<T: Target> Loop<'_, T> {
     fn start_due(&mut self, now: u64, end: u64) -> usize {
         let mut drawn = std::mem::take(&mut self.drawn);
         while self.next_at <= now.min(end - 1) && drawn.len() < MOST_IN_A_TURN {
-            drawn.push((self.next_at, self.draw()));
+            drawn.push((self.next_at, self.draw(now)));
             self.next_at = self.run.arrivals.next_time();
         }
         let count = drawn.len();
@@ -182,7 +182,7 @@ impl<T: Target> Loop<'_, T> {
     }
 
     #[inline]
-    fn draw(&mut self) -> Drawn {
+    fn draw(&mut self, now: u64) -> Drawn {
         let (tick, shifts) = (self.next_at / Ticks::NANOS, &self.run.plan.shifts);
         while shifts.get(self.shifts_passed).is_some_and(|&shift| u64::from(shift) <= tick) {
             self.shifts_passed += 1;
@@ -191,6 +191,9 @@ impl<T: Target> Loop<'_, T> {
         if let Some(pick) = self.run.arrivals.next_update(heat) {
             ledger.prefetch(pick.key);
             return Drawn::Update(pick);
+        }
+        if Duration::from_nanos(now - self.next_at) > self.run.plan.deadline / 2 {
+            return Drawn::Overdue;
         }
         let (mut lookups, mut asked) = self.spare.pop().unwrap_or_default();
         lookups.clear();
@@ -207,32 +210,29 @@ impl<T: Target> Loop<'_, T> {
     #[inline]
     fn start(&mut self, now: u64, at: u64, request: Drawn) {
         self.ticks.at(at).under_way += 1;
-        let (auction, plan) = (matches!(request, Drawn::Auction(..)), self.run.plan);
-        // The store must leave time for the answer to be collected.
-        let allowed =
-            if auction { plan.deadline.saturating_sub(plan.cadence) } else { REQUEST_LIMIT };
-        let left = allowed.saturating_sub(Duration::from_nanos(now - at));
-        if self.keys_under_way >= MOST_UNDER_WAY || left.is_zero() {
-            self.found.unsent += 1;
-            if let Drawn::Auction(lookups, asked) = request {
-                self.spare.push((lookups, asked));
-            }
-            return self.ticks.at(at).end(auction, now - at, true);
-        }
+        let (late, plan) = (Duration::from_nanos(now - at), self.run.plan);
+        let has_room = self.keys_under_way < MOST_UNDER_WAY;
         let (cargo, job, within) = match request {
-            Drawn::Auction(mut lookups, mut asked) => {
+            Drawn::Auction(mut lookups, mut asked) if has_room => {
                 asked.floors.clear();
                 asked.floors.extend(asked.picks.iter().map(|pick| self.run.judge.floor(pick.key)));
                 self.sample_copies(at, &mut lookups, &asked.picks);
                 self.keys_under_way += asked.picks.len();
+                // The store must leave time for the answer to be collected.
+                let left = plan.deadline.saturating_sub(late + plan.cadence);
                 (Cargo::Auction(asked), Job::Lookups(lookups), left)
             }
-            Drawn::Update(pick) => {
+            Drawn::Update(pick) if has_room && late < REQUEST_LIMIT => {
                 let judge = &mut *self.run.judge;
                 let (ticket, job) =
                     if pick.deletes { judge.begin_delete(pick.key) } else { judge.begin(pick.key) };
                 self.keys_under_way += 1;
                 (Cargo::Update(ticket, pick, now), job, REQUEST_LIMIT)
+            }
+            unsent => {
+                let tick = self.ticks.at(at);
+                tick.counts.unsent += 1;
+                return tick.end(!matches!(unsent, Drawn::Update(_)), now - at, true);
             }
         };
         let token = self.flights.insert(Flight { at, cargo });

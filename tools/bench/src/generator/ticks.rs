@@ -68,6 +68,8 @@ pub struct Tick {
     pub failed_updates: u64,
     /// Those of the failed updates whose outcome is unknown.
     pub unknown_updates: u64,
+    /// Failed requests that were never sent, because too many were under way or they were overdue.
+    pub unsent: u64,
     /// By the tick in which they ended, so that a backlog does not pass for throughput.
     pub lookups_answered: u64,
     pub updates_acknowledged: u64,
@@ -85,6 +87,7 @@ impl Tick {
             failed_auctions: sum(|tick| tick.failed_auctions),
             failed_updates: sum(|tick| tick.failed_updates),
             unknown_updates: sum(|tick| tick.unknown_updates),
+            unsent: sum(|tick| tick.unsent),
             lookups_answered: sum(|tick| tick.lookups_answered),
             updates_acknowledged: sum(|tick| tick.updates_acknowledged),
             hot_features: sum(|tick| tick.hot_features),

@@ -22,7 +22,8 @@ pub struct Cpu {
     pub by_thread: BTreeMap<String, f64>,
     /// The CPU time of all those processes, with that for updates, for each lookup.
     pub ns_per_lookup: f64,
-    /// The cores that nodes used, without the generators' own threads, for each generator.
+    /// The cores that nodes used for each generator. It leaves out the generators' own threads, and
+    /// so what the library does on those, which is all of a node's work if it is driven.
     pub cores_per_bidder: f64,
     /// The CPU time of the generators' own threads, with updates, checks and the client's code.
     pub generator_ns_per_lookup: f64,

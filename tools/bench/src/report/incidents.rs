@@ -36,6 +36,8 @@ pub struct Stretch {
     pub failed_updates: u64,
     /// Those of the failed updates whose outcome is unknown.
     pub unknown_updates: u64,
+    /// Failed requests that the store never saw. If there are many, the generators were a limit.
+    pub unsent: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +167,7 @@ impl Stretch {
             update_p99_ms: all.updates.quantile_ms(0.99),
             failed_updates: all.failed_updates,
             unknown_updates: all.unknown_updates,
+            unsent: all.unsent,
         }
     }
 }
@@ -206,7 +209,7 @@ impl Display for Stretch {
         writeln!(
             f,
             "           {} to {} s: {:.3}% of the auctions missed, {} lookups/s on time, p99 {:.1} \
-             ms; {} updates/s, p99 {:.1} ms, {} failed, {} of them unknown",
+             ms; {} updates/s, p99 {:.1} ms, {} failed, {} of them unknown; {} requests unsent",
             self.from_s,
             self.to_s,
             self.missed_share * 100.0,
@@ -215,7 +218,8 @@ impl Display for Stretch {
             Count(self.updates_per_s),
             self.update_p99_ms,
             self.failed_updates,
-            self.unknown_updates
+            self.unknown_updates,
+            self.unsent
         )
     }
 }

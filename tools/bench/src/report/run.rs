@@ -59,7 +59,7 @@ pub struct Run {
     pub unknown_updates: u64,
     /// The puts of the workload's rewrite, for each second that it lasted.
     pub rewrites_per_s: Option<f64>,
-    /// Requests, warm-up included, that failed because a generator could not send them in time.
+    /// Requests that failed because a generator could not send them in time.
     pub unsent: u64,
     /// The first error that a server gave in words.
     pub complaint: Option<String>,
@@ -145,7 +145,7 @@ impl Run {
                 let puts: u64 = raw.parts.iter().map(|part| part.offered.rewritten).sum();
                 (puts as f64 / plan.seconds() / (1.0 - rewrite.start_share)).round()
             }),
-            unsent: raw.parts.iter().map(|part| part.offered.unsent).sum(),
+            unsent: all.unsent,
             complaint: raw.parts.iter().find_map(|part| part.offered.complaint.clone()),
             lost_generators,
             budgets_audited: checks.budgets,

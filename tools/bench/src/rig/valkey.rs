@@ -19,7 +19,8 @@ use crate::report::Conditions;
 use crate::target::SLOTS;
 
 const PATIENCE: Duration = Duration::from_secs(60);
-const SETTINGS: [(&str, &str); 11] = [
+const PING_INTERVAL: &str = "cluster-ping-interval";
+const SETTINGS: [(&str, &str); 12] = [
     ("bind", "127.0.0.1"),
     ("cluster-enabled", "yes"),
     ("save", ""),
@@ -30,6 +31,8 @@ const SETTINGS: [(&str, &str); 11] = [
     ("client-output-buffer-limit", "replica 0 0 0"),
     ("cluster-replica-no-failover", "yes"),
     ("cluster-allow-replica-migration", "no"),
+    // Only until the cluster has formed, which takes tens of seconds at the usual pace of gossip.
+    (PING_INTERVAL, "100"),
     ("latency-tracking", "no"),
     // Lets its allocator ask for huge pages, as hotshard's does.
     ("disable-thp", "no"),
@@ -139,7 +142,9 @@ impl Valkey {
         replicas.iter_mut().try_for_each(|it| shows(it, &cmd("INFO"), "master_link_status:up"))?;
         heads.iter_mut().try_for_each(|it| shows(it, &cmd("INFO"), "state=online"))?;
         heads.iter_mut().try_for_each(|it| shows(it, &cluster("INFO"), "cluster_state:ok"))?;
-        let info: redis::InfoDict = cmd("INFO").query(&mut heads[0])?;
+        let usual_pace = cmd("CONFIG").arg(("SET", PING_INTERVAL, 0)).clone();
+        servers.iter_mut().try_for_each(|it| usual_pace.exec(it))?;
+        let info: redis::InfoDict = cmd("INFO").query(&mut servers[0])?;
         info.get("valkey_version").context("valkey-server is not Valkey")
     }
 }

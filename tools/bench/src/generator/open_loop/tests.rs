@@ -87,6 +87,10 @@ impl Target for Fake {
 
 /// Half a second of `storm` with one shift, and then the audit.
 fn run(fault: Fault) -> (Wrongs, Tick) {
+    run_within(fault, Duration::from_secs(3600))
+}
+
+fn run_within(fault: Fault, deadline: Duration) -> (Wrongs, Tick) {
     let workload = Workload::named("storm");
     let space = Keyspace::new(&workload, 5000);
     let ledger = Ledger::shared(&SharedFile::new().unwrap().path(), space, 1).unwrap();
@@ -94,7 +98,7 @@ fn run(fault: Fault) -> (Wrongs, Tick) {
     let mut store = Fake::default();
     bulk::load(&mut store, judge, space.share(0, 1)).unwrap();
     store.fault = fault;
-    let plan = &Plan::plain(100_000.0, 0..5, vec![2]);
+    let plan = &Plan { deadline, ..Plan::plain(100_000.0, 0..5, vec![2]) };
     let heats =
         &[0, 1].map(|shift| Heat::draw(&workload, space, 2, shift, Layout::default()).into());
     let arrivals = Arrivals::new(&workload, space, plan.lookups_per_s, Profile::default(), 3);
@@ -140,4 +144,11 @@ fn refusals_are_late_but_not_wrong() {
 fn a_stall_counts_against_every_request_that_was_due_in_it() {
     let all = run(Fault::Stalls).1;
     assert!(all.auctions.count_over(100.0) > 800, "a closed loop would have seen one");
+}
+
+#[test]
+fn auctions_that_a_stall_made_overdue_fail_without_being_sent() {
+    let all = run_within(Fault::Stalls, Duration::from_millis(200)).1;
+    assert!(all.auctions.count().abs_diff(2500) < 200, "each is still counted");
+    assert!(all.failed_auctions > 800 && all.unsent == all.failed_auctions + all.failed_updates);
 }
