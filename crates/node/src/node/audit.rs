@@ -14,6 +14,7 @@ impl Node {
     pub fn audit(&self) {
         let (ctx, steward) = (&self.ctx, &self.life.steward);
         self.origin.audit();
+        steward.audit();
         ctx.pool.audit();
         ctx.peers.audit();
         if !ctx.is_member() {
@@ -42,7 +43,7 @@ impl Node {
         let strains = [
             ("pacing rounds", self.is_paced()),
             ("pool links congested", ctx.pool.is_congested(ctx.now)),
-            ("steward behind", self.life.steward.behind),
+            ("steward behind", self.life.steward.is_behind()),
         ];
         let all = strains.into_iter().chain(self.origin.strains());
         all.filter_map(|(name, holds)| holds.then_some(name))

@@ -65,7 +65,7 @@ impl Node {
             }
             Message::Value { request, key, kind, value, expires, grant: Some(of) } => {
                 let record = Record::new(key, Content { kind, value, expires });
-                self.sharer.keep(of, peer, record, steward.copy_budget);
+                self.sharer.keep(of, peer, record, steward.copy_budget());
                 self.origin.replied(ctx, request, message);
             }
             Message::Absent(request)

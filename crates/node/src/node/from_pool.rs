@@ -78,8 +78,8 @@ impl Node {
                 let batch = batch(ctx, at, result).map(|batch| (at, batch));
                 life.recoverer.tail_read(ctx, evicted, which, batch);
             }
-            Purpose::Segment(at, Reader::CatchUp) => life.steward.catch_up.read(ctx, at, result),
-            Purpose::CatchUp(slot) => life.steward.catch_up.slots.swapped(slot, result),
+            Purpose::Segment(at, Reader::CatchUp) => life.steward.log_read(ctx, at, result),
+            Purpose::CatchUp(slot) => life.steward.stale_swapped(slot, result),
             Purpose::Buckets { of, epoch, page, waiter } => {
                 life.steward.fetched(ctx, (of, epoch, page), waiter, server, result)
             }

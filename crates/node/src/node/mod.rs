@@ -240,7 +240,7 @@ impl Node {
             ctx.peers.renew(ctx.now, |seat| used && self.sharer.holds_copies_of(seat));
         }
         ctx.peers.watch(ctx.now);
-        self.sharer.age(ctx.now, steward.copy_budget);
+        self.sharer.age(ctx.now, steward.copy_budget());
         self.life.sweeper.poll(ctx);
     }
 
@@ -303,9 +303,9 @@ impl Node {
             incarnation: ctx.is_member().then_some(ctx.me),
             shards: ctx.map.shards.len() as u32,
             counters: hotshard_map::Counters { lookups_local: self.sharer.hits(), ..ctx.counters },
-            index_bytes: steward.index_bytes,
+            index_bytes: steward.index_bytes(),
             id_bytes: steward.id_bytes(),
-            cache_bytes: steward.cache_bytes,
+            cache_bytes: steward.cache_bytes(),
             copy_bytes: self.sharer.bytes(),
             has_copies: self.sharer.has_copies(),
         }

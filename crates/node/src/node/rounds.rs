@@ -20,7 +20,7 @@ impl Node {
         let began = self.round_due() <= self.ctx.now && self.start_round();
         self.deliver_own();
         self.life.steward.answer_all(&mut self.ctx);
-        if self.life.steward.behind {
+        if self.life.steward.is_behind() {
             self.life.steward.serve(&mut self.ctx);
         }
         self.deliver_own();
@@ -62,7 +62,7 @@ impl Node {
     }
 
     fn next_poll(&mut self, peers: Outlook) -> Moment {
-        if self.life.steward.behind
+        if self.life.steward.is_behind()
             || self.life.steward.has_lookups()
             || self.ctx.peers.has_own_messages()
         {
@@ -88,7 +88,7 @@ impl Node {
 
     fn start_round(&mut self) -> bool {
         self.ctx.scheduler.jobs_started();
-        self.origin.start_round(&mut self.ctx, self.life.steward.behind)
+        self.origin.start_round(&mut self.ctx, self.life.steward.is_behind())
     }
 
     /// Reads follow the answers, so a round is taken to use a server for each peer, up to all.
@@ -149,7 +149,7 @@ impl Node {
             self.life.steward.poll(&mut self.ctx);
             self.life.recoverer.poll(&mut self.ctx);
         }
-        self.has_news = self.ctx.peers.has_own_messages() || self.life.steward.behind;
+        self.has_news = self.ctx.peers.has_own_messages() || self.life.steward.is_behind();
         self.deliver_own();
         self.links.flush(io);
         let (local, ctx) = (self.identity(), &mut self.ctx);

@@ -1,132 +1,63 @@
 //! The steward: orders the writes of its shards, and as an owner answers their lookups.
+//!
+//! [`Steward`] has no logic of its own. It holds the parts, polls them in order, and in `inputs.rs`
+//! gives each message and result to the part that it is for.
 
+mod asker;
+mod budget;
+mod inputs;
 mod log;
 mod read;
 mod shard;
 mod upkeep;
 mod write;
 
-use std::borrow::Cow;
 use std::time::Duration;
 
-use arrayvec::ArrayVec;
-use hotshard_format::Fingerprint;
-use hotshard_format::ids::{Epoch, RequestId, SegmentId, ServerId, ShardId};
-use hotshard_format::peer::{Cursor, Message};
+use hotshard_format::ids::{Epoch, ShardId};
 use hotshard_format::time::Moment;
-use hotshard_format::write::{Error, Outcome};
 use hotshard_map::Report;
-use rustc_hash::FxHashMap;
 
+pub use self::asker::{Asker, Waiter};
+use self::budget::{Budget, Usage};
 use self::log::Log;
-use self::log::catch_up::CatchUp;
-use self::log::missed::Missed;
 pub use self::log::write_back::Swap;
 use self::log::write_back::WriteBack;
-use self::read::sketch::Sketch;
-use self::shard::growth::Growth;
-use self::shard::index::Retired;
-use self::shard::{STRIDE, Shards};
+use self::read::{Reads, Sources};
+use self::shard::Shards;
+use self::shard::load::Loader;
+use self::shard::rebuild::Rebuilder;
+use self::shard::reshape::Reshaper;
 use self::upkeep::clean::Cleaner;
 use self::upkeep::reap::Reaper;
-use self::write::ids::Ids;
-use self::write::key_queue::KeyQueues;
-use self::write::log_wait::Line;
-use crate::Copies;
+use self::write::{Parts, Writes};
 use crate::context::Context;
-use crate::pace::{Every, Pace};
-use crate::pool::Unreadable;
-use crate::session::Peer;
+use crate::pace::Every;
 
-/// How often stalled key queues are tried again, and hidden changes looked at, with no other cause.
+/// How often stalled key queues are tried again, and committed changes looked at, with no other cause.
 const RECHECK: Duration = Duration::from_millis(2);
-/// Key queues are advanced this many strides at a time, so that lookups wait behind no more.
-const STRIDES_AT_ONCE: usize = 8;
-/// The evictor visits a tenth of the shards' caches this often.
+/// How often all shards are reviewed, unless they are many.
+const REVIEW: Duration = Duration::from_millis(10);
+/// The evictor visits a tenth of the shards this often.
 const EVICT: Duration = Duration::from_millis(10);
-
-/// A copy that goes unused is likely to last until its node has made this many lookups for each place.
-const LOOKUPS_FOR_PLACE: usize = 4;
-
-/// Whom to reply to.
-#[derive(Clone, Copy, Debug)]
-pub struct Asker {
-    pub peer: Peer,
-    pub request: RequestId,
-}
-
-impl Asker {
-    fn reply(self, ctx: &mut Context, result: Result<Outcome, Error>) {
-        let message = match result {
-            Ok(outcome) => Message::Written(self.request, Cow::Owned(outcome)),
-            Err(error) => Message::Failed(self.request, error),
-        };
-        ctx.peers.send_patiently(self.peer, &message);
-    }
-
-    fn turn_away(self, ctx: &mut Context, why: Unreadable) {
-        match why {
-            Unreadable::ForNow => ctx.peers.send(self.peer, &Message::Refused(self.request)),
-            Unreadable::Lost => self.reply(ctx, Err(Error::DataLoss)),
-        }
-    }
-}
-
-/// Who waits for buckets from the primary table.
-#[derive(Clone, Copy, Debug)]
-pub enum Waiter {
-    Lookup(Asker),
-    Scan(Asker, Cursor, u32),
-    KeyQueue,
-    Load,
-    Cleaner,
-    Reaper,
-}
 
 #[derive(Default)]
 pub struct Steward {
     shards: Shards,
-    /// Lookups to answer at the next poll, all together.
-    lookups: Vec<(Asker, Fingerprint)>,
-    sketch: Sketch,
-    queues: KeyQueues,
-    ids: Ids,
-    /// More key queues were ready than the last poll advanced.
-    pub behind: bool,
-    unstall: Every,
-    line: Line,
+    reads: Reads,
+    writes: Writes,
     log: Log,
     write_back: WriteBack,
-    missed: Missed,
-    pub catch_up: CatchUp,
-    /// Key queues whose change is committed but may not be visible yet.
-    hidden: Vec<Fingerprint>,
-    /// The shards that are advised or frozen.
-    reshaping: Vec<ShardId>,
-    /// Releases for epochs that this node's map has not reached.
-    early_releases: FxHashMap<ShardId, Epoch>,
-    rebuilding: Vec<ShardId>,
-    /// An urgent rebuild cannot begin until others end.
-    urgent_waits: bool,
-    growth: Growth,
-    loading: Vec<ShardId>,
-    loads: u32,
-    retired: Retired,
-    /// For loads and urgent rebuilds, and for the other rebuilds, which must not hold those up.
-    bulk: Pace,
-    gentle: Pace,
+    loader: Loader,
+    rebuilder: Rebuilder,
+    reshaper: Reshaper,
     cleaner: Cleaner,
     reaper: Reaper,
+    budget: Budget,
     review: Every,
     evict: Every,
+    /// The place in the list of shards that the evictor visited last.
     evictor: usize,
-    /// See [`read::cache::Cached::read`].
-    horizon: u32,
-    pub index_bytes: u64,
-    pub cache_bytes: u64,
-    cache_budget: u64,
-    cache_room: u64,
-    pub copy_budget: u64,
 }
 
 impl Steward {
@@ -134,154 +65,175 @@ impl Steward {
         !self.shards.ids.is_empty()
     }
 
-    /// The memory that finding ids in chunks takes.
-    pub fn id_bytes(&self) -> u64 {
-        self.ids.used()
-    }
-
     /// Whether lookups have come in since the last were answered.
     pub fn has_lookups(&self) -> bool {
-        !self.lookups.is_empty()
+        self.reads.has_waiting()
+    }
+
+    /// Whether more writes were ready than the last poll began.
+    pub fn is_behind(&self) -> bool {
+        self.writes.is_behind()
     }
 
     /// Whether every write that it took has been replied to, and the reply confirmed.
     pub fn is_idle(&self) -> bool {
-        self.queues.is_empty() && self.log.is_empty()
+        self.writes.queues.is_empty() && self.log.is_empty()
     }
 
-    /// Whether a write that is logged and not yet visible may be past its limit.
+    /// Whether a write that is logged and not yet published may be past its limit.
     pub fn has_overdue_write(&self, now: Moment) -> bool {
         now >= self.log.overdue_at()
     }
 
     /// The epoch in which this node answers for the shard, and whether it takes writes.
-    pub fn serves(&self, ctx: &Context, shard: ShardId) -> Option<(Epoch, bool)> {
-        let held = self.shards.get(shard)?;
-        Some((held.epoch, held.frozen.is_none() && held.barriers_passed(ctx)))
+    pub fn serves(&self, ctx: &Context, id: ShardId) -> Option<(Epoch, bool)> {
+        let shard = self.shards.get(id)?;
+        Some((shard.epoch, !shard.is_frozen() && shard.barriers_passed(ctx)))
     }
 
-    /// Queues a lookup.
+    /// For how long the newest advice has waited for sharers or the log, if any does.
+    pub fn advice_waited(&self, now: Moment) -> Option<Duration> {
+        self.reshaper.advice_waited(&self.shards, now)
+    }
+
+    pub fn index_bytes(&self) -> u64 {
+        self.budget.used.index
+    }
+
+    /// The memory that finding ids in chunks takes.
+    pub fn id_bytes(&self) -> u64 {
+        self.writes.ids.used()
+    }
+
+    pub fn cache_bytes(&self) -> u64 {
+        self.budget.used.cache
+    }
+
+    /// The memory that it leaves for the node's copies.
+    pub fn copy_budget(&self) -> u64 {
+        self.budget.copies
+    }
+
     #[inline]
-    pub fn lookup(&mut self, asker: Asker, of: Fingerprint) {
-        self.sketch.prefetch(of);
-        self.shards.prefetch_held(of.shard());
-        self.lookups.push((asker, of));
+    fn writing(&mut self) -> (&mut Writes, Parts<'_>) {
+        let Self { writes, shards, log, write_back, reads, .. } = self;
+        (writes, Parts { shards, log, write_back, reads })
     }
 
-    /// Starts to load a key queue that is about to be advanced.
     #[inline]
-    pub fn prefetch_lane(&self, of: Fingerprint) {
-        self.queues.prefetch(of);
-        self.shards.get(of.shard()).map(|held| held.index.search(of.tag()));
-        self.sketch.prefetch(of);
+    fn reading(&mut self) -> (&mut Reads, Sources<'_>) {
+        (&mut self.reads, (&mut self.shards, &mut self.writes.queues, &self.log))
     }
 
-    /// Some time after [`Self::prefetch_lane`], starts to load what that has shown the way to.
-    #[inline]
-    pub fn prefetch_turn(&self, of: Fingerprint) {
-        self.queues.prefetch_queue(of);
-        let search = self.shards.get(of.shard()).and_then(|held| held.index.search(of.tag()));
-        search.inspect(shard::index::Search::prefetch_slots);
-    }
-
-    /// Credits a key with the lookups that an invalidated copy answered.
-    pub fn copy_used(&mut self, ctx: &Context, of: Fingerprint, lookups: u32) {
-        if let Some(cached) =
-            self.shards.get_mut(of.shard()).and_then(|held| held.cache.get_mut(of.tag()))
-        {
-            cached.earn(lookups, ctx.peers.len());
+    /// Answers the lookups that have come in.
+    pub fn answer_all(&mut self, ctx: &mut Context) {
+        if self.has_lookups() {
+            self.rebuilder.note_lookups(ctx.now);
+            let (reads, sources) = self.reading();
+            reads.answer_waiting(ctx, sources);
         }
-    }
-
-    pub fn follow_segment(&mut self, ctx: &Context, id: SegmentId) {
-        self.log.segments.follow(ctx, id);
-    }
-
-    /// Follows what may have changed in any version of the map, after its shards and segments.
-    pub fn follow_map(&mut self, ctx: &mut Context) {
-        self.log.segments.follow_servers(ctx);
-        self.catch_up.follow_map(ctx);
-        self.resume_write_back(ctx);
-        self.unstall.reset();
-    }
-
-    pub fn link_broke(&mut self, server: ServerId) {
-        self.log.segments.link_broke(server);
     }
 
     /// Does the work that requests wait for.
     pub fn serve(&mut self, ctx: &mut Context) {
         self.answer_all(ctx);
-        if !self.hidden.is_empty() {
-            self.publish_committed(ctx);
-        }
-        self.serve_line(ctx);
-        let pause = RECHECK.max(Duration::from_micros(10) * self.queues.stalled.len() as u32);
-        if !self.queues.stalled.is_empty() && self.unstall.due(ctx.now, pause) {
-            self.queues.ready.extend(self.queues.stalled.drain(..));
-        }
-        for _ in 0..STRIDES_AT_ONCE {
-            let count = self.queues.ready.len().min(STRIDE);
-            if count == 0 {
-                break;
-            }
-            let stride: ArrayVec<_, STRIDE> = self.queues.ready.drain(..count).collect();
-            self.shards.prefetch(stride.iter().copied());
-            for &of in &stride {
-                let found = self.shards.get(of.shard()).and_then(|held| held.index.find(of.tag()));
-                found.iter().flatten().for_each(|&(_, slot)| ctx.prefetch_segment(slot));
-            }
-            stride.iter().for_each(|&of| self.advance(ctx, of));
-        }
-        self.behind = !self.queues.ready.is_empty();
+        let (writes, mut parts) = self.writing();
+        writes.serve(ctx, &mut parts);
     }
 
     /// Does the background work, serves, and appends.
     pub fn poll(&mut self, ctx: &mut Context) {
-        self.poll_missed(ctx);
-        self.poll_catch_up(ctx);
-        self.poll_cleaner(ctx);
-        self.poll_reaper(ctx);
+        self.write_back.poll(ctx, &mut self.log, &self.shards.ids);
+        self.cleaner.poll(ctx, &mut self.shards, &self.log, &mut self.writes.queues);
+        self.reaper.poll(ctx, &mut self.shards, &mut self.writes.queues);
         self.serve(ctx);
         self.log.append(ctx);
         self.log.poll(ctx, self.has_shards());
         self.review(ctx);
-        self.poll_loads(ctx);
-        self.poll_rebuilds(ctx);
-        self.poll_reshapes(ctx);
+        self.loader.poll(ctx, &mut self.shards);
+        self.rebuilder.poll(ctx, &mut self.shards, &mut self.loader.bulk, &mut self.reshaper);
+        self.reshaper.poll(ctx, &mut self.shards, self.log.finished);
         if self.evict.due(ctx.now, EVICT) {
             self.evict(ctx);
         }
-        let waits = !(self.hidden.is_empty() && self.queues.stalled.is_empty());
-        if self.retired.free_some() || waits || !self.reshaping.is_empty() {
+        if self.reshaper.free_some()
+            || self.reshaper.is_busy()
+            || self.writes.queues.needs_recheck()
+        {
             ctx.wake_at(ctx.now + RECHECK);
         }
     }
 
+    /// Brings the next review forward. It takes time for each shard, so while many shards change,
+    /// most of the time is still left to requests.
+    fn hasten_review(&mut self) {
+        self.review.hasten(Duration::from_micros(3) * self.shards.ids.len() as u32);
+    }
+
+    /// Goes over all shards: which to keep in memory, which to rebuild, and what that leaves.
+    fn review(&mut self, ctx: &Context) {
+        let period = REVIEW.max(Duration::from_micros(20) * self.shards.ids.len() as u32);
+        if !self.review.due(ctx.now, period) {
+            return;
+        }
+        let kept = self.loader.begin_review(ctx, &mut self.shards);
+        self.rebuilder.begin_review();
+        let (mut planned, mut used) = (kept, Usage::default());
+        self.shards.for_each(|shard| {
+            planned += self.rebuilder.review(ctx, shard, planned);
+            self.loader.review(shard, self.log.finished);
+            used.add(shard);
+        });
+        self.rebuilder.end_review(ctx.now);
+        self.loader.end_review(&self.shards);
+        self.budget = Budget::divide(ctx.config.memory_budget, (kept, planned), used);
+        self.writes.ids.set_limit(self.budget.ids, used.ids);
+        self.reads.set_room(self.budget.cache_room());
+    }
+
     fn evict(&mut self, ctx: &mut Context) {
-        self.queues.shrink();
-        // Other nodes are taken to have room for as many copies as this one.
-        let lookups = LOOKUPS_FOR_PLACE * Copies::places(ctx.config.memory_budget);
-        self.horizon = (lookups * self.shards.ids.len() / ctx.map.shards.len().max(1)) as u32;
-        let pressed =
-            self.cache_room < self.cache_budget / 16 || self.cache_bytes > self.cache_budget;
+        self.writes.queues.shrink();
+        self.reads.set_horizon(ctx, self.shards.ids.len());
+        let pressed = self.budget.is_cache_pressed(self.reads.room());
         for _ in 0..self.shards.ids.len().div_ceil(10) {
             self.evictor = (self.evictor + 1) % self.shards.ids.len();
-            if let Some(held) = self.shards.get_mut(self.shards.ids[self.evictor]) {
-                held.cache.evict(ctx, held.id, pressed);
-                held.histories.sweep(ctx, &self.ids);
+            if let Some(shard) = self.shards.get_mut(self.shards.ids[self.evictor]) {
+                shard.cache.evict(ctx, shard.id, pressed);
+                shard.histories.sweep(ctx, &self.writes.ids);
             }
         }
     }
 
     /// Adds its part to a report, and starts counting again.
     pub fn report(&mut self, report: &mut Report) {
-        (report.index_bytes, report.cache_bytes) = (self.index_bytes, self.cache_bytes);
-        self.shards.for_each(|held| {
-            if held.load.lookups > 0 || held.load.writes > 0 {
-                report.shards.push(held.load);
-                (held.load.lookups, held.load.writes) = (0, 0);
+        (report.index_bytes, report.cache_bytes) = (self.index_bytes(), self.cache_bytes());
+        self.shards.for_each(|shard| {
+            if shard.load.lookups > 0 || shard.load.writes > 0 {
+                report.shards.push(shard.load);
+                (shard.load.lookups, shard.load.writes) = (0, 0);
             }
         });
+    }
+
+    /// Panics unless each key queue is in exactly one place, and each count that is kept by hand
+    /// equals a recount. It goes over everything, so it is for the simulator.
+    pub fn audit(&self) {
+        let queues = &self.writes.queues;
+        queues.audit();
+        let (changes, in_upkeep) =
+            (Vec::from_iter(queues.unpublished()), Vec::from_iter(queues.in_upkeep()));
+        let mut busy = changes.iter().map(|(of, ..)| of).chain(&in_upkeep);
+        assert!(busy.all(|of| self.shards.get(of.shard()).is_some()), "work outlived its shard");
+        for shard in self.shards.all() {
+            let own = changes.iter().filter(|(of, ..)| of.shard() == shard.id);
+            let in_upkeep = in_upkeep.iter().filter(|of| of.shard() == shard.id).count();
+            shard.audit(&Vec::from_iter(own.map(|&(_, logged, _)| logged)), in_upkeep);
+        }
+        let batches =
+            changes.iter().map(|&(of, logged, is_committed)| (of, logged.batch, is_committed));
+        self.log.audit(&Vec::from_iter(batches), &self.write_back);
+        self.reshaper.audit(&self.shards);
+        self.rebuilder.audit(&self.shards);
+        assert!(self.id_bytes() >= self.shards.all().map(|shard| shard.histories.bytes()).sum());
     }
 }

@@ -18,7 +18,7 @@ use crate::advance::Advancing;
 use crate::context::Context;
 use crate::pace::{Every, Pace};
 use crate::pool::{CHUNKS, Purpose, Reader};
-use crate::steward::Steward;
+use crate::steward::log::missed::Missed;
 use crate::steward::shard::load::bulk_rate;
 
 const READS_IN_FLIGHT: usize = 4;
@@ -151,7 +151,14 @@ impl CatchUp {
         }
     }
 
-    fn poll(&mut self, ctx: &mut Context) {
+    pub fn poll(&mut self, ctx: &mut Context, shards: &[ShardId], missed: &Missed) {
+        if self.is_idle() {
+            if !self.every.due(ctx.now, LOOK) {
+                return;
+            }
+            self.begin(ctx, shards);
+            missed.uncommitted().for_each(|update| self.add(update));
+        }
         if self.targets.is_empty() {
             self.unread.clear();
         }
@@ -179,19 +186,5 @@ impl CatchUp {
 
     fn is_idle(&self) -> bool {
         self.targets.is_empty() && self.reading == 0 && self.slots.is_done()
-    }
-}
-
-impl Steward {
-    pub fn poll_catch_up(&mut self, ctx: &mut Context) {
-        let catch_up = &mut self.catch_up;
-        if catch_up.is_idle() {
-            if !catch_up.every.due(ctx.now, LOOK) {
-                return;
-            }
-            catch_up.begin(ctx, &self.shards.ids);
-            self.missed.uncommitted().for_each(|update| catch_up.add(update));
-        }
-        catch_up.poll(ctx);
     }
 }

@@ -9,7 +9,8 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::SLOT_BYTES;
 
 use crate::context::Context;
-use crate::steward::Steward;
+use crate::steward::log::Log;
+use crate::steward::log::catch_up::CatchUp;
 use crate::steward::log::write_back::Swap;
 
 #[derive(Default)]
@@ -27,50 +28,53 @@ impl Missed {
     pub fn uncommitted(&self) -> impl Iterator<Item = Update> {
         self.uncommitted.iter().map(|&(.., update)| update)
     }
-}
 
-impl Steward {
+    /// All that keep a batch from being finished.
+    pub fn owed(&self) -> impl Iterator<Item = &Swap> {
+        let uncommitted = self.uncommitted.iter().map(|(_, swap, _)| swap);
+        self.unlogged.iter().chain(uncommitted).chain(&self.withheld)
+    }
+
     /// Takes a change for a stale table. No write waits for it.
-    pub fn miss(&mut self, swap: Swap) {
+    pub fn add(&mut self, log: &mut Log, swap: Swap) {
         if upheld(Rule::LogMissed) {
-            self.log.owes_missed(swap.batch);
-            self.missed.unlogged.push_back(Swap { awaited: false, ..swap });
+            log.owes_missed(swap.batch);
+            self.unlogged.push_back(Swap { awaited: false, ..swap });
         }
     }
 
     /// Takes back the changes that are not logged, as ordinary swaps. Their tables may have changed.
-    pub fn recall_missed(&mut self) -> Vec<Swap> {
-        let mut swaps = std::mem::take(&mut self.missed.withheld);
-        swaps.extend(self.missed.unlogged.drain(..));
+    pub fn recall(&mut self, log: &mut Log) -> Vec<Swap> {
+        let mut swaps = std::mem::take(&mut self.withheld);
+        swaps.extend(self.unlogged.drain(..));
         for swap in &swaps {
-            self.log.owes_swap(swap.batch);
-            self.log.kept_missed(swap.batch);
+            log.owes_swap(swap.batch);
+            log.kept_missed(swap.batch);
         }
         swaps
     }
 
-    pub fn poll_missed(&mut self, ctx: &Context) {
-        let missed = &mut self.missed;
+    pub fn poll(&mut self, ctx: &Context, log: &mut Log, catch_up: &mut CatchUp) {
         while let Some((_, swap, _)) =
-            missed.uncommitted.pop_front_if(|(batch, ..)| *batch < self.log.committed)
+            self.uncommitted.pop_front_if(|(batch, ..)| *batch < log.committed)
         {
-            self.log.kept_missed(swap.batch);
+            log.kept_missed(swap.batch);
         }
-        while let Some(&swap) = missed.unlogged.front() {
+        while let Some(&swap) = self.unlogged.front() {
             let (shard, row) = (swap.of.shard(), ctx.shard(swap.of.shard()));
             let stale = row.tables.stale_on(swap.server).expect("each map sorts these anew");
-            if self.catch_up.withholds(shard, swap.server) {
-                missed.withheld.push(swap);
-            } else if self.catch_up.slots.is_backed_up() {
+            if catch_up.withholds(shard, swap.server) {
+                self.withheld.push(swap);
+            } else if catch_up.slots.is_backed_up() {
                 return;
             } else {
                 let position = ((swap.offset - stale.copy.offset) / SLOT_BYTES as u64) as u32;
                 let update = Update { shard, epoch: row.epoch, position, slot: swap.new };
-                let Some(batch) = self.log.add_missed(ctx, update) else { return };
-                missed.uncommitted.push_back((batch, swap, update));
-                self.catch_up.add(update);
+                let Some(batch) = log.add_missed(ctx, update) else { return };
+                self.uncommitted.push_back((batch, swap, update));
+                catch_up.add(update);
             }
-            missed.unlogged.pop_front();
+            self.unlogged.pop_front();
         }
     }
 }

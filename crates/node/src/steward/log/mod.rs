@@ -1,12 +1,12 @@
-//! The write-ahead log: numbered batches, each appended to both copies of a segment.
+//! The write-ahead log: numbered batches, each appended to both replicas of a segment.
 //!
-//! A batch is *committed* when both copies have it, neither is fenced, and all earlier batches are
-//! committed. It is *finished* when its changes are visible and in all current tables, and those that
+//! A batch is *committed* when both replicas have it, neither is fenced, and all earlier batches are
+//! committed. It is *finished* when its changes are published and in all current tables, and those that
 //! stale tables missed are committed again. The trim mark passes it when its origins have their
 //! replies too.
 
-pub mod catch_up;
-pub mod missed;
+mod catch_up;
+mod missed;
 pub mod segments;
 pub mod streams;
 pub mod write_back;
@@ -30,6 +30,7 @@ use crate::peers::Receipt;
 use crate::pool::Purpose;
 use crate::steward::log::segments::{Segments, capacity};
 use crate::steward::log::streams::{Stream, Streams};
+use crate::steward::log::write_back::WriteBack;
 use crate::window::Window;
 
 /// A batch is closed once it is this long, or an eighth of a segment.
@@ -59,7 +60,7 @@ struct Closed {
     awaited: ArrayVec<ServerId, 2>,
     committed: bool,
     queues: Vec<Fingerprint>,
-    hidden: usize,
+    unpublished: usize,
     /// No write in it has an earlier limit.
     limit: Moment,
     swaps: usize,
@@ -68,7 +69,7 @@ struct Closed {
 
 impl Closed {
     fn is_in_tables(&self) -> bool {
-        self.hidden == 0 && self.swaps == 0
+        self.unpublished == 0 && self.swaps == 0
     }
 }
 
@@ -76,7 +77,7 @@ impl Closed {
 pub struct Log {
     open: Streams,
     /// The earliest limit of a write in the open batches, and a time no later than that of any
-    /// write that is still hidden.
+    /// write that is not yet published.
     open_limit: Option<Moment>,
     overdue_at: Option<Moment>,
     /// The batches from `finished` on.
@@ -139,7 +140,7 @@ impl Log {
         self.closed.get_mut(number.0.checked_sub(self.finished.0)? as usize)
     }
 
-    /// Until this time, no hidden write is past its limit.
+    /// Until this time, no unpublished write is past its limit.
     #[inline]
     pub fn overdue_at(&self) -> Moment {
         self.overdue_at.unwrap_or(Moment::NEVER)
@@ -189,13 +190,21 @@ impl Log {
             let batch = open.builder.finish(number, marks, &ctx.checksums);
             let capacity = open.queues.len();
             let queues = std::mem::replace(&mut open.queues, Vec::with_capacity(capacity));
-            let (length, hidden, at) = (batch.length() as usize, queues.len(), ctx.now);
+            let (length, unpublished, at) = (batch.length() as usize, queues.len(), ctx.now);
             self.bytes += length;
             self.window.sent(length);
             self.credit = self.credit.saturating_sub(length);
             self.room = self.room.saturating_sub(length);
-            let closed =
-                Closed { batch, stream, length, at, queues, hidden, limit, ..Closed::default() };
+            let closed = Closed {
+                batch,
+                stream,
+                length,
+                at,
+                queues,
+                unpublished,
+                limit,
+                ..Closed::default()
+            };
             self.closed.push_back(closed);
         }
     }
@@ -242,7 +251,7 @@ impl Log {
         }
     }
 
-    /// Notes that one copy of an attempt was stored, or may not have been.
+    /// Notes that one replica of an attempt was stored, or may not have been.
     pub fn answered(&mut self, server: ServerId, number: BatchNumber, attempt: u32, stored: bool) {
         let Some(closed) = self.get(number).filter(|one| one.attempt == attempt && !one.committed)
         else {
@@ -255,10 +264,7 @@ impl Log {
     }
 
     /// Commits the next batch if it can be, and returns its place and its key queues.
-    pub fn next_committed(
-        &mut self,
-        now: Moment,
-    ) -> Option<(BatchNumber, Address, Vec<Fingerprint>)> {
+    pub fn next_committed(&mut self, now: Moment) -> Option<(Address, Vec<Fingerprint>)> {
         while self.get(self.committed).is_some_and(|closed| closed.committed) {
             self.committed = self.committed.next();
         }
@@ -272,12 +278,12 @@ impl Log {
             let (length, at, queues) =
                 (closed.length, closed.at, std::mem::take(&mut closed.queues));
             self.window.answered(length, at, now);
-            Some((number, address, queues))
+            Some((address, queues))
         })
     }
 
     pub fn owes_swap(&mut self, number: BatchNumber) {
-        self.get(number).expect("a batch with a hidden change is not finished").swaps += 1;
+        self.get(number).expect("a batch with an unpublished change is not finished").swaps += 1;
     }
 
     pub fn swapped(&mut self, number: BatchNumber) {
@@ -292,7 +298,7 @@ impl Log {
         self.get(number).expect("a batch with a missed change is not finished").missed -= 1;
     }
 
-    /// The first batch that is not yet visible and in all current tables. Unlike `finished`, it moves
+    /// The first batch that is not yet published and in all current tables. Unlike `finished`, it moves
     /// on even if the log has no room.
     pub fn in_tables(&self) -> BatchNumber {
         let done = self.closed.iter().take_while(|closed| closed.is_in_tables()).count();
@@ -300,7 +306,34 @@ impl Log {
     }
 
     pub fn published(&mut self, number: BatchNumber) {
-        self.get(number).expect("a batch with a hidden change is not finished").hidden -= 1;
+        self.get(number)
+            .expect("a batch with an unpublished change is not finished")
+            .unpublished -= 1;
+    }
+
+    /// Each batch's counts agree with the `unpublished` changes and with what write-back still holds.
+    /// A swap that is on its way is known only to the pool, so those give just a lower bound.
+    pub fn audit(&self, unpublished: &[(Fingerprint, BatchNumber, bool)], write_back: &WriteBack) {
+        assert!(self.trim <= self.committed && self.finished <= self.committed);
+        assert_eq!(self.bytes, self.closed.iter().map(|closed| closed.length).sum());
+        let mut counts = vec![[0; 3]; self.closed.len()];
+        let at = |batch: BatchNumber| (batch.0 - self.finished.0) as usize;
+        for &(of, batch, is_committed) in unpublished {
+            let Some(closed) = self.closed.get(at(batch)) else {
+                assert!(!is_committed && self.open.has(of), "an open batch lacks a key queue");
+                continue;
+            };
+            assert!(
+                closed.committed == is_committed && (is_committed || closed.queues.contains(&of))
+            );
+            counts[at(batch)][0] += 1;
+        }
+        write_back.missed().for_each(|swap| counts[at(swap.batch)][1] += 1);
+        write_back.unsent().for_each(|swap| counts[at(swap.batch)][2] += 1);
+        for (closed, [unpublished, missed, unsent]) in self.closed.iter().zip(counts) {
+            assert_eq!((closed.unpublished, closed.missed), (unpublished, missed));
+            assert!(closed.swaps >= unsent);
+        }
     }
 
     /// Moves the marks, and looks after the segments.
@@ -313,8 +346,8 @@ impl Log {
             self.finished = self.finished.next();
         }
         if self.trimming.due(ctx.now, TRIM_EVERY) {
-            let hidden = self.closed.iter().filter(|closed| closed.hidden > 0);
-            self.overdue_at = hidden.map(|closed| closed.limit).chain(self.open_limit).min();
+            let unpublished = self.closed.iter().filter(|closed| closed.unpublished > 0);
+            self.overdue_at = unpublished.map(|closed| closed.limit).chain(self.open_limit).min();
             let awaited = |receipt: &Receipt| ctx.peers.awaits_origin(receipt, ctx.now);
             let confirmed = |(_, receipts): &mut (_, Vec<Receipt>)| {
                 !receipts.iter().any(awaited) || !upheld(Rule::TrimAfterReplies)

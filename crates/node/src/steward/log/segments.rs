@@ -214,12 +214,12 @@ pub fn is_usable(ctx: &Context, server: ServerId) -> bool {
     ctx.map.servers.get(&server).is_some_and(|row| row.up && !row.draining)
 }
 
-/// Whether both copies count.
+/// Whether both replicas count.
 pub fn is_whole(ctx: &Context, copies: &Extents) -> bool {
     copies.len() == 2 && copies.iter().all(|copy| is_usable(ctx, copy.server))
 }
 
-/// The bytes that the pool holds, with two copies of each.
+/// The bytes that the pool holds, with two replicas of each.
 pub fn capacity(map: &Map) -> u64 {
     map.servers.values().map(|server| server.region_bytes).sum::<u64>() / 2
 }

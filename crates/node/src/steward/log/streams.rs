@@ -54,6 +54,10 @@ impl Streams {
         (&mut self.batches[stream as usize], nth as u64)
     }
 
+    pub fn has(&self, of: Fingerprint) -> bool {
+        self.batches.iter().any(|batch| batch.queues.contains(&of))
+    }
+
     /// The next batch, which the caller closes.
     pub fn next_used(&mut self) -> Option<(Stream, &mut OpenBatch)> {
         let stream = self.used.pop_at(0)?;

@@ -4,13 +4,19 @@
 //! steward has moved the slot on, finds something else and does nothing.
 
 use hotshard_format::Fingerprint;
-use hotshard_format::ids::{BatchNumber, MapVersion, ServerId};
-use hotshard_format::slot::Slot;
+use hotshard_format::checksum::Address;
+use hotshard_format::ids::{BatchNumber, MapVersion, ServerId, ShardId};
+use hotshard_format::slot::{SLOT_BYTES, Slot};
+use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
 
+use super::Log;
+use super::catch_up::CatchUp;
+use super::missed::Missed;
+use crate::advance::Advance;
 use crate::context::Context;
 use crate::pool::Purpose;
-use crate::steward::Steward;
+use crate::steward::write::work::Logged;
 
 /// One change of one slot in one table.
 #[derive(Clone, Copy, Debug)]
@@ -31,11 +37,32 @@ pub struct Swap {
 pub struct WriteBack {
     /// Swaps for servers that are not ready, in order. They go first when a link is back.
     unsent: Vec<Swap>,
+    missed: Missed,
+    catch_up: CatchUp,
 }
 
 impl WriteBack {
+    /// Takes a change that has just been committed to each of its shard's tables.
     #[inline]
-    pub fn push(&mut self, ctx: &mut Context, swap: Swap) {
+    pub fn begin(&mut self, ctx: &mut Context, log: &mut Log, of: Fingerprint, logged: &Logged) {
+        let tables = &ctx.shard(of.shard()).tables;
+        let (born, replicas) = (tables.born, tables.copies.clone());
+        let Logged { batch, position, old, new, awaits_primary, .. } = *logged;
+        let swap = |Extent { server, offset }, awaited| {
+            let offset = offset + u64::from(position) * SLOT_BYTES as u64;
+            Swap { of, batch, server, born, offset, old, new, awaited }
+        };
+        for (which, &table) in replicas.iter().enumerate() {
+            log.owes_swap(batch);
+            self.send(ctx, swap(table, which == 0 && awaits_primary));
+        }
+        for stale in &ctx.shard(of.shard()).tables.stale {
+            self.missed.add(log, swap(stale.copy, false));
+        }
+    }
+
+    #[inline]
+    fn send(&mut self, ctx: &mut Context, swap: Swap) {
         let verb = Verb::Swap {
             offset: swap.offset,
             expected: &swap.old.to_bytes(),
@@ -45,39 +72,79 @@ impl WriteBack {
             self.unsent.push(swap);
         }
     }
-}
 
-impl Steward {
-    /// Takes in what a swap found, or nothing if its link broke.
+    /// Takes in what a swap found, or nothing if its link broke. Says whether the table has it.
     #[inline]
-    pub fn swapped(&mut self, ctx: &Context, swap: Swap, found: Option<&[u8]>) {
+    pub fn swapped(
+        &mut self,
+        ctx: &Context,
+        log: &mut Log,
+        swap: Swap,
+        found: Option<&[u8]>,
+    ) -> bool {
         let Some(found) = found.and_then(|bytes| Slot::all_in(bytes).next()) else {
-            return self.write_back.unsent.push(swap);
+            self.unsent.push(swap);
+            return false;
         };
         assert!(
             found == swap.old || found.version() >= swap.new.version() || !ctx.holds_lease(),
             "a table lacks a change that was written back: {swap:?} found {found:?}"
         );
-        self.written_back(&swap);
+        log.swapped(swap.batch);
+        true
     }
 
-    /// Sends the swaps that had to wait, unless their tables are stale or have left the map. This must
-    /// run as soon as a link is ready or the map changes, before any newer swap or read of a table.
-    pub fn resume_write_back(&mut self, ctx: &mut Context) {
-        let mut swaps = self.recall_missed();
-        swaps.append(&mut self.write_back.unsent);
+    /// Sends the swaps that had to wait, unless their tables are stale or have left the map. A key
+    /// queue that waited for one of those is shown to `release`.
+    pub fn resume(
+        &mut self,
+        ctx: &mut Context,
+        log: &mut Log,
+        mut release: impl FnMut(Fingerprint),
+    ) {
+        let mut swaps = self.missed.recall(log);
+        swaps.append(&mut self.unsent);
         swaps.sort_by_key(|swap| swap.batch);
         for swap in swaps {
             let tables = &ctx.shard(swap.of.shard()).tables;
             let mapped = tables.born == swap.born;
-            if mapped && tables.copies.iter().any(|copy| copy.server == swap.server) {
-                self.write_back.push(ctx, swap);
+            if mapped && tables.copies.iter().any(|replica| replica.server == swap.server) {
+                self.send(ctx, swap);
                 continue;
             }
             if mapped && tables.stale_on(swap.server).is_some() {
-                self.miss(swap);
+                self.missed.add(log, swap);
             }
-            self.written_back(&swap);
+            log.swapped(swap.batch);
+            if swap.awaited {
+                release(swap.of);
+            }
         }
+    }
+
+    /// Logs what stale tables miss, and brings those that are back up to date.
+    pub fn poll(&mut self, ctx: &mut Context, log: &mut Log, shards: &[ShardId]) {
+        self.missed.poll(ctx, log, &mut self.catch_up);
+        self.catch_up.poll(ctx, shards, &self.missed);
+    }
+
+    pub fn follow_map(&mut self, ctx: &mut Context) {
+        self.catch_up.follow_map(ctx);
+    }
+
+    pub fn log_read(&mut self, ctx: &Context, at: Address, bytes: Option<&[u8]>) {
+        self.catch_up.read(ctx, at, bytes);
+    }
+
+    pub fn stale_swapped(&mut self, slot: Advance, found: Option<&[u8]>) {
+        self.catch_up.slots.swapped(slot, found);
+    }
+
+    pub(super) fn unsent(&self) -> impl Iterator<Item = &Swap> {
+        self.unsent.iter()
+    }
+
+    pub(super) fn missed(&self) -> impl Iterator<Item = &Swap> {
+        self.missed.owed()
     }
 }

@@ -166,6 +166,10 @@ impl Cache {
         }
     }
 
+    pub fn recount(&self) -> u64 {
+        self.entries.values().map(Cached::bytes).sum()
+    }
+
     /// Recalls every copy, and says whether all are gone.
     pub fn recall_all(&mut self, ctx: &mut Context, shard: ShardId) -> bool {
         self.entries.iter_mut().fold(true, |all, (&tag, cached)| {

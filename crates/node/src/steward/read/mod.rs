@@ -10,108 +10,200 @@ use hotshard_format::record::Record;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 
+use self::sketch::Sketch;
+use super::log::Log;
+use super::shard::{STRIDE, ShardState, Shards};
+use super::write::key_queue::KeyQueues;
+use super::{Asker, Waiter};
+use crate::Copies;
 use crate::context::Context;
+use crate::owned_record::OwnedRecord;
 use crate::pool::{Reader, Unreadable};
-use crate::steward::shard::STRIDE;
-use crate::steward::{Asker, Steward, Waiter};
 
-impl Steward {
-    /// Answers the lookups that came in since the last poll.
-    pub fn answer_all(&mut self, ctx: &mut Context) {
-        let mut lookups = std::mem::take(&mut self.lookups);
-        for stride in lookups.chunks(STRIDE) {
-            self.growth.looked_up = ctx.now;
-            self.shards.prefetch(stride.iter().map(|&(_, of)| of));
-            stride.iter().for_each(|&(asker, of)| self.answer(ctx, asker, of));
-        }
-        lookups.clear();
-        self.lookups = lookups;
+/// A copy that goes unused is likely to last until its node has made this many lookups for each place.
+const LOOKUPS_FOR_PLACE: usize = 4;
+
+/// What an answer depends on: the published state, and the changes that are not published yet.
+pub type Sources<'a> = (&'a mut Shards, &'a mut KeyQueues, &'a Log);
+
+#[derive(Default)]
+pub struct Reads {
+    /// Lookups to answer at the next poll, all together.
+    waiting: Vec<(Asker, Fingerprint)>,
+    pub sketch: Sketch,
+    /// See [`cache::Cached::read`].
+    horizon: u32,
+    /// The bytes that the value caches may still take.
+    room: u64,
+}
+
+impl Reads {
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     #[inline]
-    pub fn answer(&mut self, ctx: &mut Context, asker: Asker, of: Fingerprint) {
-        let Some(held) = self.shards.get_mut(of.shard()).filter(|_| ctx.may_answer()) else {
+    pub fn queue(&mut self, asker: Asker, of: Fingerprint) {
+        self.sketch.prefetch(of);
+        self.waiting.push((asker, of));
+    }
+
+    /// Answers the lookups that came in since the last poll.
+    pub fn answer_waiting(&mut self, ctx: &mut Context, (shards, queues, log): Sources<'_>) {
+        let mut waiting = std::mem::take(&mut self.waiting);
+        for stride in waiting.chunks(STRIDE) {
+            shards.prefetch(stride.iter().map(|&(_, of)| of));
+            stride
+                .iter()
+                .for_each(|&(asker, of)| self.answer(ctx, (shards, queues, log), asker, of));
+        }
+        waiting.clear();
+        self.waiting = waiting;
+    }
+
+    #[inline]
+    pub fn answer(
+        &mut self,
+        ctx: &mut Context,
+        (shards, queues, log): Sources<'_>,
+        asker: Asker,
+        of: Fingerprint,
+    ) {
+        let Some(shard) = shards.get_mut(of.shard()).filter(|_| ctx.may_answer()) else {
             return asker.turn_away(ctx, Unreadable::ForNow);
         };
         // The origin may have said "unknown" by now, and this lookup would then be the last word.
-        if ctx.now >= self.log.overdue_at()
-            && self.queues.logged_mut(of).is_some_and(|logged| ctx.now >= logged.limit)
+        if ctx.now >= log.overdue_at()
+            && queues.logged_mut(of).is_some_and(|logged| ctx.now >= logged.limit)
             && upheld(Rule::AwaitOverdue)
         {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
         // A direct reader may have seen a logged write already, so nobody may see what it replaces.
-        if held.exposed > 0
-            && let Some(logged) = self.queues.logged_mut(of).filter(|logged| logged.exposed)
+        if shard.has_exposed_changes()
+            && let Some(logged) = queues.logged_mut(of).filter(|logged| logged.exposed)
         {
             return logged.readers.push(asker);
         }
-        let request = asker.request;
-        let reshaping = held.frozen.is_some() || held.advised.is_some() || held.forfeit;
         // A lookup that gets a copy will not come again, so it is no reason to move the shard.
-        let mut is_load = true;
-        if let Some(cached) = held.cache.get_mut(of.tag()) {
-            cached.requested();
-            let (length, now) = (cached.record.get().value.len(), ctx.now);
-            let link = ctx.peers.session(asker.peer);
-            let has_room = [false, true].map(|is_copy| {
-                link.as_ref().is_none_or(|link| link.has_room_for_value(length, is_copy, now))
-            });
-            let grant = cached.read(ctx, self.horizon)
-                && has_room[1]
-                && !reshaping
-                && !ctx.config.tuning.no_copies
-                && !ctx.has_direct_readers(of.shard())
-                && self.queues.logged_mut(of).is_none();
-            if grant {
-                cached.share_with(asker.peer.seat);
-                ctx.counters.grants += 1;
-                is_load = false;
-            }
-            let (Record { key, kind, value, expires, .. }, grant) =
-                (cached.record.get(), grant.then_some(of));
-            if grant.is_none()
-                && !has_room[0]
-                && let Some(&[(_, slot)]) = held.index.find(of.tag()).as_deref()
-            {
-                ctx.peers.send(asker.peer, &Message::Found(request, slot));
-            } else {
-                ctx.peers.send(
-                    asker.peer,
-                    &Message::Value { request, key, kind, value, expires, grant },
-                );
-                ctx.counters.cache_hits += 1;
-            }
+        if let Some(granted) = self.answer_from_cache(ctx, shard, queues, asker, of) {
+            shard.load.lookups += u32::from(!granted);
+            ctx.counters.lookups_served += 1;
         } else {
-            let Some(mut found) = held.index.find(of.tag()) else {
-                let fetched = held.fetch_buckets(ctx, of, Waiter::Lookup(asker));
-                return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
-            };
-            found.retain(|(_, slot)| slot.is_visible());
-            let reply = match found[..] {
-                [] => Message::Absent(request),
-                [(_, slot)] => {
-                    if self.sketch.sees(of) && u64::from(slot.size()) < self.cache_room {
-                        // If the read cannot be made now, the key's next lookups will try again.
-                        let _ = ctx.read_record(slot, Reader::Cache(of, slot));
-                    }
-                    Message::Found(request, slot)
-                }
-                _ => Message::Several(request, found.iter().map(|&(_, slot)| slot).collect()),
-            };
-            ctx.peers.send(asker.peer, &reply);
+            self.answer_from_index(ctx, shard, asker, of);
         }
-        held.load.lookups += u32::from(is_load);
+    }
+
+    /// If the key is cached, answers and says whether it granted a copy.
+    #[inline]
+    fn answer_from_cache(
+        &self,
+        ctx: &mut Context,
+        shard: &mut ShardState,
+        queues: &mut KeyQueues,
+        Asker { peer, request }: Asker,
+        of: Fingerprint,
+    ) -> Option<bool> {
+        let grants_copies = shard.grants_copies();
+        let cached = shard.cache.get_mut(of.tag())?;
+        cached.requested();
+        let (length, now) = (cached.record.get().value.len(), ctx.now);
+        let link = ctx.peers.session(peer);
+        let [has_room_for_value, has_room_for_copy] = [false, true].map(|is_copy| {
+            link.as_ref().is_none_or(|link| link.has_room_for_value(length, is_copy, now))
+        });
+        let granted = cached.read(ctx, self.horizon)
+            && has_room_for_copy
+            && grants_copies
+            && !ctx.config.tuning.no_copies
+            && !ctx.has_direct_readers(of.shard())
+            && queues.logged_mut(of).is_none();
+        if granted {
+            cached.share_with(peer.seat);
+            ctx.counters.grants += 1;
+        }
+        if !granted
+            && !has_room_for_value
+            && let Some(&[(_, slot)]) = shard.index.find(of.tag()).as_deref()
+        {
+            ctx.peers.send(peer, &Message::Found(request, slot));
+        } else {
+            let (Record { key, kind, value, expires, .. }, grant) =
+                (cached.record.get(), granted.then_some(of));
+            ctx.peers.send(peer, &Message::Value { request, key, kind, value, expires, grant });
+            ctx.counters.cache_hits += 1;
+        }
+        Some(granted)
+    }
+
+    #[inline]
+    fn answer_from_index(
+        &mut self,
+        ctx: &mut Context,
+        shard: &mut ShardState,
+        asker: Asker,
+        of: Fingerprint,
+    ) {
+        let Some(mut found) = shard.index.find(of.tag()) else {
+            let fetched = shard.fetch_buckets(ctx, of, Waiter::Lookup(asker));
+            return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
+        };
+        found.retain(|(_, slot)| slot.is_visible());
+        let reply = match found[..] {
+            [] => Message::Absent(asker.request),
+            [(_, slot)] => {
+                if self.sketch.sees(of) && u64::from(slot.size()) < self.room {
+                    // If the read cannot be made now, the key's next lookups will try again.
+                    let _ = ctx.read_record(slot, Reader::Cache(of, slot));
+                }
+                Message::Found(asker.request, slot)
+            }
+            _ => Message::Several(asker.request, found.iter().map(|&(_, slot)| slot).collect()),
+        };
+        ctx.peers.send(asker.peer, &reply);
+        shard.load.lookups += 1;
         ctx.counters.lookups_served += 1;
     }
 
     /// Caches a hot key's record, if the slot that it was read for is still the only one.
-    pub fn warmed(&mut self, of: Fingerprint, slot: Slot, record: Record<'_>) {
-        if let Some(held) = self.shards.get_mut(of.shard())
-            && matches!(held.index.find(of.tag()).as_deref(), Some([(_, only)]) if *only == slot)
-            && self.queues.logged_mut(of).is_none()
+    pub fn warm(
+        &mut self,
+        (shards, queues, _): Sources<'_>,
+        of: Fingerprint,
+        slot: Slot,
+        record: Record<'_>,
+    ) {
+        if let Some(shard) = shards.get_mut(of.shard())
+            && matches!(shard.index.find(of.tag()).as_deref(), Some([(_, only)]) if *only == slot)
+            && queues.logged_mut(of).is_none()
         {
-            held.cache.admit(of.tag(), record.into(), &mut self.cache_room);
+            shard.cache.admit(of.tag(), record.into(), &mut self.room);
         }
+    }
+
+    /// Follows a published change of a tag's value.
+    #[inline]
+    pub fn replace_cached(
+        &mut self,
+        shard: &mut ShardState,
+        tag: u32,
+        record: Option<OwnedRecord>,
+    ) {
+        shard.cache.replace(tag, record, &mut self.room);
+    }
+
+    pub fn room(&self) -> u64 {
+        self.room
+    }
+
+    pub fn set_room(&mut self, room: u64) {
+        self.room = room;
+    }
+
+    /// Follows the number of shards that this node has.
+    pub fn set_horizon(&mut self, ctx: &Context, shards: usize) {
+        // Other nodes are taken to have room for as many copies as this one.
+        let lookups = LOOKUPS_FOR_PLACE * Copies::places(ctx.config.memory_budget);
+        self.horizon = (lookups * shards / ctx.map.shards.len().max(1)) as u32;
     }
 }

@@ -10,8 +10,10 @@ use hotshard_format::slot::Slot;
 use crate::Page;
 use crate::context::Context;
 use crate::pool::Unreadable;
+use crate::steward::log::Log;
+use crate::steward::shard::Shards;
 use crate::steward::shard::index::{Index, PAGE_BUCKETS};
-use crate::steward::{Asker, Steward, Waiter};
+use crate::steward::{Asker, Waiter};
 
 /// What a scan has found in a run of buckets.
 #[derive(Default)]
@@ -22,40 +24,42 @@ struct Finds {
     end: u32,
 }
 
-impl Steward {
-    fn may_list(&self, ctx: &Context) -> bool {
-        ctx.may_answer() && (!self.has_overdue_write(ctx.now) || !upheld(Rule::AwaitOverdue))
-    }
+fn may_list(ctx: &Context, log: &Log) -> bool {
+    ctx.may_answer() && (ctx.now < log.overdue_at() || !upheld(Rule::AwaitOverdue))
+}
 
-    /// Answers one request of a scan, with at most one read of the table.
-    pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {
-        let Some(held) = self.shards.get(cursor.shard()).filter(|_| self.may_list(ctx)) else {
-            return asker.turn_away(ctx, Unreadable::ForNow);
-        };
-        let (request, buckets) = (asker.request, held.index.buckets());
-        let first = cursor.bucket(buckets);
-        let Finds { keys, slots, end } = gather(&held.index, first, count);
-        if end == first {
-            let waiter = Waiter::Scan(asker, cursor, count);
-            let fetched = held.fetch_page(ctx, first / PAGE_BUCKETS, waiter);
-            return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
-        }
-        let next = (end < buckets).then(|| cursor.at(end, buckets));
-        ctx.peers
-            .send(asker.peer, &Message::Page { request, whole: first == 0, keys, slots, next });
+/// Answers one request of a scan, with at most one read of the table.
+pub fn scan(
+    ctx: &mut Context,
+    (shards, log): (&Shards, &Log),
+    asker: Asker,
+    cursor: Cursor,
+    count: u32,
+) {
+    let Some(shard) = shards.get(cursor.shard()).filter(|_| may_list(ctx, log)) else {
+        return asker.turn_away(ctx, Unreadable::ForNow);
+    };
+    let (request, buckets) = (asker.request, shard.index.buckets());
+    let first = cursor.bucket(buckets);
+    let Finds { keys, slots, end } = gather(&shard.index, first, count);
+    if end == first {
+        let waiter = Waiter::Scan(asker, cursor, count);
+        let fetched = shard.fetch_page(ctx, first / PAGE_BUCKETS, waiter);
+        return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
     }
+    let next = (end < buckets).then(|| cursor.at(end, buckets));
+    ctx.peers.send(asker.peer, &Message::Page { request, whole: first == 0, keys, slots, next });
+}
 
-    /// Tells a scan which of these shards it need not ask about.
-    pub fn survey(&self, ctx: &mut Context, asker: Asker, shards: Range<u32>) {
-        if !self.may_list(ctx) {
-            return;
-        }
-        let is_empty = |&shard: &ShardId| {
-            self.shards.get(shard).is_some_and(|held| held.index.tally.of_table() == Some(0))
-        };
-        let empty = shards.map(ShardId).filter(is_empty).collect();
-        ctx.peers.send(asker.peer, &Message::Empty(asker.request, empty));
+/// Tells a scan which of these shards it need not ask about.
+pub fn survey(ctx: &mut Context, (shards, log): (&Shards, &Log), asker: Asker, asked: Range<u32>) {
+    if !may_list(ctx, log) {
+        return;
     }
+    let is_empty =
+        |&id: &ShardId| shards.get(id).is_some_and(|shard| shard.index.tally.of_table() == Some(0));
+    let empty = asked.map(ShardId).filter(is_empty).collect();
+    ctx.peers.send(asker.peer, &Message::Empty(asker.request, empty));
 }
 
 /// Takes the slots of about `count` keys from bucket `first` on, or with zero only counts all keys.

@@ -1,66 +1,54 @@
 //! What a steward keeps for one of its shards.
 
-pub mod growth;
+mod growth;
 pub mod index;
 pub mod load;
 pub mod rebuild;
 pub mod reshape;
-pub mod tally;
+mod set;
+mod stage;
+mod tally;
 pub mod walk;
 
-use arrayvec::ArrayVec;
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::slot::buckets_of;
+use hotshard_format::slot::{Slot, buckets_of};
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 use hotshard_map::{Shard, ShardLoad};
-use hotshard_wire::prefetch::{prefetch, prefetch_whole};
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashSet;
 
+use self::index::Index;
+use self::rebuild::Rebuild;
+pub use self::set::Shards;
+use self::stage::Stage;
+use super::Waiter;
+use super::read::cache::Cache;
+use super::upkeep::clean::Cleaning;
+use super::write::ids::Histories;
+use super::write::work::Logged;
 use crate::context::Context;
 use crate::pool::{Purpose, Unreadable};
-use crate::steward::Waiter;
-use crate::steward::read::cache::Cache;
-use crate::steward::shard::index::{Index, Search};
-use crate::steward::shard::rebuild::Rebuild;
-use crate::steward::shard::reshape::{Advised, Frozen};
-use crate::steward::upkeep::clean::Cleaning;
-use crate::steward::write::ids::Histories;
 
+/// The number of requests whose cache misses overlap.
 pub const STRIDE: usize = 32;
 
+/// The public fields belong to the parts that answer, write and clean. The rest is the shard's own life.
 pub struct ShardState {
     pub id: ShardId,
     pub epoch: Epoch,
+    stage: Stage,
+    /// The previous steward has said that it answers no more.
+    released: bool,
     /// The birth of the tables that `index` mirrors.
-    pub born: MapVersion,
+    born: MapVersion,
     pub index: Index,
-    /// The whole index is to be loaded and kept.
-    pub keep: bool,
-    /// The next page to load.
-    pub load_cursor: u32,
+    loading: Loading,
+    fill: Fill,
+    rebuild: Option<Box<Rebuild>>,
+    unpublished: Unpublished,
     pub cache: Cache,
     pub histories: Histories,
-    /// Empty slots that logged writes will fill.
-    pub reserved: FxHashSet<u32>,
-    /// The shard has nothing in the log once the batches before this are finished.
-    pub needed: BatchNumber,
-    /// The previous steward has said that it answers no more.
-    pub released: bool,
-    /// Logged writes that direct readers may see before this node does.
-    pub exposed: u32,
-    /// Its tables are lost, and an operator has accepted that. What is not in memory is taken for empty.
-    pub forfeit: bool,
-    /// A bucket is full.
-    pub crowded: bool,
-    /// A write has found no slot.
-    pub full: bool,
-    /// The vacancies taken since the last review.
-    pub inserts: u32,
-    pub advised: Option<Advised>,
-    pub frozen: Option<Frozen>,
-    pub rebuild: Option<Box<Rebuild>>,
     pub cleaning: Cleaning,
     /// Key queues that are to relocate or expire a record.
     pub in_upkeep: u32,
@@ -69,28 +57,53 @@ pub struct ShardState {
     pub load: ShardLoad,
 }
 
+#[derive(Default)]
+struct Loading {
+    /// The whole index is to be loaded and kept.
+    keep: bool,
+    /// The next page to load.
+    cursor: u32,
+    /// The tables are lost, and an operator has accepted that. What is not in memory is taken for empty.
+    forfeit: bool,
+}
+
+/// What inserts have shown of the room in the tables.
+#[derive(Default)]
+struct Fill {
+    /// A bucket is full.
+    crowded: bool,
+    /// A write has found no slot.
+    full: bool,
+    /// The vacancies taken since the last review.
+    inserts: u32,
+}
+
+/// What the shard has in the log.
+#[derive(Default)]
+struct Unpublished {
+    /// Empty slots that logged changes will fill.
+    reserved: FxHashSet<u32>,
+    /// Logged changes that direct readers may see before this node does.
+    exposed: u32,
+    /// The shard has nothing in the log once the batches before this are finished.
+    needed: BatchNumber,
+}
+
 impl ShardState {
-    pub fn new(id: ShardId, row: &Shard) -> Self {
+    fn new(id: ShardId, row: &Shard, released: bool) -> Self {
         Self {
             id,
             epoch: row.epoch,
+            stage: Stage::Serving,
+            released,
             born: row.tables.born,
             index: Index::new(row.tables.buckets),
-            keep: false,
-            load_cursor: 0,
+            loading: Loading::default(),
+            fill: Fill::default(),
+            rebuild: None,
+            unpublished: Unpublished::default(),
             cache: Cache::default(),
             histories: Histories::default(),
-            reserved: FxHashSet::default(),
-            needed: BatchNumber(0),
-            released: false,
-            exposed: 0,
-            forfeit: false,
-            crowded: false,
-            full: false,
-            inserts: 0,
-            advised: None,
-            frozen: None,
-            rebuild: None,
             cleaning: Cleaning::default(),
             in_upkeep: 0,
             may_expire: true,
@@ -110,7 +123,91 @@ impl ShardState {
 
     #[inline]
     pub fn takes_writes(&self, ctx: &Context) -> bool {
-        self.frozen.is_none() && ctx.may_answer() && self.barriers_passed(ctx)
+        !self.is_frozen() && ctx.may_answer() && self.barriers_passed(ctx)
+    }
+
+    #[inline]
+    pub fn is_frozen(&self) -> bool {
+        self.stage.is_frozen()
+    }
+
+    #[inline]
+    pub fn grants_copies(&self) -> bool {
+        self.stage.is_serving() && !self.loading.forfeit
+    }
+
+    #[inline]
+    pub fn has_exposed_changes(&self) -> bool {
+        self.unpublished.exposed > 0
+    }
+
+    /// The shard has nothing in the log once the batches before this are finished.
+    pub fn needed(&self) -> BatchNumber {
+        self.unpublished.needed
+    }
+
+    /// The memory that its index takes, with that of a rebuild.
+    pub fn index_bytes(&self) -> u64 {
+        self.index.bytes() + self.rebuild.as_ref().map_or(0, |rebuild| rebuild.bytes())
+    }
+
+    /// Takes what is not in memory for empty, if the tables of this epoch are lost.
+    pub fn forfeit(&mut self, ctx: &Context, epoch: Epoch) {
+        self.loading.forfeit |= self.epoch == epoch && ctx.shard(self.id).tables.are_lost();
+    }
+
+    /// An empty slot for a new record with this tag, and its position.
+    pub fn vacancy(&mut self, tag: u32) -> Option<(u32, Slot)> {
+        let vacancy =
+            self.index.vacancy(tag, |position| self.unpublished.reserved.contains(&position));
+        self.fill.crowded |= vacancy.is_none_or(|(_, _, last)| last);
+        self.fill.full |= vacancy.is_none();
+        self.fill.inserts += u32::from(vacancy.is_some());
+        vacancy.map(|(position, slot, _)| (position, slot))
+    }
+
+    /// Takes note that a change of this slot is in `batch`, and says whether it is exposed.
+    #[inline]
+    pub fn note_logged(
+        &mut self,
+        ctx: &Context,
+        (position, old): (u32, Slot),
+        batch: BatchNumber,
+    ) -> bool {
+        self.index.pin(position, batch);
+        self.unpublished.needed = self.unpublished.needed.max(batch.next());
+        if old.is_empty() {
+            self.unpublished.reserved.insert(position);
+        }
+        let exposed = ctx.has_direct_readers(self.id);
+        self.unpublished.exposed += u32::from(exposed);
+        exposed
+    }
+
+    /// Puts a committed change in the index.
+    #[inline]
+    pub fn publish(&mut self, logged: &Logged) {
+        self.index.set(logged.position, logged.new);
+        self.may_expire |= logged.new.is_expiring();
+        self.unpublished.exposed -= u32::from(logged.exposed);
+        if logged.old.is_empty() {
+            self.unpublished.reserved.remove(&logged.position);
+        }
+        if let Some(rebuild) = &mut self.rebuild {
+            rebuild.mirror(logged.position, logged.old, logged.new);
+        }
+    }
+
+    /// Its counts agree with the `changes` that its key queues have logged, and with a recount.
+    pub fn audit(&self, changes: &[&Logged], in_upkeep: usize) {
+        let Unpublished { reserved, exposed, needed } = &self.unpublished;
+        let inserts = changes.iter().filter(|change| change.old.is_empty());
+        assert_eq!(*reserved, inserts.map(|change| change.position).collect());
+        assert_eq!(*exposed as usize, changes.iter().filter(|change| change.exposed).count());
+        assert!(changes.iter().all(|change| change.batch < *needed));
+        assert_eq!(self.in_upkeep as usize, in_upkeep);
+        assert_eq!(self.cache.bytes, self.cache.recount());
+        assert_eq!(self.histories.bytes(), self.histories.recount());
     }
 
     /// Reads the two buckets of a tag from the primary table.
@@ -149,69 +246,5 @@ impl ShardState {
             length: range.len() as u32 * BUCKET_BYTES as u32,
         });
         ctx.pool.send(primary.server, &reads, purpose).then_some(()).ok_or(Unreadable::ForNow)
-    }
-}
-
-/// The shards that this node stewards.
-#[derive(Default)]
-pub struct Shards {
-    by_id: Vec<Option<Box<ShardState>>>,
-    /// In no particular order.
-    pub ids: Vec<ShardId>,
-}
-
-impl Shards {
-    #[inline]
-    pub fn get(&self, id: ShardId) -> Option<&ShardState> {
-        self.by_id.get(id.index())?.as_deref()
-    }
-
-    #[inline]
-    pub fn get_mut(&mut self, id: ShardId) -> Option<&mut ShardState> {
-        self.by_id.get_mut(id.index())?.as_deref_mut()
-    }
-
-    /// Overlaps the cache misses of up to [`STRIDE`] searches that are about to be made.
-    #[inline]
-    pub fn prefetch(&self, searches: impl Iterator<Item = Fingerprint>) {
-        let mut held = ArrayVec::<_, STRIDE>::new();
-        held.extend(searches.filter_map(|of| Some((self.get(of.shard())?, of.tag()))));
-        held.iter().for_each(|(held, tag)| held.index.prefetch_pages(*tag));
-        let mut searches = ArrayVec::<_, STRIDE>::new();
-        searches.extend(held.iter().filter_map(|(held, tag)| held.index.search(*tag)));
-        held.iter().for_each(|(held, tag)| held.cache.prefetch(*tag));
-        searches.iter().for_each(Search::prefetch_slots);
-    }
-
-    /// Starts to load what a lookup reads of the shard's own state.
-    #[inline]
-    pub fn prefetch_held(&self, id: ShardId) {
-        if let Some(held) = self.get(id) {
-            prefetch(&held.index);
-            prefetch_whole(&held.cache);
-            prefetch(&held.load);
-        }
-    }
-
-    pub fn all(&self) -> impl Iterator<Item = &ShardState> {
-        self.ids.iter().filter_map(|&id| self.get(id))
-    }
-
-    pub fn for_each(&mut self, mut visit: impl FnMut(&mut ShardState)) {
-        for id in &self.ids {
-            self.by_id[id.index()].as_deref_mut().map(&mut visit);
-        }
-    }
-
-    pub fn insert(&mut self, held: ShardState) {
-        let id = held.id;
-        self.by_id.resize_with(self.by_id.len().max(id.index() + 1), || None);
-        self.by_id[id.index()] = Some(Box::new(held));
-        self.ids.push(id);
-    }
-
-    pub fn remove(&mut self, id: ShardId) -> Option<Box<ShardState>> {
-        self.ids.retain(|held| *held != id);
-        self.by_id[id.index()].take()
     }
 }

@@ -1,4 +1,4 @@
-//! Replaces a shard's tables, to grow them or to get back to two copies.
+//! Replaces a shard's tables, to grow them or to get back to two replicas.
 //!
 //! The steward builds an image of the new table in memory and writes it to a draft, page by page,
 //! while writes go on. It mirrors each write in the image, so at the freeze only the buckets that
@@ -10,18 +10,20 @@ use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{MapVersion, ShardId};
 use hotshard_format::peer::Cursor;
 use hotshard_format::slot::{BUCKET_SLOTS, Slot};
+use hotshard_format::time::Moment;
 use hotshard_map::{MemberState, Proposal, Tables};
 use hotshard_wire::verb::Verb;
 
+use super::growth::Growth;
+use super::index::{Index, PAGE_BYTES, page_of};
+use super::load::bulk_rate;
+use super::reshape::Reshaper;
+use super::stage::Stage;
+use super::{ShardState, Shards};
 use crate::context::Context;
-use crate::pace::Every;
+use crate::pace::{Every, Pace};
 use crate::pool::Purpose;
-use crate::steward::Steward;
 use crate::steward::log::segments::is_usable;
-use crate::steward::shard::ShardState;
-use crate::steward::shard::growth::Growth;
-use crate::steward::shard::index::{Index, PAGE_BYTES, page_of};
-use crate::steward::shard::load::bulk_rate;
 
 /// How many tables are rebuilt at once, gently and urgently.
 const GENTLE_AT_ONCE: usize = 4;
@@ -90,21 +92,21 @@ impl Image {
         }
     }
 
-    /// Writes these buckets to both copies, and returns their size, unless a server is not ready.
+    /// Writes these buckets to both replicas, and returns their size, unless a server is not ready.
     fn send(
         &mut self,
         ctx: &mut Context,
         shard: ShardId,
         buckets: std::ops::Range<u32>,
     ) -> Option<u64> {
-        self.draft.copies.iter().all(|copy| ctx.pool.is_ready(copy.server)).then_some(())?;
+        self.draft.copies.iter().all(|replica| ctx.pool.is_ready(replica.server)).then_some(())?;
         let start = u64::from(buckets.start) * BUCKET_BYTES;
         let slots: Vec<_> =
             buckets.flat_map(|bucket| self.index.slots(bucket)).map(Slot::to_bytes).collect();
-        for copy in &self.draft.copies {
-            let write = Verb::Write { offset: copy.offset + start, bytes: slots.as_flattened() };
+        for replica in &self.draft.copies {
+            let write = Verb::Write { offset: replica.offset + start, bytes: slots.as_flattened() };
             let purpose = Purpose::Draft { shard, born: self.draft.born };
-            self.in_flight += u32::from(ctx.pool.send(copy.server, &[write], purpose));
+            self.in_flight += u32::from(ctx.pool.send(replica.server, &[write], purpose));
         }
         Some(2 * slots.as_flattened().len() as u64)
     }
@@ -171,7 +173,7 @@ impl Rebuild {
             .then_some(Some(image.draft.born))
     }
 
-    pub fn has_draft(&self) -> bool {
+    fn has_draft(&self) -> bool {
         self.image.is_some()
     }
 
@@ -184,32 +186,38 @@ impl Rebuild {
     }
 }
 
-fn lacks_a_copy(ctx: &Context, held: &ShardState) -> bool {
-    ctx.shard(held.id).tables.copies.iter().filter(|copy| is_usable(ctx, copy.server)).count() < 2
+fn lacks_a_replica(ctx: &Context, shard: &ShardState) -> bool {
+    ctx.shard(shard.id)
+        .tables
+        .copies
+        .iter()
+        .filter(|replica| is_usable(ctx, replica.server))
+        .count()
+        < 2
 }
 
 /// The pace of the shard's rebuild, unless it is urgent and gets the full one. A shard cannot
 /// move while it is rebuilt, so on a node that is leaving, all are urgent.
-pub fn gentle_rate(ctx: &Context, held: &ShardState, growth: &Growth) -> Option<u64> {
+fn gentle_rate(ctx: &Context, shard: &ShardState, growth: &Growth) -> Option<u64> {
     let stays = ctx.map.members.get(&ctx.me).is_some_and(|me| me.state == MemberState::Active);
-    let can_wait = stays && !held.full && !lacks_a_copy(ctx, held);
+    let can_wait = stays && !shard.fill.full && !lacks_a_replica(ctx, shard);
     growth.gentle_rate(bulk_rate(ctx), ctx.now).filter(|_| can_wait)
 }
 
 /// How many rebuilds may be under way when one of a table of this size begins.
-pub fn most_at_once(bytes: u64, urgent: bool) -> usize {
+fn most_at_once(bytes: u64, urgent: bool) -> usize {
     let small = (SMALL_AT_ONCE.0 / bytes).min(SMALL_AT_ONCE.1) as usize;
     if urgent { URGENT_AT_ONCE.max(small) } else { GENTLE_AT_ONCE }
 }
 
-/// Whether the shard's tables are too small or short of a copy, and new ones can be had.
-pub fn is_due(ctx: &Context, held: &ShardState) -> bool {
-    let row = ctx.shard(held.id);
-    let readable = held.index.keys().is_some()
-        || held.forfeit
-        || row.tables.copies.iter().any(|copy| ctx.pool.is_ready(copy.server));
-    let grows = held.crowded && held.index.buckets() < Cursor::BUCKETS;
-    (grows || lacks_a_copy(ctx, held) || row.draft.is_some())
+/// Whether the shard's tables are too small or short of a replica, and new ones can be had.
+fn is_due(ctx: &Context, shard: &ShardState) -> bool {
+    let row = ctx.shard(shard.id);
+    let readable = shard.index.keys().is_some()
+        || shard.loading.forfeit
+        || row.tables.copies.iter().any(|replica| ctx.pool.is_ready(replica.server));
+    let grows = shard.fill.crowded && shard.index.buckets() < Cursor::BUCKETS;
+    (grows || lacks_a_replica(ctx, shard) || row.draft.is_some())
         && readable
         && ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() >= 2
 }
@@ -223,74 +231,148 @@ fn next_size(buckets: u32) -> u32 {
     }
 }
 
-impl Steward {
+#[derive(Default)]
+pub struct Rebuilder {
+    /// The shards that have a rebuild, oldest first.
+    rebuilding: Vec<ShardId>,
+    /// An urgent rebuild cannot begin until others end.
+    urgent_waits: bool,
+    /// The vacancies that this review has found taken.
+    inserts: u64,
+    growth: Growth,
+    /// For the rebuilds that can wait, which must not hold up loads and urgent ones.
+    gentle: Pace,
+}
+
+impl Rebuilder {
+    /// Rebuilds spare a node that answers lookups.
+    #[inline]
+    pub fn note_lookups(&mut self, now: Moment) {
+        self.growth.looked_up = now;
+    }
+
+    pub fn begin_review(&mut self) {
+        self.urgent_waits = false;
+    }
+
+    /// Begins or gives up the shard's rebuild, and returns the memory that this will need beside the
+    /// `planned` bytes.
+    pub fn review(&mut self, ctx: &Context, shard: &mut ShardState, planned: u64) -> u64 {
+        self.inserts += u64::from(std::mem::take(&mut shard.fill.inserts));
+        let tables = &ctx.shard(shard.id).tables;
+        if tables.copies.is_empty() && shard.index.keys().is_none() && !shard.loading.forfeit {
+            // There is nothing left to rebuild from.
+            shard.rebuild = None;
+        }
+        if tables.copies.len() == 2 && !shard.is_frozen() && !is_due(ctx, shard) {
+            // A stale table has caught up first.
+            shard.rebuild.take_if(|rebuild| !rebuild.has_draft());
+        }
+        let need = tables.bytes() * if shard.loading.keep { 2 } else { 3 };
+        if shard.rebuild.is_none() && !shard.is_frozen() && is_due(ctx, shard) {
+            let urgent = gentle_rate(ctx, shard, &self.growth).is_none();
+            let fits = planned + need <= ctx.config.memory_budget;
+            if self.rebuilding.is_empty()
+                || self.rebuilding.len() < most_at_once(tables.bytes(), urgent) && fits
+            {
+                shard.rebuild = Some(Box::default());
+                self.rebuilding.push(shard.id);
+            } else {
+                self.urgent_waits |= urgent;
+            }
+        }
+        if shard.rebuild.is_some() { need } else { 0 }
+    }
+
+    pub fn end_review(&mut self, now: Moment) {
+        self.growth.count(std::mem::take(&mut self.inserts), now);
+    }
+
     /// Takes each rebuild as far as the pace allows, the oldest first.
-    pub fn poll_rebuilds(&mut self, ctx: &mut Context) {
-        self.rebuilding
-            .retain(|&id| self.shards.get(id).is_some_and(|held| held.rebuild.is_some()));
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        bulk: &mut Pace,
+        reshaper: &mut Reshaper,
+    ) {
+        self.rebuilding.retain(|&id| shards.get(id).is_some_and(|shard| shard.rebuild.is_some()));
         for at in 0..self.rebuilding.len() {
-            let id = self.rebuilding[at];
-            if self.rebuild(ctx, id) == Some(true) {
-                self.freeze(ctx, id, ctx.shard(id).placement);
+            let shard = shards.get_mut(self.rebuilding[at]).expect("it was there a moment ago");
+            if self.rebuild(ctx, shard, bulk) == Some(true) {
+                reshaper.freeze(ctx, shard, ctx.shard(shard.id).placement);
             }
         }
     }
 
     /// Says whether the shard should be frozen now.
-    fn rebuild(&mut self, ctx: &mut Context, id: ShardId) -> Option<bool> {
-        let held = self.shards.get_mut(id)?;
-        let (pace, rate) = match gentle_rate(ctx, held, &self.growth) {
+    fn rebuild(
+        &mut self,
+        ctx: &mut Context,
+        shard: &mut ShardState,
+        bulk: &mut Pace,
+    ) -> Option<bool> {
+        let id = shard.id;
+        let (pace, rate) = match gentle_rate(ctx, shard, &self.growth) {
             Some(rate) if !self.urgent_waits => (&mut self.gentle, rate),
-            _ => (&mut self.bulk, bulk_rate(ctx)),
+            _ => (bulk, bulk_rate(ctx)),
         };
-        let (keys, rebuild) = (held.index.keys()?, held.rebuild.as_mut()?);
-        if held.frozen.as_ref().is_some_and(|frozen| frozen.proposed.is_some()) {
+        let (keys, rebuild) = (shard.index.keys()?, shard.rebuild.as_mut()?);
+        if matches!(shard.stage, Stage::Proposed { .. }) {
             return None;
         }
         let draft = ctx.shard(id).draft.clone();
         rebuild.image.take_if(|image| draft.as_ref() != Some(&image.draft));
         let Some(draft) = draft else {
-            let buckets = held.index.buckets();
-            let buckets =
-                if held.crowded || keys > buckets * ROOMY { next_size(buckets) } else { buckets };
+            let buckets = shard.index.buckets();
+            let buckets = if shard.fill.crowded || keys > buckets * ROOMY {
+                next_size(buckets)
+            } else {
+                buckets
+            };
             if rebuild.asking.proposal_due(ctx.now) {
-                ctx.proposals.push(Proposal::Draft { shard: id, epoch: held.epoch, buckets });
+                ctx.proposals.push(Proposal::Draft { shard: id, epoch: shard.epoch, buckets });
             }
             return None;
         };
         let image = rebuild.image.get_or_insert_with(|| {
             let (index, dirty) = (Index::new(draft.buckets), BTreeSet::new());
             let (made, copied, sent, in_flight) = Default::default();
-            let (overflowed, keeps_places) = (false, draft.buckets == held.index.buckets());
+            let (overflowed, keeps_places) = (false, draft.buckets == shard.index.buckets());
             assert!(
-                keeps_places || Cursor::notices_growth(held.index.buckets(), draft.buckets),
+                keeps_places || Cursor::notices_growth(shard.index.buckets(), draft.buckets),
                 "a table that changes its size grows by enough for scans to notice"
             );
             Image { draft, index, made, copied, sent, dirty, in_flight, overflowed, keeps_places }
         });
         while !image.overflowed {
-            if held.frozen.is_none() && pace.free_at() > ctx.now {
+            if !shard.stage.is_frozen() && pace.free_at() > ctx.now {
                 ctx.wake_at(pace.free_at());
                 break;
             }
-            let Some(bytes) = image.step(ctx, id, &held.index) else { break };
+            let Some(bytes) = image.step(ctx, id, &shard.index) else { break };
             pace.spend(ctx.last_lap, bytes, rate);
         }
-        held.crowded |= image.overflowed;
+        shard.fill.crowded |= image.overflowed;
         Some(image.overflowed || image.is_sent() && image.dirty.len() <= LEFT_AT_FREEZE)
     }
 
-    /// Takes in the answer to a write to a draft. If one failed, all pages are sent again.
-    pub fn draft_written(&mut self, shard: ShardId, born: MapVersion, stored: bool) {
-        let rebuild = self.shards.get_mut(shard).and_then(|held| held.rebuild.as_mut());
-        if let Some(image) =
-            rebuild.and_then(|one| one.image.as_mut()).filter(|image| image.draft.born == born)
-        {
-            image.in_flight -= 1;
-            if !stored {
-                image.sent = 0;
-                image.dirty.clear();
-            }
+    /// No rebuild is left without a poll.
+    pub fn audit(&self, shards: &Shards) {
+        assert!(shards.all().all(|it| it.rebuild.is_none() || self.rebuilding.contains(&it.id)));
+    }
+}
+
+/// Takes in the answer to a write to a draft. If one failed, all pages are sent again.
+pub fn draft_written(shard: &mut ShardState, born: MapVersion, stored: bool) {
+    let rebuild = shard.rebuild.as_mut();
+    if let Some(image) =
+        rebuild.and_then(|one| one.image.as_mut()).filter(|image| image.draft.born == born)
+    {
+        image.in_flight -= 1;
+        if !stored {
+            image.sent = 0;
+            image.dirty.clear();
         }
     }
 }

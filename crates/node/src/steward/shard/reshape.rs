@@ -3,167 +3,165 @@
 
 use std::time::Duration;
 
-use hotshard_format::ids::{Epoch, MapVersion, ShardId};
+use hotshard_format::ids::{BatchNumber, Epoch, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
-use hotshard_map::{Advice, Placement, Proposal};
+use hotshard_map::{Advice, Placement, Proposal, Shard};
+use rustc_hash::FxHashMap;
 
+use super::index::{Index, Retired};
+use super::stage::Stage;
+use super::{ShardState, Shards};
 use crate::context::Context;
-use crate::pace::Every;
-use crate::steward::Steward;
-use crate::steward::shard::ShardState;
-use crate::steward::shard::index::Index;
 
 const LONG_FREEZE: Duration = Duration::from_millis(10);
 
 /// The longest that advice waits for copies to go. The sharers of a swamped steward answer late.
 const RECALL_AHEAD: Duration = Duration::from_millis(20);
 
-/// A shard that is to be frozen once its copies are gone, so that no write waits for that. It grants
-/// no more of them.
-#[derive(Clone, Copy)]
-pub struct Advised {
-    since: Moment,
-    placement: Placement,
+#[derive(Default)]
+pub struct Reshaper {
+    /// The shards that are not in [`Stage::Serving`], oldest first.
+    reshaping: Vec<ShardId>,
+    /// Releases for epochs that this node's map has not reached.
+    early_releases: FxHashMap<ShardId, Epoch>,
+    retired: Retired,
 }
 
-/// A shard that begins no write and grants no copy. Only a new epoch thaws it.
-pub struct Frozen {
-    since: Moment,
-    placement: Placement,
-    /// Once the proposal is made, the draft that it adopts. Every repeat says the same.
-    pub proposed: Option<Option<MapVersion>>,
-    repeat: Every,
-}
+impl Reshaper {
+    pub fn is_busy(&self) -> bool {
+        !self.reshaping.is_empty()
+    }
 
-impl Steward {
+    /// Frees a part of the indexes that reshapes have left, and says whether any remain.
+    pub fn free_some(&mut self) -> bool {
+        self.retired.free_some()
+    }
+
     /// Takes the planner's advice, if the shard is free to be reshaped.
-    pub fn advised(&mut self, ctx: &mut Context, Advice { shard, epoch, placement }: Advice) {
-        if let Some(held) = self.shards.get_mut(shard).filter(|held| held.epoch == epoch)
-            && (held.rebuild.is_none() && held.frozen.is_none() && held.advised.is_none())
-            && ctx.shard(shard).placement != placement
+    pub fn advised(&mut self, ctx: &Context, shards: &mut Shards, advice: Advice) {
+        if let Some(shard) = shards.get_mut(advice.shard).filter(|it| it.epoch == advice.epoch)
+            && (shard.rebuild.is_none() && shard.stage.is_serving())
+            && ctx.shard(shard.id).placement != advice.placement
         {
-            held.advised = Some(Advised { since: ctx.now, placement });
-            self.reshaping.push(shard);
+            shard.stage.advise(advice.placement, ctx.now);
+            self.reshaping.push(shard.id);
         }
     }
 
     /// For how long the newest advice has waited for sharers or the log, if any does.
-    pub fn advice_waited(&self, now: Moment) -> Option<Duration> {
-        let mut newest_first = self.reshaping.iter().rev().filter_map(|&id| self.shards.get(id));
-        let since = newest_first.find_map(|held| match &held.frozen {
-            Some(frozen) => {
-                (frozen.proposed.is_none() && held.rebuild.is_none()).then_some(frozen.since)
-            }
-            None => held.advised.map(|advised| advised.since),
-        })?;
-        Some(now - since)
+    pub fn advice_waited(&self, shards: &Shards, now: Moment) -> Option<Duration> {
+        let mut newest_first = self.reshaping.iter().rev().filter_map(|&id| shards.get(id));
+        newest_first.find_map(|shard| match shard.stage {
+            Stage::Advised(goal) => Some(now - goal.since),
+            Stage::Frozen(goal) if shard.rebuild.is_none() => Some(now - goal.since),
+            _ => None,
+        })
     }
 
-    pub fn freeze(&mut self, ctx: &mut Context, shard: ShardId, placement: Placement) {
-        let Some(held) = self.shards.get_mut(shard) else { return };
-        if freeze(ctx, held, placement) && held.advised.take().is_none() {
-            self.reshaping.push(shard);
+    /// Begins the reshape that adopts a shard's new tables. One cannot begin before the barriers of
+    /// the last have passed.
+    pub fn freeze(&mut self, ctx: &Context, shard: &mut ShardState, placement: Placement) {
+        if shard.takes_writes(ctx) {
+            self.reshaping.extend(shard.stage.is_serving().then_some(shard.id));
+            shard.stage.freeze(placement, ctx.now);
         }
     }
 
-    pub fn poll_reshapes(&mut self, ctx: &mut Context) {
-        self.reshaping.retain(|&shard| {
-            let Some(held) = self.shards.get_mut(shard) else { return false };
-            follow_advice(ctx, held);
-            let Some(frozen) = &mut held.frozen else { return held.advised.is_some() };
-            if frozen.proposed.is_none() {
-                let recalled = held.cache.recall_all(ctx, shard) || !upheld(Rule::Recall);
-                let flushed = held.needed <= self.log.finished || !upheld(Rule::FlushBeforeReshape);
-                let adopt = held.rebuild.as_ref().map_or(Some(None), |rebuild| rebuild.verdict());
-                frozen.proposed = adopt.filter(|_| recalled && flushed);
+    /// Takes each reshape as far as it can go, given that the batches before `finished` are.
+    pub fn poll(&mut self, ctx: &mut Context, shards: &mut Shards, finished: BatchNumber) {
+        self.reshaping.retain(|&id| {
+            let Some(shard) = shards.get_mut(id) else { return false };
+            follow_advice(ctx, shard);
+            propose_when_flushed(ctx, shard, finished);
+            if let Stage::Proposed { goal, adopt, ref mut repeat } = shard.stage
+                && repeat.proposal_due(ctx.now)
+            {
+                let (epoch, placement) = (shard.epoch, goal.placement);
+                ctx.proposals.push(Proposal::Reshape { shard: id, epoch, placement, adopt });
             }
-            if let Some(adopt) = frozen.proposed.filter(|_| frozen.repeat.proposal_due(ctx.now)) {
-                ctx.proposals.push(Proposal::Reshape {
-                    shard,
-                    epoch: held.epoch,
-                    placement: frozen.placement,
-                    adopt,
-                });
-            }
-            true
+            !shard.stage.is_serving()
         });
     }
 
     /// The previous steward has seen this epoch.
-    pub fn released(&mut self, shard: ShardId, epoch: Epoch) {
-        match self.shards.get_mut(shard).filter(|held| held.epoch >= epoch) {
-            Some(held) => held.released |= held.epoch == epoch,
-            None => drop(self.early_releases.insert(shard, epoch)),
+    pub fn released(&mut self, shards: &mut Shards, id: ShardId, epoch: Epoch) {
+        match shards.get_mut(id).filter(|shard| shard.epoch >= epoch) {
+            Some(shard) => shard.released |= shard.epoch == epoch,
+            None => drop(self.early_releases.insert(id, epoch)),
         }
-        self.unstall.reset();
     }
 
-    /// Follows one shard's row in the map.
-    pub fn follow_shard(&mut self, ctx: &mut Context, id: ShardId) {
+    /// Follows one shard's row in the map, and says whether this node has let go of the shard.
+    pub fn follow(&mut self, ctx: &mut Context, shards: &mut Shards, id: ShardId) -> bool {
         let row = ctx.shard(id).clone();
-        let own = row.placement.steward == ctx.me;
-        if let Some(held) = self.shards.get_mut(id).filter(|held| held.epoch != row.epoch) {
-            let direct_successor = row.epoch == held.epoch.next();
-            thaw(ctx, held);
-            if own && direct_successor {
-                held.epoch = row.epoch;
-                let image =
-                    held.rebuild.take().and_then(|rebuild| rebuild.into_image(row.tables.born));
-                if held.born != row.tables.born {
-                    let index = image.unwrap_or_else(|| Index::new(row.tables.buckets));
-                    self.retired.add(std::mem::replace(&mut held.index, index));
-                    (held.born, held.load_cursor) = (row.tables.born, 0);
-                    (held.crowded, held.full, held.forfeit) = (false, false, false);
-                }
-            } else {
-                if let Some(held) = self.shards.remove(id) {
-                    self.retired.add(held.index);
-                }
-                self.queues.forget(id);
+        let (own, mut let_go) = (row.placement.steward == ctx.me, false);
+        if let Some(shard) = shards.get_mut(id).filter(|shard| shard.epoch != row.epoch) {
+            let direct_successor = row.epoch == shard.epoch.next();
+            thaw(ctx, shard);
+            let_go = !(own && direct_successor);
+            if let_go {
+                shards.remove(id).into_iter().for_each(|shard| self.retired.add(shard.index));
                 if let Some(heir) =
                     ctx.peers.named(row.placement.steward).filter(|_| direct_successor)
                 {
                     ctx.peers.send(heir, &Message::Released(id, row.epoch));
                 }
+            } else {
+                self.begin_epoch(shard, &row);
             }
         }
         let released = self.early_releases.get(&id).is_some_and(|epoch| *epoch == row.epoch);
         self.early_releases.retain(|shard, epoch| *shard != id || *epoch > row.epoch);
-        if own && self.shards.get(id).is_none() {
-            self.shards.insert(ShardState { released, ..ShardState::new(id, &row) });
+        if own && shards.get(id).is_none() {
+            shards.insert(ShardState::new(id, &row, released));
         }
-        if own || self.shards.ids.is_empty() {
-            self.hasten_review();
+        let_go
+    }
+
+    /// Goes on with a shard that has stayed on this node, perhaps with new tables.
+    fn begin_epoch(&mut self, shard: &mut ShardState, row: &Shard) {
+        shard.epoch = row.epoch;
+        let image = shard.rebuild.take().and_then(|rebuild| rebuild.into_image(row.tables.born));
+        if shard.born != row.tables.born {
+            let index = image.unwrap_or_else(|| Index::new(row.tables.buckets));
+            self.retired.add(std::mem::replace(&mut shard.index, index));
+            (shard.born, shard.loading.cursor, shard.loading.forfeit) = (row.tables.born, 0, false);
+            (shard.fill.crowded, shard.fill.full) = (false, false);
         }
-        self.unstall.reset();
+    }
+
+    /// No reshape is left without a poll.
+    pub fn audit(&self, shards: &Shards) {
+        assert!(shards.all().all(|it| it.stage.is_serving() || self.reshaping.contains(&it.id)));
     }
 }
 
-fn follow_advice(ctx: &mut Context, held: &mut ShardState) {
-    let is_ready = |advised: &mut Advised| {
-        held.cache.recall_all(ctx, held.id) || ctx.now - advised.since >= RECALL_AHEAD
-    };
-    if let Some(advised) = held.advised.take_if(is_ready).filter(|_| held.rebuild.is_none()) {
-        freeze(ctx, held, advised.placement);
+fn follow_advice(ctx: &mut Context, shard: &mut ShardState) {
+    if let Stage::Advised(goal) = shard.stage
+        && (shard.cache.recall_all(ctx, shard.id) || ctx.now - goal.since >= RECALL_AHEAD)
+    {
+        match shard.rebuild.is_none() && shard.takes_writes(ctx) {
+            true => shard.stage.freeze(goal.placement, ctx.now),
+            false => shard.stage.drop_advice(),
+        }
     }
 }
 
-/// Begins a reshape, and says whether it could. One cannot begin before the barriers of the last
-/// have passed.
-fn freeze(ctx: &Context, held: &mut ShardState, placement: Placement) -> bool {
-    let begins = held.takes_writes(ctx);
-    if begins {
-        let repeat = Every::default();
-        held.frozen = Some(Frozen { since: ctx.now, placement, proposed: None, repeat });
+fn propose_when_flushed(ctx: &mut Context, shard: &mut ShardState, finished: BatchNumber) {
+    let Stage::Frozen(_) = shard.stage else { return };
+    let recalled = shard.cache.recall_all(ctx, shard.id) || !upheld(Rule::Recall);
+    let flushed = shard.needed() <= finished || !upheld(Rule::FlushBeforeReshape);
+    let verdict = shard.rebuild.as_ref().map_or(Some(None), |rebuild| rebuild.verdict());
+    if let Some(adopt) = verdict.filter(|_| recalled && flushed) {
+        shard.stage.propose(adopt);
     }
-    begins
 }
 
-fn thaw(ctx: &mut Context, held: &mut ShardState) {
-    let frozen = held.frozen.take().expect("only a steward's own reshape ends its epoch");
+fn thaw(ctx: &mut Context, shard: &mut ShardState) {
+    let frozen = shard.stage.thaw(ctx.now);
     ctx.counters.reshapes += 1;
-    ctx.counters.frozen_micros += (ctx.now - frozen.since).as_micros() as u64;
-    ctx.counters.long_freezes += u64::from(ctx.now - frozen.since > LONG_FREEZE);
+    ctx.counters.frozen_micros += frozen.as_micros() as u64;
+    ctx.counters.long_freezes += u64::from(frozen > LONG_FREEZE);
 }

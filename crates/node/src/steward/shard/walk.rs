@@ -24,8 +24,8 @@ pub struct Walk {
 }
 
 impl Walk {
-    pub fn pages_left(&self, held: &ShardState) -> u32 {
-        held.index.pages() - if self.born == held.born { self.page } else { 0 }
+    pub fn pages_left(&self, shard: &ShardState) -> u32 {
+        shard.index.pages() - if self.born == shard.born { self.page } else { 0 }
     }
 
     /// Goes back to a page that did not come.
@@ -33,23 +33,23 @@ impl Walk {
         self.page = self.page.min(page);
     }
 
-    pub fn next(&mut self, ctx: &mut Context, held: &ShardState, waiter: Waiter) -> Next {
-        let page = held.index.pages() - self.pages_left(held);
-        let next = if page == held.index.pages() {
+    pub fn next(&mut self, ctx: &mut Context, shard: &ShardState, waiter: Waiter) -> Next {
+        let page = shard.index.pages() - self.pages_left(shard);
+        let next = if page == shard.index.pages() {
             return Next::End;
-        } else if held.index.has_page(page) {
+        } else if shard.index.has_page(page) {
             Next::Page(page)
-        } else if held.fetch_page(ctx, page, waiter).is_ok() {
+        } else if shard.fetch_page(ctx, page, waiter).is_ok() {
             Next::Fetching(page)
         } else {
             return Next::Blocked;
         };
-        *self = Self { born: held.born, page: page + 1 };
+        *self = Self { born: shard.born, page: page + 1 };
         next
     }
 }
 
 /// Whether a page that was asked for is here. The tables may have been replaced meanwhile.
-pub fn has_come(held: &ShardState, page: u32) -> bool {
-    page < held.index.pages() && held.index.has_page(page)
+pub fn has_come(shard: &ShardState, page: u32) -> bool {
+    page < shard.index.pages() && shard.index.has_page(page)
 }

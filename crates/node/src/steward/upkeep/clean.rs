@@ -14,12 +14,15 @@ use rustc_hash::FxHashSet;
 
 use crate::context::Context;
 use crate::pace::Every;
+use crate::steward::Waiter;
+use crate::steward::log::Log;
 use crate::steward::log::segments::is_whole;
 use crate::steward::shard::ShardState;
+use crate::steward::shard::Shards;
 use crate::steward::shard::walk::{Next, Walk, has_come};
 use crate::steward::upkeep::damage::Damage;
 use crate::steward::upkeep::effort::{Aim, Effort, Pages};
-use crate::steward::{Steward, Waiter};
+use crate::steward::write::key_queue::KeyQueues;
 
 /// The most pages that are being fetched, which is 4 MiB.
 const FETCHES: u32 = 256;
@@ -84,156 +87,156 @@ pub struct Cleaner {
     repeat: Every,
 }
 
-impl Steward {
-    pub fn poll_cleaner(&mut self, ctx: &mut Context) {
-        let cleaner = &mut self.cleaner;
-        cleaner.effort.follow(ctx, self.shards.ids.len());
-        if cleaner.round != ctx.map.globals.round {
-            cleaner.begin(ctx);
+impl Cleaner {
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        log: &Log,
+        queues: &mut KeyQueues,
+    ) {
+        self.effort.follow(ctx, shards.ids.len());
+        if self.round != ctx.map.globals.round {
+            self.begin(ctx);
         }
-        let Some(round) = cleaner.round else { return };
-        let period = REVIEW.max(Duration::from_micros(2) * self.shards.ids.len() as u32);
-        if cleaner.review.due(ctx.now, period) {
-            self.review_cleaning(ctx, round);
+        let Some(round) = self.round else { return };
+        let period = REVIEW.max(Duration::from_micros(2) * shards.ids.len() as u32);
+        if self.review.due(ctx.now, period) {
+            self.review_shards(ctx, shards, log, round);
         }
-        while self.clean_step(ctx).is_some() {}
-        if self.cleaner.unfinished {
+        while self.step(ctx, shards, log, queues).is_some() {}
+        if self.unfinished {
             ctx.wake_at(ctx.now + period);
         }
     }
 
     /// Begins one relocation, or else takes the next page.
-    fn clean_step(&mut self, ctx: &mut Context) -> Option<()> {
-        let cleaner = &mut self.cleaner;
-        if let Some(&(of, bytes)) = cleaner.found.front() {
-            if self.log.is_backed_up() || !cleaner.effort.has_room() || !cleaner.effort.is_due(ctx)
-            {
+    fn step(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        log: &Log,
+        queues: &mut KeyQueues,
+    ) -> Option<()> {
+        if let Some(&(of, bytes)) = self.found.front() {
+            if log.is_backed_up() || !self.effort.has_room() || !self.effort.is_due(ctx) {
                 return None;
             }
-            cleaner.found.pop_front();
-            cleaner.effort.record(bytes);
-            if let Some(held) = self.shards.get_mut(of.shard()) {
-                Self::ask_upkeep(&mut self.queues, held, of.tag());
-                held.cleaning.relocates = true;
+            self.found.pop_front();
+            self.effort.record(bytes);
+            if let Some(shard) = shards.get_mut(of.shard()) {
+                queues.ask_upkeep(shard, of.tag());
+                shard.cleaning.relocates = true;
             }
             return Some(());
         }
-        let id = *cleaner.queue.last()?;
-        if cleaner.fetches >= FETCHES || !cleaner.effort.is_due(ctx) {
+        let id = *self.queue.last()?;
+        if self.fetches >= FETCHES || !self.effort.is_due(ctx) {
             return None;
         }
-        let Some(held) = self.shards.get_mut(id).filter(|held| cleaner.is_walking(held)) else {
-            cleaner.queue.pop();
+        let Some(shard) = shards.get_mut(id).filter(|shard| self.is_walking(shard)) else {
+            self.queue.pop();
             return Some(());
         };
-        let mut walk = held.cleaning.walk;
-        let next = walk.next(ctx, held, Waiter::Cleaner);
+        let mut walk = shard.cleaning.walk;
+        let next = walk.next(ctx, shard, Waiter::Cleaner);
         match next {
-            Next::Page(page) => cleaner.visit(ctx, held, page),
+            Next::Page(page) => self.visit(ctx, shard, page),
             Next::Fetching(page) => {
-                cleaner.fetches += 1;
-                held.cleaning.awaited.insert(page);
+                self.fetches += 1;
+                shard.cleaning.awaited.insert(page);
             }
             Next::Blocked | Next::End => {
-                if ctx.shard(id).tables.are_lost() && held.index.bytes() == 0 {
+                if ctx.shard(id).tables.are_lost() && shard.index.bytes() == 0 {
                     // The whole index is lost, so nothing points anywhere.
-                    held.cleaning.stage = Stage::Relocating;
+                    shard.cleaning.stage = Stage::Relocating;
                 }
-                cleaner.queue.pop();
+                self.queue.pop();
                 return Some(());
             }
         }
-        held.cleaning.walk = walk;
-        cleaner.effort.page(ctx, matches!(next, Next::Fetching(_)));
+        shard.cleaning.walk = walk;
+        self.effort.page(ctx, matches!(next, Next::Fetching(_)));
         Some(())
     }
 
     /// Visits a page as it comes, since it may soon be dropped from memory again.
-    pub fn cleaner_fetched(&mut self, ctx: &Context, id: ShardId, page: Option<u32>) {
-        let cleaner = &mut self.cleaner;
-        cleaner.fetches -= 1;
-        let held = self.shards.get_mut(id).filter(|held| cleaner.is_walking(held));
-        let Some((held, page)) = held.zip(page) else { return };
-        if held.cleaning.awaited.remove(&page) {
-            match has_come(held, page) {
-                true => cleaner.visit(ctx, held, page),
-                false => held.cleaning.walk.rewind(page),
+    pub fn fetched(&mut self, ctx: &Context, shards: &mut Shards, id: ShardId, page: Option<u32>) {
+        self.fetches -= 1;
+        let shard = shards.get_mut(id).filter(|shard| self.is_walking(shard));
+        let Some((shard, page)) = shard.zip(page) else { return };
+        if shard.cleaning.awaited.remove(&page) {
+            match has_come(shard, page) {
+                true => self.visit(ctx, shard, page),
+                false => shard.cleaning.walk.rewind(page),
             }
         }
     }
 
     /// Moves each shard to its next stage, sets the pace, and reports.
-    fn review_cleaning(&mut self, ctx: &mut Context, round: MapVersion) {
-        let cleaner = &mut self.cleaner;
-        let repeat = cleaner.repeat.due(ctx.now, REPEAT);
-        let spared = cleaner.forget_spared(ctx);
+    fn review_shards(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        log: &Log,
+        round: MapVersion,
+    ) {
+        let repeat = self.repeat.due(ctx.now, REPEAT);
+        let spared = self.forget_spared(ctx);
         let (mut left, mut under_way) = (Pages::default(), 0);
-        let in_tables = self.log.in_tables();
-        cleaner.queue.clear();
-        cleaner.unfinished = false;
-        self.shards.for_each(|held| {
-            if held.cleaning.round != round || spared && held.cleaning.stage == Stage::GivenUp {
-                held.cleaning = Cleaning { round, ..Cleaning::default() };
+        let in_tables = log.in_tables();
+        self.queue.clear();
+        self.unfinished = false;
+        shards.for_each(|shard| {
+            if shard.cleaning.round != round || spared && shard.cleaning.stage == Stage::GivenUp {
+                shard.cleaning = Cleaning { round, ..Cleaning::default() };
             }
-            under_way += u64::from(held.in_upkeep);
-            if held.cleaning.stage == Stage::Unwalked {
-                let unasked = held.cleaning.walk.pages_left(held);
-                let away = unasked.min(held.index.absent_pages());
+            under_way += u64::from(shard.in_upkeep);
+            if shard.cleaning.stage == Stage::Unwalked {
+                let unasked = shard.cleaning.walk.pages_left(shard);
+                let away = unasked.min(shard.index.absent_pages());
                 left.here += u64::from(unasked - away);
                 left.away += u64::from(away);
                 if unasked > 0 {
-                    cleaner.queue.push(held.id);
-                } else if held.cleaning.awaited.is_empty()
-                    && cleaner.found.iter().all(|(of, _)| of.shard() != held.id)
+                    self.queue.push(shard.id);
+                } else if shard.cleaning.awaited.is_empty()
+                    && self.found.iter().all(|(of, _)| of.shard() != shard.id)
                 {
-                    (held.cleaning.stage, cleaner.walked) = (Stage::Relocating, cleaner.walked + 1);
+                    (shard.cleaning.stage, self.walked) = (Stage::Relocating, self.walked + 1);
                 }
             }
-            let stage = &mut held.cleaning.stage;
+            let (needed, stage) = (shard.needed(), &mut shard.cleaning.stage);
             // A round with nothing to move must end even if the log is out of room, since it may be what
             // makes room. The walk has seen no change that is not committed.
-            if *stage == Stage::Relocating && (held.in_upkeep == 0 || !held.cleaning.relocates) {
-                *stage = Stage::Flushing(held.needed.min(self.log.committed));
+            if *stage == Stage::Relocating && (shard.in_upkeep == 0 || !shard.cleaning.relocates) {
+                *stage = Stage::Flushing(needed.min(log.committed));
             }
             match *stage {
                 Stage::Flushing(needed) if needed <= in_tables => {
                     *stage = Stage::Clean;
-                    if cleaner.effort.aim == Aim::Forfeit {
-                        held.histories.forget_losses();
+                    if self.effort.aim == Aim::Forfeit {
+                        shard.histories.forget_losses();
                     }
-                    cleaner.unreported.insert(held.id);
+                    self.unreported.insert(shard.id);
                 }
-                Stage::Clean if repeat => _ = cleaner.unreported.insert(held.id),
+                Stage::Clean if repeat => _ = self.unreported.insert(shard.id),
                 Stage::Clean => {}
-                _ => cleaner.unfinished = true,
+                _ => self.unfinished = true,
             }
         });
-        cleaner.effort.review(ctx, left, under_way);
+        self.effort.review(ctx, left, under_way);
         // A survey is long, so it is sent in few parts. The last goes before the last clean shard is
         // reported, so that the round cannot end without it.
-        let much = repeat && cleaner.walked as usize * 4 >= self.shards.ids.len();
-        if cleaner.walked > 0 && (much || !cleaner.unfinished) {
-            cleaner.survey(ctx, round);
+        let much = repeat && self.walked as usize * 4 >= shards.ids.len();
+        if self.walked > 0 && (much || !self.unfinished) {
+            self.survey(ctx, round);
         }
         // Each report is a change to the map, so only the last is sent at once.
-        if !cleaner.unfinished || cleaner.reporting.proposal_due(ctx.now) {
-            cleaner.report(ctx, round);
+        if !self.unfinished || self.reporting.proposal_due(ctx.now) {
+            self.report(ctx, round);
         }
     }
-}
 
-/// The room that a record needs wherever it is moved. If only three fit in a segment, each takes a
-/// third of it, and moving them frees nothing however much of it they leave unused.
-#[inline]
-pub fn footprint(size: u32, segment_bytes: u32) -> u32 {
-    if size < segment_bytes / 64 {
-        size + UPDATE_BYTES
-    } else {
-        segment_bytes / (segment_bytes / size).max(1)
-    }
-}
-
-impl Cleaner {
     fn begin(&mut self, ctx: &Context) {
         self.round = ctx.map.globals.round;
         if self.round.is_none() {
@@ -266,18 +269,18 @@ impl Cleaner {
         (bytes / (all / self.records.max(1)).max(u64::from(UPDATE_BYTES)), bytes)
     }
 
-    fn is_walking(&self, held: &ShardState) -> bool {
-        Some(held.cleaning.round) == self.round && held.cleaning.stage == Stage::Unwalked
+    fn is_walking(&self, shard: &ShardState) -> bool {
+        Some(shard.cleaning.round) == self.round && shard.cleaning.stage == Stage::Unwalked
     }
 
-    fn visit(&mut self, ctx: &Context, held: &ShardState, page: u32) {
+    fn visit(&mut self, ctx: &Context, shard: &ShardState, page: u32) {
         let segment_bytes = ctx.map.settings.segment_bytes;
-        held.index.used_slots(page).for_each(|slot| {
+        shard.index.used_slots(page).for_each(|slot| {
             let segment = slot.segment().index();
             if self.victims.get(segment) == Some(&true) {
                 // A lost record is not read, so its size is no measure of the work.
                 let bytes = if self.effort.aim == Aim::Forfeit { 0 } else { slot.size() };
-                self.found.push_back((Fingerprint::new(held.id, slot.tag()), bytes));
+                self.found.push_back((Fingerprint::new(shard.id, slot.tag()), bytes));
             } else if let Some(live) = self.live.get_mut(segment) {
                 *live = live.saturating_add(footprint(slot.size(), segment_bytes));
                 self.records += 1;
@@ -314,6 +317,17 @@ impl Cleaner {
             let shards = std::mem::take(&mut self.unreported).into_iter().collect();
             ctx.proposals.push(Proposal::Cleaned { round, shards });
         }
+    }
+}
+
+/// The room that a record needs wherever it is moved. If only three fit in a segment, each takes a
+/// third of it, and moving them frees nothing however much of it they leave unused.
+#[inline]
+pub fn footprint(size: u32, segment_bytes: u32) -> u32 {
+    if size < segment_bytes / 64 {
+        size + UPDATE_BYTES
+    } else {
+        segment_bytes / (segment_bytes / size).max(1)
     }
 }
 

@@ -1,57 +1,45 @@
-//! Records that fail their checksum. The other copy is tried, and if that is no better the record
+//! Records that fail their checksum. The other replica is tried, and if that is no better the record
 //! counts as lost, and its segment is taken out of the cleaning round so that the rest can be freed.
 
 use std::collections::BTreeSet;
 
-use hotshard_format::Fingerprint;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
-use hotshard_format::slot::Slot;
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
-use crate::steward::Steward;
 
-/// The most bad copies that are remembered. One that is forgotten is just read again.
+/// The most bad replicas that are remembered. One that is forgotten is just read again.
 const REMEMBERED: usize = 4096;
 
 #[derive(Default)]
 pub struct Damage {
-    /// For each record with one bad copy, the server that has it.
-    bad_copies: FxHashMap<(SegmentId, MapVersion, u32), ServerId>,
-    /// Segments in which a record has been found with no good copy, during this round.
+    /// For each record with one bad replica, the server that has it.
+    bad_replicas: FxHashMap<(SegmentId, MapVersion, u32), ServerId>,
+    /// Segments in which a record has been found with no good replica, during this round.
     pub segments: BTreeSet<SegmentId>,
 }
 
-impl Steward {
-    /// `server` answered a key queue's read with bytes that are not the slot's record.
-    pub fn misread(
-        &mut self,
-        ctx: &mut Context,
-        (server, at): (ServerId, Address),
-        of: Fingerprint,
-        slot: Slot,
-    ) {
+impl Damage {
+    /// `server` answered a read with bytes that are not the record at `at`. Says whether the record
+    /// has no good replica.
+    pub fn misread(&mut self, ctx: &mut Context, server: ServerId, at: Address) -> bool {
         // A slow read may be answered after its segment was freed and its memory used again.
         let Some(row) = ctx.map.segment(at.segment).filter(|row| row.born == at.born) else {
-            return self.lane_read(ctx, of, slot, None);
+            return false;
         };
-        let Damage { bad_copies, segments } = &mut self.cleaner.damage;
-        if bad_copies.len() >= REMEMBERED {
-            bad_copies.clear();
+        if self.bad_replicas.len() >= REMEMBERED {
+            self.bad_replicas.clear();
         }
-        let first = *bad_copies.entry((at.segment, at.born, at.offset)).or_insert_with(|| {
-            ctx.counters.damaged_records += 1;
-            tracing::warn!(%server, segment = %at.segment, at.offset, "a record is damaged");
-            server
-        });
+        let first =
+            *self.bad_replicas.entry((at.segment, at.born, at.offset)).or_insert_with(|| {
+                ctx.counters.damaged_records += 1;
+                tracing::warn!(%server, segment = %at.segment, at.offset, "a record is damaged");
+                server
+            });
         let hopeless = row.copies.iter().all(|it| [first, server].contains(&it.server));
-        let Some(queue) = self.queues.get_mut(of).filter(|_| hopeless) else {
-            return self.lane_read(ctx, of, slot, None);
-        };
-        queue.records.push((slot, None));
-        segments.insert(at.segment);
-        self.advance(ctx, of);
+        self.segments.extend(hopeless.then_some(at.segment));
+        hopeless
     }
 }
 
@@ -73,13 +61,13 @@ mod tests {
             remember_ids_for: hotshard_format::time::REMEMBER_IDS_FOR,
             tuning,
         });
-        let mut steward = Steward::default();
+        let mut damage = Damage::default();
         let (segment, born) = (SegmentId(0), MapVersion(9));
         let row = Segment { born, copies: Default::default(), state: SegmentState::Sealed };
         ctx.map.change(Change::Segment(segment, Some(row)));
         for (born, damaged) in [(MapVersion(3), 0), (born, 1)] {
             let at = Address { segment, born, offset: 0 };
-            steward.misread(&mut ctx, (ServerId(1), at), Fingerprint(1), Slot::UNUSED);
+            damage.misread(&mut ctx, ServerId(1), at);
             assert_eq!(ctx.counters.damaged_records, damaged);
         }
     }

@@ -1,11 +1,12 @@
-//! The first half of a write: it joins its key's key queue, which takes turns until it is in the log.
+//! The write path. A write joins its key's queue, which takes steps until the write is in the log.
+//! Once that is committed, and nobody can read the old value any more, it is published.
 
-pub mod apply;
+mod apply;
 pub mod ids;
 pub mod key_queue;
-pub mod log_wait;
-pub mod publish;
-pub mod step;
+mod publish;
+mod step;
+pub mod work;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::record::Record;
@@ -13,143 +14,185 @@ use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Write};
 
+use self::apply::put_length;
+use self::ids::{Done, Ids};
+use self::key_queue::{KeyQueue, KeyQueues, Wait};
+use self::step::{Fresh, Pause, WriteStep, longest_entry};
+use self::work::{Key, KeyProbe, Queued};
+use super::Asker;
+use super::log::Log;
+use super::log::write_back::WriteBack;
+use super::read::Reads;
+use super::shard::{ShardState, Shards};
 use crate::context::Context;
 use crate::pool::Unreadable;
-use crate::steward::shard::ShardState;
-use crate::steward::write::apply::put_length;
-use crate::steward::write::ids::Done;
-use crate::steward::write::key_queue::{Key, KeyProbe, KeyQueues, Queued, Task};
-use crate::steward::write::step::{Fresh, Pause, WriteStep, longest_entry};
-use crate::steward::{Asker, Steward};
 
-/// The most that queued writes may add up to. Beyond it they are refused.
-const QUEUE_BYTES: usize = 64 << 20;
+/// Key queues are run this many strides at a time, so that lookups wait behind no more.
+const STRIDES_AT_ONCE: usize = 8;
 
-impl Steward {
+/// The steward's other parts that a write passes through.
+pub struct Parts<'a> {
+    pub shards: &'a mut Shards,
+    pub log: &'a mut Log,
+    pub write_back: &'a mut WriteBack,
+    pub reads: &'a mut Reads,
+}
+
+#[derive(Default)]
+pub struct Writes {
+    pub queues: KeyQueues,
+    pub ids: Ids,
+    behind: bool,
+}
+
+impl Writes {
+    /// Whether more key queues were ready than the last poll ran.
+    pub fn is_behind(&self) -> bool {
+        self.behind
+    }
+
     /// Queues a write from an origin.
-    pub fn write(
+    #[inline]
+    pub fn accept(
         &mut self,
         ctx: &mut Context,
-        asker: Asker,
-        limit: Moment,
+        shards: &Shards,
+        (asker, limit): (Asker, Moment),
         key: &[u8],
         write: Write,
     ) {
         let settings = &ctx.map.settings;
         let of = Fingerprint::of(key, settings.seed, settings.shards);
-        if key.len() + write.steps().iter().map(put_length).max().unwrap_or(0)
-            > longest_entry(settings)
-        {
+        let longest_put = write.steps().iter().map(put_length).max().unwrap_or(0);
+        if key.len() + longest_put > longest_entry(settings) {
             return asker.reply(ctx, Err(Error::ValueTooLong));
         }
-        if self.shards.get(of.shard()).is_none() || self.queues.queued_bytes >= QUEUE_BYTES {
+        if shards.get(of.shard()).is_none() || self.queues.is_full() {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
         let length = key.len() + write.payload();
-        let queued = Queued { asker, key: Key::from_slice(key), write, limit, length };
-        self.queues.queued_bytes += queued.bytes();
-        self.queues.open(of).writes.push_back(queued);
+        self.queues
+            .push_write(of, Queued { asker, key: Key::from_slice(key), write, limit, length });
     }
 
-    /// Has the key queue relocate its records that are in victims, and delete those that have expired.
-    pub fn ask_upkeep(queues: &mut KeyQueues, held: &mut ShardState, tag: u32) {
-        let queue = queues.open(Fingerprint::new(held.id, tag));
-        held.in_upkeep += u32::from(!std::mem::replace(&mut queue.needs_upkeep, true));
-    }
-
-    /// Takes in the record for one of a key queue's slots, or none if the read failed.
-    pub fn lane_read(
-        &mut self,
-        ctx: &mut Context,
-        of: Fingerprint,
-        slot: Slot,
-        record: Option<Record<'_>>,
-    ) {
-        match record {
-            Some(record) => self.advance_with(ctx, of, Some((slot, record))),
-            None if self.queues.get_mut(of).is_some() => self.queues.stalled.push(of),
-            None => {}
+    /// Publishes what may be, and runs the key queues that can go on.
+    pub fn serve(&mut self, ctx: &mut Context, parts: &mut Parts<'_>) {
+        self.queues.take_committed().into_iter().for_each(|of| self.publish(ctx, parts, of));
+        while !parts.log.is_crowded(ctx)
+            && let Some(of) = self.queues.next_awaiting_log()
+        {
+            self.advance(ctx, parts, of, None);
         }
+        self.queues.end_long_waits(ctx, parts.log.committed);
+        self.queues.retry_stalled(ctx.now);
+        for _ in 0..STRIDES_AT_ONCE {
+            if !self.queues.has_ready() {
+                break;
+            }
+            let stride = self.queues.next_ready();
+            parts.shards.prefetch(stride.iter().copied());
+            for &of in &stride {
+                let found =
+                    parts.shards.get(of.shard()).and_then(|shard| shard.index.find(of.tag()));
+                found.iter().flatten().for_each(|&(_, slot)| ctx.prefetch_segment(slot));
+            }
+            stride.iter().for_each(|&of| self.advance(ctx, parts, of, None));
+        }
+        self.behind = self.queues.has_ready();
     }
 
-    /// Takes in the start of the record for a key queue's slot, or none if the read failed.
-    pub fn key_read(
+    /// Takes in the start of the record for a key queue's slot.
+    #[inline]
+    pub fn probed(
         &mut self,
         ctx: &mut Context,
+        parts: &mut Parts<'_>,
         of: Fingerprint,
         slot: Slot,
-        bytes: Option<&[u8]>,
+        bytes: &[u8],
     ) {
         let Some(queue) = self.queues.get_mut(of) else { return };
-        let Some(bytes) = bytes else { return self.queues.stalled.push(of) };
         let seen =
             Record::decode_key(bytes).map(|record| (Key::from_slice(record.key), record.expires));
         queue.probe = Some(KeyProbe { slot, seen });
-        self.advance(ctx, of);
+        self.advance(ctx, parts, of, None);
     }
 
-    /// Takes a key queue that is waiting as far as it can go.
-    #[inline]
-    pub fn advance(&mut self, ctx: &mut Context, of: Fingerprint) {
-        self.advance_with(ctx, of, None);
+    /// Takes note that the record for a key queue's slot has no good replica.
+    pub fn record_lost(
+        &mut self,
+        ctx: &mut Context,
+        parts: &mut Parts<'_>,
+        of: Fingerprint,
+        slot: Slot,
+    ) {
+        self.queues.get_mut(of).into_iter().for_each(|queue| queue.records.push((slot, None)));
+        self.advance(ctx, parts, of, None);
     }
 
-    /// The same, with a record that has just been read. It is copied only if the key queue must wait.
-    fn advance_with(&mut self, ctx: &mut Context, of: Fingerprint, fresh: Fresh<'_>) {
-        let Some((queue, queued_bytes)) = self.queues.with_queued_bytes(of) else { return };
-        *queued_bytes -= queue.refuse_due(ctx, ctx.now);
-        let mut pause = None;
-        while pause.is_none()
-            && queue.logged.is_none()
-            && let Some(task) = queue.task()
-        {
-            let (log, sketch, ids) = (&mut self.log, &mut self.sketch, &mut self.ids);
-            let step = match self.shards.get_mut(of.shard()) {
-                Some(held) => WriteStep { ctx, held, log, sketch, ids, queue, queued_bytes, of }
-                    .step(task, fresh),
-                None => Err(Pause::TurnAway(Unreadable::ForNow)),
-            };
-            let Err(Pause::TurnAway(why)) = step else {
-                pause = step.err();
-                continue;
-            };
-            for queued in queue.writes.drain(..) {
-                *queued_bytes -= queued.bytes();
-                queued.asker.turn_away(ctx, why);
+    /// Takes a key queue as far as it can go. A record that has just been read for it is copied only
+    /// if the queue must wait.
+    pub fn advance(
+        &mut self,
+        ctx: &mut Context,
+        parts: &mut Parts<'_>,
+        of: Fingerprint,
+        fresh: Fresh<'_>,
+    ) {
+        let ids = &mut self.ids;
+        self.queues.run(of, ctx.now, |queue| {
+            queue.refuse_due(ctx, ctx.now);
+            let wait = take_steps(ctx, parts, ids, (of, queue), fresh);
+            if let Some((slot, record)) = fresh.filter(|_| wait.is_some()) {
+                queue.records.push((slot, Some(record.into())));
             }
-            let (needs_upkeep, chores) =
-                (std::mem::take(&mut queue.needs_upkeep), std::mem::take(&mut queue.chores));
-            if let Some(held) = self.shards.get_mut(of.shard()) {
-                held.in_upkeep -= u32::from(needs_upkeep);
-                for chore in chores {
-                    held.histories.finish(
-                        of,
-                        &chore,
-                        Done::Failed,
-                        &mut self.ids,
-                        ctx.map.settings.seed,
-                    );
-                }
-            }
-        }
-        queue.waiting = pause.is_some();
-        if let Some((slot, record)) = fresh.filter(|_| queue.waiting) {
-            queue.records.push((slot, Some(record.into())));
-        }
-        match pause {
-            Some(Pause::Stalled) => self.queues.stalled.push(of),
-            Some(Pause::Crowded) => {
-                let is_upkeep = queue.task() != Some(Task::Write);
-                self.line_up(of, is_upkeep, ctx.now);
-            }
-            None if queue.logged.is_none() => self.queues.close(of),
-            _ => {}
-        }
-        for (of, chore) in self.ids.chores.drain(..) {
-            self.queues.open(of).chores.push(chore);
-        }
+            wait
+        });
+        self.ids.chores.drain(..).for_each(|(of, chore)| self.queues.push_chore(of, chore));
         if std::mem::take(&mut self.ids.progressed) {
-            self.unstall.reset();
+            self.queues.retry_soon();
         }
+    }
+}
+
+#[inline]
+fn take_steps(
+    ctx: &mut Context,
+    parts: &mut Parts<'_>,
+    ids: &mut Ids,
+    (of, queue): (Fingerprint, &mut KeyQueue),
+    fresh: Fresh<'_>,
+) -> Option<Wait> {
+    while let Some(task) = queue.task() {
+        let Some(shard) = parts.shards.get_mut(of.shard()) else {
+            turn_away(ctx, queue, Unreadable::ForNow);
+            queue.chores.clear();
+            return None;
+        };
+        let (log, sketch) = (&mut *parts.log, &mut parts.reads.sketch);
+        match (WriteStep { ctx, shard, log, sketch, ids, queue, of }).step(task, fresh) {
+            Ok(()) => {}
+            Err(Pause::Reading) => return Some(Wait::Read),
+            Err(Pause::Stalled) => return Some(Wait::Retry),
+            Err(Pause::Crowded) => return Some(Wait::Log(log.committed)),
+            Err(Pause::TurnAway(why)) => {
+                turn_away(ctx, queue, why);
+                give_up_other_work(ctx, shard, ids, queue);
+            }
+        }
+    }
+    None
+}
+
+fn turn_away(ctx: &mut Context, queue: &mut KeyQueue, why: Unreadable) {
+    while let Some(queued) = queue.pop_write() {
+        queued.asker.turn_away(ctx, why);
+    }
+}
+
+fn give_up_other_work(ctx: &Context, shard: &mut ShardState, ids: &mut Ids, queue: &mut KeyQueue) {
+    queue.end_upkeep(shard);
+    for chore in queue.chores.drain(..) {
+        shard.histories.finish(shard.id, &chore, Done::Failed, ids, ctx.map.settings.seed);
     }
 }

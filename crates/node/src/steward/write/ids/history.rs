@@ -60,7 +60,7 @@ pub struct History {
     /// What those reads showed.
     found: FxHashMap<(WriteId, u64), Option<Seen>>,
     spill: Option<Spill>,
-    /// Both copies of a chunk are gone, so no id can be called new.
+    /// Both replicas of a chunk are gone, so no id can be called new.
     pub lost: bool,
     /// The key's key queue waits for a chunk.
     pub awaited: bool,

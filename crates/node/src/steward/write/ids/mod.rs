@@ -26,7 +26,7 @@ pub use self::history::Need;
 pub use self::recent::Recent;
 use crate::context::Context;
 use crate::pace::Every;
-use crate::steward::write::key_queue::Key;
+use crate::steward::write::work::Key;
 
 /// How often a shard's histories are looked over. When memory is short, one that no write has used
 /// for this long is dropped.
@@ -145,7 +145,7 @@ impl Histories {
     /// Gives a chore's result to the history that needed it.
     pub fn finish(
         &mut self,
-        of: Fingerprint,
+        shard: ShardId,
         chore: &Chore,
         done: Done<'_>,
         ids: &mut Ids,
@@ -157,7 +157,7 @@ impl Histories {
             Done::Written(batch) => history.spilled(batch),
             Done::Failed => return,
         }
-        history.load(|number| ids.ask(of.shard(), chore.owner(), number, seed));
+        history.load(|number| ids.ask(shard, chore.owner(), number, seed));
         ids.progressed |= history.is_loaded() && std::mem::take(&mut history.awaited);
         self.put(chore.owner(), history, ids);
     }

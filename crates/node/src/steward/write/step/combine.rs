@@ -11,7 +11,7 @@ use super::{Applied, Known, Pause, WriteStep, longest_entry};
 use crate::steward::shard::index::Candidates;
 use crate::steward::write::apply::{MOST_WORK, State, Terms, growth, is_blind, returns_value};
 use crate::steward::write::ids::{self, Gate, Passage, forgetting_time, remember_until};
-use crate::steward::write::key_queue::{Change, Queued, Replies};
+use crate::steward::write::work::{Change, Queued, Replies};
 
 /// One key, while its writes are applied.
 struct Group<'a> {
@@ -19,7 +19,7 @@ struct Group<'a> {
     state: State<'a>,
     gate: Gate<'a>,
     has_place: bool,
-    /// The key's record may be one whose copies are both gone.
+    /// The key's record may be one whose replicas are both gone.
     lost: bool,
 }
 
@@ -29,7 +29,7 @@ impl WriteStep<'_> {
     pub(super) fn most_bytes(&self, found: &Candidates) -> usize {
         let stored = found.iter().map(|(_, slot)| slot.size() as usize).max().unwrap_or(0);
         let (mut written, mut grown, mut results, mut values, mut new_ids) = (0, 0, 0, 0, 0);
-        for queued in &self.queue.writes {
+        for queued in self.queue.writes() {
             written = queued.length.max(written);
             results += usize::from(matches!(queued.write, Write::Atomic(_)));
             for step in queued.write.steps() {
@@ -45,7 +45,7 @@ impl WriteStep<'_> {
         let record =
             if ample { value + ids::most_bytes(settings, stored, new_ids) } else { longest };
         let longest_reply =
-            MOST_REPLY + if results > self.queue.writes.len() { longest } else { value };
+            MOST_REPLY + if results > self.queue.writes().len() { longest } else { value };
         let replies = results * MOST_REPLY + values * value;
         record + MOST_FRAMING + replies.min(self.most_replies() + longest_reply)
     }
@@ -60,7 +60,7 @@ impl WriteStep<'_> {
         &mut self,
         mut known: impl ExactSizeIterator<Item = Known<'r>> + Clone,
     ) -> Result<(), Pause> {
-        let key = self.queue.writes[0].key.clone();
+        let key = self.queue.writes()[0].key.clone();
         let (slots, any_lost) = (known.len(), known.clone().any(|(.., record)| record.is_none()));
         let is_own = |record: Record<'_>| record.key == &key[..] && record.role != Role::Chunk;
         let own = known.find(|(.., record)| record.is_some_and(is_own));
@@ -68,19 +68,19 @@ impl WriteStep<'_> {
             Some((position, slot, Some(record))) => {
                 (State::of(record, forgetting_time(self.ctx)), Some((position, slot)))
             }
-            _ => (State::default(), self.vacancy()),
+            _ => (State::default(), self.shard.vacancy(self.of.tag())),
         };
         self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));
-        let (parts, closed) = ((&mut self.held.histories, &mut *self.ids), self.log.open_number());
+        let (parts, closed) = ((&mut self.shard.histories, &mut *self.ids), self.log.open_number());
         let (gate, changed) =
-            Gate::open(self.ctx, (self.held.id, &key), &mut state.ids, parts, closed);
+            Gate::open(self.ctx, (self.shard.id, &key), &mut state.ids, parts, closed);
         state.changed |= changed;
         let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
         let mut group = Group { key: &key, state, gate, has_place, lost };
         let (replies, limit) = self.apply_queued(&mut group);
         let Group { state, gate, .. } = group;
-        let parts = (&mut self.held.histories, &mut *self.ids);
-        gate.close(self.ctx, &state.ids, self.queue.writes.is_empty(), parts);
+        let parts = (&mut self.shard.histories, &mut *self.ids);
+        gate.close(self.ctx, &state.ids, self.queue.writes().is_empty(), parts);
         self.count(&state, replies.len());
         let Some((position, old)) = place.filter(|_| state.changed) else {
             if replies.is_empty() {
@@ -91,7 +91,7 @@ impl WriteStep<'_> {
         };
         let record = state.record(&key);
         let hot = replies.len() > 1
-            || self.held.cache.get(self.of.tag()).is_some()
+            || self.shard.cache.get(self.of.tag()).is_some()
             || self.sketch.sees(self.of);
         let is_alone = slots == usize::from(own.is_some());
         let cached = record.filter(|record| hot && is_alone && record.role == Role::Value);
@@ -108,16 +108,15 @@ impl WriteStep<'_> {
         };
         while bytes < self.most_replies()
             && group.state.work < MOST_WORK
-            && let Some(next) = self.queue.writes.front().filter(may_begin)
+            && let Some(next) = self.queue.writes().front().filter(may_begin)
         {
             let passage = group.gate.pass(self.ctx, &next.write, &mut group.state.ids, self.ids);
             if let Passage::Wait = passage {
-                let later = self.queue.writes.iter().filter(|queued| &queued.key[..] == key);
+                let later = self.queue.writes().iter().filter(|queued| &queued.key[..] == key);
                 group.gate.look_ahead(self.ctx, later.map(|queued| &queued.write), self.ids);
                 break;
             }
-            let queued = self.queue.writes.pop_front().expect("it was there a moment ago");
-            *self.queued_bytes -= queued.bytes();
+            let queued = self.queue.pop_write().expect("it was there a moment ago");
             limit = limit.min(queued.limit);
             let result = match passage {
                 Passage::Refuse(error) => Err(error),
@@ -155,11 +154,11 @@ impl WriteStep<'_> {
 
     fn count(&mut self, state: &State<'_>, requests: usize) {
         let writes = u32::from(requests > 0);
-        self.held.load.writes += writes;
-        self.held.load.lookups += requests as u32 - writes;
+        self.shard.load.writes += writes;
+        self.shard.load.lookups += requests as u32 - writes;
         self.ctx.counters.writes_served += requests as u64;
         self.ctx.counters.ids_repeated += state.ids.repeats as u64;
-        if let Some(cached) = self.held.cache.get_mut(self.of.tag()) {
+        if let Some(cached) = self.shard.cache.get_mut(self.of.tag()) {
             cached.requested();
         }
     }

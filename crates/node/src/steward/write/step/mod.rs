@@ -24,7 +24,8 @@ use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::clean::footprint;
 use crate::steward::write::apply::is_blind;
 use crate::steward::write::ids::Ids;
-use crate::steward::write::key_queue::{Change, Key, KeyQueue, Logged, Replies, Task};
+use crate::steward::write::key_queue::KeyQueue;
+use crate::steward::write::work::{Change, Key, Logged, Replies, Task};
 use crate::steward::{Asker, Waiter};
 
 /// Why a key queue cannot go on now.
@@ -49,12 +50,11 @@ type Known<'a> = (u32, Slot, Option<Record<'a>>);
 /// One step of one key queue.
 pub struct WriteStep<'a> {
     pub ctx: &'a mut Context,
-    pub held: &'a mut ShardState,
+    pub shard: &'a mut ShardState,
     pub log: &'a mut Log,
     pub sketch: &'a mut Sketch,
     pub ids: &'a mut Ids,
     pub queue: &'a mut KeyQueue,
-    pub queued_bytes: &'a mut usize,
     pub of: Fingerprint,
 }
 
@@ -71,11 +71,11 @@ impl From<Unreadable> for Pause {
 
 impl WriteStep<'_> {
     pub fn step(&mut self, task: Task, fresh: Fresh<'_>) -> Result<(), Pause> {
-        if !self.held.takes_writes(self.ctx) || self.log.is_backed_up() {
+        if !self.shard.takes_writes(self.ctx) || self.log.is_backed_up() {
             return Err(Pause::Stalled);
         }
-        let Some(found) = self.held.index.find(self.of.tag()) else {
-            self.held.fetch_buckets(self.ctx, self.of, Waiter::KeyQueue)?;
+        let Some(found) = self.shard.index.find(self.of.tag()) else {
+            self.shard.fetch_buckets(self.ctx, self.of, Waiter::KeyQueue)?;
             return Err(Pause::Reading);
         };
         let most_bytes = match task {
@@ -107,13 +107,13 @@ impl WriteStep<'_> {
             Task::Chore => self.do_chore(known),
             Task::Write => self.combine(known),
         };
-        if self.queue.logged.is_none() {
+        if self.queue.logged().is_none() {
             self.queue.records = records;
         }
         result
     }
 
-    /// This comes after the reads, so that a key queue stands in line only once.
+    /// This comes after the reads, so that a key queue waits for the log only once.
     #[inline]
     fn wait_for_window(&self) -> Result<(), Pause> {
         if self.log.is_crowded(self.ctx) { Err(Pause::Crowded) } else { Ok(()) }
@@ -124,14 +124,14 @@ impl WriteStep<'_> {
     /// The checksum goes unread, which is sound here: the lease has held since before the read, so
     /// the slot was this steward's and its segment was not reused.
     fn check_key_only(&mut self, slot: Slot) -> Result<Option<(Key, Option<UnixMillis>)>, Pause> {
-        let Some(first) = self.queue.writes.front().filter(|first| is_blind(&first.write)) else {
+        let Some(first) = self.queue.writes().front().filter(|first| is_blind(&first.write)) else {
             return Ok(None);
         };
         let length = Record { key: &first.key, ..Record::default() }.length() as u32;
         if self.ctx.map.globals.space != Space::Ample
             || !slot.is_visible()
             || slot.size() <= length
-            || self.held.cache.get(self.of.tag()).is_some()
+            || self.shard.cache.get(self.of.tag()).is_some()
         {
             return Ok(None);
         }
@@ -149,7 +149,7 @@ impl WriteStep<'_> {
             if fresh.map(|(read, _)| read).into_iter().chain(kept).any(|read| read == slot) {
                 continue;
             }
-            let record = match self.held.cache.get(self.of.tag()) {
+            let record = match self.shard.cache.get(self.of.tag()) {
                 Some(cached) => Some(cached.record.clone()),
                 None => match self.ctx.read_record(slot, Reader::Lane(self.of, slot)) {
                     Ok(()) => return Err(Pause::Reading),
@@ -162,16 +162,6 @@ impl WriteStep<'_> {
         Ok(())
     }
 
-    fn vacancy(&mut self) -> Option<(u32, Slot)> {
-        let reserved = &self.held.reserved;
-        let vacancy =
-            self.held.index.vacancy(self.of.tag(), |position| reserved.contains(&position));
-        self.held.crowded |= vacancy.is_none_or(|(_, _, last)| last);
-        self.held.full |= vacancy.is_none();
-        self.held.inserts += u32::from(vacancy.is_some());
-        vacancy.map(|(position, slot, _)| (position, slot))
-    }
-
     /// Appends the slot's next content and the replies to the open batch. A change of value also
     /// recalls the key's copies, while the batch is on its way.
     fn log(
@@ -182,7 +172,7 @@ impl WriteStep<'_> {
         change: Change,
         (replies, limit): Applied,
     ) -> BatchNumber {
-        let (ctx, held, tag) = (&mut *self.ctx, &mut *self.held, self.of.tag());
+        let (ctx, shard, tag) = (&mut *self.ctx, &mut *self.shard, self.of.tag());
         let stream = match change {
             Change::Relocation => Stream::Moved,
             Change::Value(Some(_)) => Stream::Hot,
@@ -193,8 +183,8 @@ impl WriteStep<'_> {
             .map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums))
             .after(old);
         builder.entry(&Entry::Update(Update {
-            shard: held.id,
-            epoch: held.epoch,
+            shard: shard.id,
+            epoch: shard.epoch,
             position,
             slot: new,
         }));
@@ -216,26 +206,19 @@ impl WriteStep<'_> {
                 record.map_or(0, |record| record.length()) + USUAL_REPLY * (2 + replies.len());
             ctx.counters.stored_bytes += bytes as u64;
         }
-        held.index.pin(position, batch);
-        held.needed = held.needed.max(batch.next());
-        if old.is_empty() {
-            held.reserved.insert(position);
-        }
-        if let Some(entry) = held.cache.get_mut(tag).filter(|_| matches!(change, Change::Value(_)))
+        let exposed = shard.note_logged(ctx, (position, old), batch);
+        if let Some(entry) = shard.cache.get_mut(tag).filter(|_| matches!(change, Change::Value(_)))
         {
             entry.written(ctx.peers.len());
             entry.recall(ctx, self.of);
         }
-        let exposed = ctx.has_direct_readers(held.id);
-        held.exposed += u32::from(exposed);
-        let (committed, awaits_primary, readers) = (false, false, Vec::new());
-        self.queue.logged = Some(Logged {
+        let (awaits_primary, readers) = (false, Vec::new());
+        self.queue.log(Logged {
             batch,
             limit,
             position,
             old,
             new,
-            committed,
             exposed,
             awaits_primary,
             change,

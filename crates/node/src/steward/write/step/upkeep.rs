@@ -12,7 +12,7 @@ use super::{Applied, Known, Pause, WriteStep};
 use crate::steward::shard::index::Candidates;
 use crate::steward::write::apply::State;
 use crate::steward::write::ids::{Done, Need, forgetting_time};
-use crate::steward::write::key_queue::{Change, Replies};
+use crate::steward::write::work::{Change, Replies};
 
 fn unasked() -> Applied {
     (Replies::new(), Moment::NEVER)
@@ -22,7 +22,7 @@ impl WriteStep<'_> {
     /// The most that upkeep adds to the log, or `None` if there is nothing to tidy.
     pub(super) fn plan_upkeep(&mut self, found: &Candidates) -> Option<usize> {
         if !found.iter().any(|&(_, slot)| slot.is_expiring() || self.is_in_victim(slot)) {
-            self.end_upkeep();
+            self.queue.end_upkeep(self.shard);
             return None;
         }
         found.iter().map(|(_, slot)| slot.size() as usize + MOST_FRAMING).max()
@@ -30,11 +30,6 @@ impl WriteStep<'_> {
 
     fn is_in_victim(&self, slot: Slot) -> bool {
         self.ctx.map.segment(slot.segment()).is_some_and(|row| row.state.is_victim())
-    }
-
-    fn end_upkeep(&mut self) {
-        self.queue.needs_upkeep = false;
-        self.held.in_upkeep -= 1;
     }
 
     /// Logs the first relocation or expiry that is due. Either drops the ids whose time has come.
@@ -54,7 +49,7 @@ impl WriteStep<'_> {
                     self.log(position, slot, None, Change::Value(None), unasked());
                     return Ok(());
                 }
-                self.held.cleaning.give_up();
+                self.shard.cleaning.give_up();
                 continue;
             };
             let mut state = State::of(record, forgetting_time(self.ctx));
@@ -72,14 +67,14 @@ impl WriteStep<'_> {
             self.log(position, slot, left, change, unasked());
             return Ok(());
         }
-        self.end_upkeep();
+        self.queue.end_upkeep(self.shard);
         Ok(())
     }
 
     /// The most that the first chore adds to the log, or `None` if it has ended without a step.
     pub(super) fn plan_chore(&mut self) -> Option<usize> {
         let chore = &self.queue.chores[0];
-        match self.held.histories.need(chore) {
+        match self.shard.histories.need(chore) {
             Some(Need::Read) => return Some(0),
             Some(Need::Write(ids)) if self.ctx.map.globals.space.has_room() => {
                 return Some(chore.key.len() + size_of_val(ids) + MOST_FRAMING);
@@ -98,14 +93,16 @@ impl WriteStep<'_> {
         let any_lost = known.clone().any(|(.., record)| record.is_none());
         let is_own = |record: Record<'_>| record.role == Role::Chunk && record.key == chore.key;
         let own = known.find(|(.., record)| record.is_some_and(is_own));
-        let Some(Need::Write(ids)) = self.held.histories.need(chore) else {
+        let Some(Need::Write(ids)) = self.shard.histories.need(chore) else {
             let ids = own.and_then(|(.., record)| Some(Seen::all_in(record?.value)));
             self.ctx.counters.id_chunks_read += 1;
             self.end_chore(Done::Read(ids.or((!any_lost).then_some(&[]))));
             return Ok(());
         };
         let (key, ids) = (chore.key.clone(), ids.to_vec());
-        let place = own.map(|(position, slot, _)| (position, slot)).or_else(|| self.vacancy());
+        let place = own
+            .map(|(position, slot, _)| (position, slot))
+            .or_else(|| self.shard.vacancy(self.of.tag()));
         let (position, old) = place.ok_or(Pause::Stalled)?;
         let (value, expires) = (ids.as_bytes(), Some(Seen::latest(&ids).wall()));
         let record = Record { key: &key, role: Role::Chunk, value, expires, ..Record::default() };
@@ -117,6 +114,6 @@ impl WriteStep<'_> {
 
     fn end_chore(&mut self, done: Done<'_>) {
         let (chore, seed) = (self.queue.chores.remove(0), self.ctx.map.settings.seed);
-        self.held.histories.finish(self.of, &chore, done, self.ids, seed);
+        self.shard.histories.finish(self.of.shard(), &chore, done, self.ids, seed);
     }
 }

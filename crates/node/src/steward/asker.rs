@@ -1,0 +1,46 @@
+//! Who waits for the steward.
+
+use std::borrow::Cow;
+
+use hotshard_format::ids::RequestId;
+use hotshard_format::peer::{Cursor, Message};
+use hotshard_format::write::{Error, Outcome};
+
+use crate::context::Context;
+use crate::pool::Unreadable;
+use crate::session::Peer;
+
+/// Whom to reply to.
+#[derive(Clone, Copy, Debug)]
+pub struct Asker {
+    pub peer: Peer,
+    pub request: RequestId,
+}
+
+impl Asker {
+    pub(super) fn reply(self, ctx: &mut Context, result: Result<Outcome, Error>) {
+        let message = match result {
+            Ok(outcome) => Message::Written(self.request, Cow::Owned(outcome)),
+            Err(error) => Message::Failed(self.request, error),
+        };
+        ctx.peers.send_patiently(self.peer, &message);
+    }
+
+    pub(super) fn turn_away(self, ctx: &mut Context, why: Unreadable) {
+        match why {
+            Unreadable::ForNow => ctx.peers.send(self.peer, &Message::Refused(self.request)),
+            Unreadable::Lost => self.reply(ctx, Err(Error::DataLoss)),
+        }
+    }
+}
+
+/// Who waits for buckets from the primary table.
+#[derive(Clone, Copy, Debug)]
+pub enum Waiter {
+    Lookup(Asker),
+    Scan(Asker, Cursor, u32),
+    KeyQueue,
+    Load,
+    Cleaner,
+    Reaper,
+}

@@ -1,0 +1,49 @@
+//! How the node's memory is divided: tables first, then ids, and what is left for values.
+
+use super::shard::ShardState;
+
+/// What the shards take now.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub index: u64,
+    pub ids: u64,
+    pub cache: u64,
+}
+
+impl Usage {
+    pub fn add(&mut self, shard: &ShardState) {
+        self.index += shard.index_bytes();
+        self.ids += shard.histories.bytes();
+        self.cache += shard.cache.bytes;
+    }
+}
+
+/// The result of the last review.
+#[derive(Default)]
+pub struct Budget {
+    pub used: Usage,
+    /// The most for ids, for the value cache, and for the node's copies.
+    pub ids: u64,
+    pub cache: u64,
+    pub copies: u64,
+}
+
+impl Budget {
+    /// Of `all`, the tables that stay in memory will take `kept`, and with their rebuilds `planned`.
+    pub fn divide(all: u64, (kept, planned): (u64, u64), used: Usage) -> Self {
+        // A tenth is kept free, for tables that arrive between reviews.
+        let values = (all - all / 10).saturating_sub(planned.max(used.index) + used.ids);
+        // Ids come before values, since a write is refused for want of room for them.
+        let ids = all.saturating_sub(kept).min(all / 2);
+        Self { used, ids, cache: values / 3, copies: values - values / 3 }
+    }
+
+    pub fn cache_room(&self) -> u64 {
+        self.cache.saturating_sub(self.used.cache)
+    }
+
+    /// Whether the value cache is about full, with `room` left since the review.
+    pub fn is_cache_pressed(&self, room: u64) -> bool {
+        room < self.cache / 16 || self.used.cache > self.cache
+    }
+}

@@ -1,0 +1,250 @@
+//! Gives each request, change of the map and result from the pool to the part that it is for.
+
+use std::ops::Range;
+
+use hotshard_format::Fingerprint;
+use hotshard_format::checksum::Address;
+use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::peer::Cursor;
+use hotshard_format::record::Record;
+use hotshard_format::slot::Slot;
+use hotshard_format::time::Moment;
+use hotshard_format::write::Write;
+use hotshard_map::Advice;
+
+use super::read::scan;
+use super::shard::index::Search;
+use super::shard::{load, rebuild};
+use super::{Asker, Steward, Swap, Waiter};
+use crate::advance::Advance;
+use crate::context::Context;
+use crate::pool::Unreadable;
+
+/// From peers.
+impl Steward {
+    /// Queues a lookup.
+    #[inline]
+    pub fn lookup(&mut self, asker: Asker, of: Fingerprint) {
+        self.shards.prefetch_state(of.shard());
+        self.reads.queue(asker, of);
+    }
+
+    /// Queues a write.
+    pub fn write(
+        &mut self,
+        ctx: &mut Context,
+        asker: Asker,
+        limit: Moment,
+        key: &[u8],
+        write: Write,
+    ) {
+        self.writes.accept(ctx, &self.shards, (asker, limit), key, write);
+    }
+
+    pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {
+        scan::scan(ctx, (&self.shards, &self.log), asker, cursor, count);
+    }
+
+    pub fn survey(&self, ctx: &mut Context, asker: Asker, shards: Range<u32>) {
+        scan::survey(ctx, (&self.shards, &self.log), asker, shards);
+    }
+
+    /// The previous steward has seen this epoch.
+    pub fn released(&mut self, id: ShardId, epoch: Epoch) {
+        self.reshaper.released(&mut self.shards, id, epoch);
+        self.writes.queues.retry_soon();
+    }
+
+    /// Credits a key with the lookups that an invalidated copy answered.
+    pub fn copy_used(&mut self, ctx: &Context, of: Fingerprint, lookups: u32) {
+        let cached =
+            self.shards.get_mut(of.shard()).and_then(|shard| shard.cache.get_mut(of.tag()));
+        cached.into_iter().for_each(|cached| cached.earn(lookups, ctx.peers.len()));
+    }
+}
+
+/// From the coordinators.
+impl Steward {
+    pub fn advised(&mut self, ctx: &mut Context, advice: Advice) {
+        self.reshaper.advised(ctx, &mut self.shards, advice);
+    }
+
+    /// An operator has accepted that the tables of this epoch are lost.
+    pub fn forfeit(&mut self, ctx: &Context, id: ShardId, epoch: Epoch) {
+        self.shards.get_mut(id).into_iter().for_each(|shard| shard.forfeit(ctx, epoch));
+        self.hasten_review();
+    }
+
+    /// Follows one shard's row in the map.
+    pub fn follow_shard(&mut self, ctx: &mut Context, id: ShardId) {
+        if self.reshaper.follow(ctx, &mut self.shards, id) {
+            self.writes.queues.forget(id);
+        }
+        if self.shards.get(id).is_some() || !self.has_shards() {
+            self.hasten_review();
+        }
+        self.writes.queues.retry_soon();
+    }
+
+    pub fn follow_segment(&mut self, ctx: &Context, id: SegmentId) {
+        self.log.segments.follow(ctx, id);
+    }
+
+    /// Follows what may have changed in any version of the map, after its shards and segments.
+    pub fn follow_map(&mut self, ctx: &mut Context) {
+        self.log.segments.follow_servers(ctx);
+        self.write_back.follow_map(ctx);
+        self.resume_write_back(ctx);
+        self.writes.queues.retry_soon();
+    }
+}
+
+/// From the pool. A result is `None` if its link broke.
+impl Steward {
+    pub fn link_broke(&mut self, server: ServerId) {
+        self.log.segments.link_broke(server);
+    }
+
+    /// This must run as soon as a link is ready or the map changes, before any newer swap or read of
+    /// a table.
+    pub fn resume_write_back(&mut self, ctx: &mut Context) {
+        self.write_back.resume(ctx, &mut self.log, |of| self.writes.in_primary(of));
+    }
+
+    /// Starts to load a key queue whose read is about to be taken in.
+    #[inline]
+    pub fn prefetch_lane(&self, of: Fingerprint) {
+        self.writes.queues.prefetch(of);
+        self.shards.get(of.shard()).map(|shard| shard.index.search(of.tag()));
+        self.reads.sketch.prefetch(of);
+    }
+
+    /// Some time after [`Self::prefetch_lane`], starts to load what that has shown the way to.
+    #[inline]
+    pub fn prefetch_turn(&self, of: Fingerprint) {
+        self.writes.queues.prefetch_first_write(of);
+        let search = self.shards.get(of.shard()).and_then(|shard| shard.index.search(of.tag()));
+        search.inspect(Search::prefetch_slots);
+    }
+
+    /// Takes in the record for one of a key queue's slots.
+    pub fn lane_read(
+        &mut self,
+        ctx: &mut Context,
+        of: Fingerprint,
+        slot: Slot,
+        record: Option<Record<'_>>,
+    ) {
+        let (writes, mut parts) = self.writing();
+        match record {
+            Some(record) => writes.advance(ctx, &mut parts, of, Some((slot, record))),
+            None => writes.queues.stall(of),
+        }
+    }
+
+    /// Takes in the start of such a record.
+    pub fn key_read(
+        &mut self,
+        ctx: &mut Context,
+        of: Fingerprint,
+        slot: Slot,
+        bytes: Option<&[u8]>,
+    ) {
+        let (writes, mut parts) = self.writing();
+        match bytes {
+            Some(bytes) => writes.probed(ctx, &mut parts, of, slot, bytes),
+            None => writes.queues.stall(of),
+        }
+    }
+
+    /// `server` answered a key queue's read with bytes that are not the slot's record.
+    pub fn misread(
+        &mut self,
+        ctx: &mut Context,
+        (server, at): (ServerId, Address),
+        of: Fingerprint,
+        slot: Slot,
+    ) {
+        if self.cleaner.damage.misread(ctx, server, at) {
+            let (writes, mut parts) = self.writing();
+            writes.record_lost(ctx, &mut parts, of, slot);
+        } else {
+            self.writes.queues.stall(of);
+        }
+    }
+
+    /// Takes in a hot key's record for the value cache.
+    pub fn warmed(&mut self, of: Fingerprint, slot: Slot, record: Record<'_>) {
+        let (reads, sources) = self.reading();
+        reads.warm(sources, of, slot, record);
+    }
+
+    /// Takes in buckets of the primary table, and resumes whoever waited for them.
+    pub fn fetched(
+        &mut self,
+        ctx: &mut Context,
+        asked @ (of, _, page): (Fingerprint, Epoch, Option<u32>),
+        waiter: Waiter,
+        server: ServerId,
+        bytes: Option<&[u8]>,
+    ) {
+        let shard = self.shards.get_mut(of.shard());
+        let installed = shard.is_some_and(|shard| load::install(ctx, shard, asked, server, bytes));
+        match waiter {
+            Waiter::Lookup(asker) if installed => {
+                let (reads, sources) = self.reading();
+                reads.answer(ctx, sources, asker, of);
+            }
+            Waiter::Scan(asker, cursor, count) if installed => self.scan(ctx, asker, cursor, count),
+            Waiter::Lookup(asker) | Waiter::Scan(asker, ..) => {
+                asker.turn_away(ctx, Unreadable::ForNow)
+            }
+            Waiter::KeyQueue => {
+                let (writes, mut parts) = self.writing();
+                writes.advance(ctx, &mut parts, of, None);
+            }
+            Waiter::Load => self.loader.page_came(),
+            Waiter::Cleaner => self.cleaner.fetched(ctx, &mut self.shards, of.shard(), page),
+            Waiter::Reaper => self.reaper.fetched(&mut self.shards, of.shard(), page),
+        }
+    }
+
+    /// Takes in one server's answer to an append, which is its fence word.
+    pub fn appended(
+        &mut self,
+        ctx: &mut Context,
+        server: ServerId,
+        (batch, attempt): (BatchNumber, u32),
+        fence: Option<&[u8]>,
+    ) {
+        let stored = fence.is_some_and(|word| ctx.pool.passes_fence(word));
+        self.log.answered(server, batch, attempt, stored);
+        let (writes, mut parts) = self.writing();
+        writes.follow_commits(ctx, &mut parts);
+    }
+
+    /// Takes in what a swap found.
+    #[inline]
+    pub fn swapped(&mut self, ctx: &Context, swap: Swap, found: Option<&[u8]>) {
+        if self.write_back.swapped(ctx, &mut self.log, swap, found) && swap.awaited {
+            self.writes.in_primary(swap.of);
+        }
+    }
+
+    /// Takes in bytes of the log, for a stale table that is catching up.
+    pub fn log_read(&mut self, ctx: &Context, at: Address, bytes: Option<&[u8]>) {
+        self.write_back.log_read(ctx, at, bytes);
+    }
+
+    /// Takes in what a swap found in such a table.
+    pub fn stale_swapped(&mut self, slot: Advance, found: Option<&[u8]>) {
+        self.write_back.stale_swapped(slot, found);
+    }
+
+    pub fn draft_written(&mut self, id: ShardId, born: MapVersion, stored: bool) {
+        self.shards
+            .get_mut(id)
+            .into_iter()
+            .for_each(|shard| rebuild::draft_written(shard, born, stored));
+    }
+}
