@@ -84,6 +84,11 @@ impl Access {
             return Ok(());
         }
         ensure!(self.coordinators.is_empty(), "--coordinators is for the library; use --addresses");
+        let starts_nodes = self.via == Via::Redis && !self.is_given();
+        ensure!(
+            starts_nodes || self.threads.is_none(),
+            "--threads is for the benchmark's own nodes"
+        );
         ensure!(self.caller.is_none(), "--caller is for the library");
         ensure!(
             !self.no_copies && !self.unbatched_invalidations,
@@ -118,6 +123,7 @@ impl Access {
             memory_budget: self.node_memory(dataset, 1.0 / f64::from(dataset.generators)),
             most_prefaulted: sizes::most_prefaulted(dataset),
             no_shards: false,
+            threads: self.threads,
             no_copies: self.no_copies,
             unbatched_invalidations: self.unbatched_invalidations,
             bulk_bytes_per_second: dataset.workload.cluster.bulk_bytes_per_second,

@@ -85,6 +85,8 @@ pub fn spec(
         } else if shape.stewards > 0 {
             setup.flags.push("--no-shards".to_owned());
         }
+        let threads = args.access.threads.filter(|_| !only_stewards);
+        setup.flags.extend(threads.map(|threads| format!("--threads={threads}")));
         setup.flags.extend(prefault.then(|| "--prefault".to_owned()));
     }
     for server in 0..spec.memory_servers {

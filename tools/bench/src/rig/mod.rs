@@ -282,6 +282,7 @@ fn conditions(
         ("cadence_us", json!(args.load.cadence(limits).as_micros())),
         ("generator_threads", json!(dataset.threads)),
         ("tight_deadline", json!(args.load.tight_deadline)),
+        ("threads", json!(args.access.threads)),
         ("caller", json!(args.access.caller)),
     ];
     conditions.settings.extend(settings.map(|(name, value)| (name.to_owned(), value)));
