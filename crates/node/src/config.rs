@@ -22,6 +22,13 @@ pub struct Config {
 }
 
 impl Config {
+    #[cfg(test)]
+    pub(crate) fn for_tests() -> Self {
+        let (address, coordinators, memory_budget, no_shards, remember_ids_for, tuning) =
+            Default::default();
+        Self { address, coordinators, memory_budget, no_shards, remember_ids_for, tuning }
+    }
+
     /// The most that owned tables may take. The rest leaves room for a table being rebuilt, and for
     /// enough values to show the planner whether they deserve more.
     pub(crate) fn index_budget(&self) -> u64 {

@@ -52,15 +52,7 @@ mod tests {
 
     #[test]
     fn a_read_that_outlives_its_segment_is_no_damage() {
-        let (address, coordinators, tuning) = Default::default();
-        let mut ctx = Context::new(Config {
-            address,
-            coordinators,
-            memory_budget: 0,
-            no_shards: true,
-            remember_ids_for: hotshard_format::time::REMEMBER_IDS_FOR,
-            tuning,
-        });
+        let mut ctx = Context::new(Config::for_tests());
         let mut damage = Damage::default();
         let (segment, born) = (SegmentId(0), MapVersion(9));
         let row = Segment { born, copies: Default::default(), state: SegmentState::Sealed };

@@ -151,14 +151,8 @@ mod tests {
 
     /// How many bytes of index a round with ample free space walks in its first second.
     fn walked(bulk_bytes_per_second: Option<u64>, fetched: bool) -> u64 {
-        let mut ctx = Context::new(Config {
-            address: String::new(),
-            coordinators: Vec::new(),
-            memory_budget: 0,
-            no_shards: false,
-            remember_ids_for: hotshard_format::time::REMEMBER_IDS_FOR,
-            tuning: Tuning { bulk_bytes_per_second, ..Tuning::default() },
-        });
+        let tuning = Tuning { bulk_bytes_per_second, ..Tuning::default() };
+        let mut ctx = Context::new(Config { tuning, ..Config::for_tests() });
         let mut effort = Effort::default();
         effort.follow(&ctx, 1);
         effort.review(&ctx, Pages { here: 50_000, away: 50_000 }, 0);

@@ -121,7 +121,7 @@ impl<'a> Gate<'a> {
         let (shard, key, seed, chunks) =
             (self.shard, self.key, ctx.map.settings.seed, recent.chunks());
         if self.history.is_none() && !chunks.numbers().is_empty() {
-            if History::cost(chunks) > ids.room() {
+            if !ids.admits(History::cost(chunks), ctx.now) {
                 return Some(Passage::Refuse(Error::TooManyIds));
             }
             let history = self.history.insert(Box::new(History::new(chunks)));

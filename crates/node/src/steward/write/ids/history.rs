@@ -217,7 +217,7 @@ impl History {
         self.numbers().end
     }
 
-    /// A key queue asks this when its turn comes, so it never acts for a history that has been dropped.
+    /// A key queue asks this only when it runs, so it never acts for a history that has been dropped.
     pub fn need(&self, number: u64) -> Option<Need<'_>> {
         let unlogged = self.spill.as_ref().filter(|spill| spill.logged.is_none());
         match unlogged.filter(|_| number == self.numbers().end) {

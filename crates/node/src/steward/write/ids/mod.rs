@@ -16,6 +16,7 @@ use std::time::Duration;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::seen::{Chunks, Seen, chunk_fingerprint, chunk_key};
+use hotshard_format::time::Moment;
 use hotshard_map::Settings;
 use rustc_hash::FxHashMap;
 
@@ -67,6 +68,8 @@ pub struct Ids {
     /// The memory that histories may take, and at least what they do.
     limit: u64,
     used: u64,
+    /// Until this time, a history that did not fit keeps memory short.
+    wanted_until: Moment,
     /// Chores that have yet to join their key queues.
     pub chores: Vec<(Fingerprint, Chore)>,
     /// A key queue that waited for a chunk can go on.
@@ -86,8 +89,16 @@ impl Ids {
         self.limit.saturating_sub(self.used)
     }
 
-    fn is_short(&self) -> bool {
-        self.room() < self.limit / 8
+    /// Whether there is room to load a history of this size. If not, the next sweeps try to make it.
+    fn admits(&mut self, bytes: u64, now: Moment) -> bool {
+        if bytes > self.room() {
+            self.wanted_until = now + 2 * SWEEP;
+        }
+        bytes <= self.room()
+    }
+
+    fn is_short(&self, now: Moment) -> bool {
+        self.room() < self.limit / 8 || now < self.wanted_until
     }
 
     fn ask(&mut self, shard: ShardId, owner: &[u8], number: u64, seed: u64) {
@@ -169,7 +180,7 @@ impl Histories {
         }
         let wall = forgetting_time(ctx);
         self.by_key.retain(|_, history| {
-            let is_idle = ids.is_short() && ctx.now - history.used > SWEEP;
+            let is_idle = ids.is_short(ctx.now) && ctx.now - history.used > SWEEP;
             !(history.is_mostly_spent(wall) || is_idle)
         });
         self.by_key.shrink_to(2 * self.by_key.len());
@@ -189,4 +200,28 @@ pub enum Done<'a> {
     Written(Option<BatchNumber>),
     /// The chunk's slot cannot be had. The history is dropped, and the key's next write starts anew.
     Failed,
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::seen::Until;
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn an_idle_history_makes_way_for_one_that_does_not_fit_beside_it() {
+        let chunks = Chunks::new(0..10, 10_000, Until::NEVER);
+        let (mut ctx, cost) = (Context::new(Config::for_tests()), History::cost(chunks));
+        let (mut histories, mut ids) = (Histories::default(), Ids::default());
+        ids.set_limit(cost + cost / 4, 0);
+        histories.put(b"idle", Box::new(History::new(chunks)), &mut ids);
+        let mut admitted_after_sweep = || {
+            ctx.now = ctx.now + SWEEP + SWEEP / 2;
+            histories.sweep(&ctx, &ids);
+            ids.set_limit(ids.limit, histories.bytes());
+            ids.admits(cost, ctx.now)
+        };
+        assert_eq!([admitted_after_sweep(), admitted_after_sweep()], [false, true]);
+    }
 }

@@ -19,7 +19,7 @@ fn unasked() -> Applied {
 }
 
 impl WriteStep<'_> {
-    /// The most that upkeep adds to the log, or `None` if there is nothing to tidy.
+    /// The most that upkeep adds to the log, or `None` if there is nothing to relocate or expire.
     pub(super) fn plan_upkeep(&mut self, found: &Candidates) -> Option<usize> {
         if !found.iter().any(|&(_, slot)| slot.is_expiring() || self.is_in_victim(slot)) {
             self.queue.end_upkeep(self.shard);
