@@ -24,8 +24,7 @@ unlearnt that only once twice the reserve was free, which such a cleaner never r
 A server that has been down for under 3 s may come back with its room, so until then the pool is only `Tight`.
 
 With the old code our one run of that fault refused 71,426 puts with `OOM` and stayed full. With the new,
-the two runs that we read refused none with `OOM`, and 76 and 300 with `TRYAGAIN` while two servers had to
-hold what needs three.
+five runs refused none with `OOM`, and up to 300 with `TRYAGAIN` while two servers had to hold what needs three.
 
 That pool could not have taken the lasting loss of a server, and nothing said so. `status` and the metrics
 now give the room that would be left without the largest one. Allocated bytes cannot tell, since a pool in
@@ -53,6 +52,11 @@ The model's nodes were changed along with the real ones, to take a sixteenth of 
 change. The second row is the real steward. A table that stays stale for ever still fills the pool in the
 end, more slowly by the ratio of a record to 25 bytes.
 
+One real pool had eight tables of 204 MiB and 18% live records on four servers of 1.5 GiB. With one dead for
+36 s no put failed, but two tables stayed stale until it was restarted. Three such servers have no room for a
+draft, which has two new copies beside the surviving one. The warning now counts a draft. Writing only the
+missing copy would need half that room, and was not built.
+
 ## Many small tables
 
 With 65,536 shards on four nodes, a node and a server were killed together. 7 s later 27,844 tables were
@@ -62,3 +66,20 @@ We first let small tables go 512 at a time, and charged the pace their real size
 rebuilt in 3 to 5 s, but in the worst run clients got a thirtieth of their rate meanwhile. A profile showed
 about 60% of the node's time in its review of all its shards, which every changed row began again. Such a review now
 waits 3 µs for each shard.
+With that, the run that we repeated had no stale table after 2.0 s, and no request failed.
+
+A pool of 2.2 GB on three servers was harder, since the lost server takes its free space down to the reserve
+at once:
+
+```sh
+hotshard bench auction --nodes 10 --memory-servers 3 --shards 65536 --keys 1M --rate 500k --duration 10 --kill-at 3 --ageing 1
+```
+
+| Code | Updates that failed, in each run | Longest spell of failures |
+|---|---|---|
+| As it was | 260,346 | About 4.5 s, and more later |
+| The changes above | 256,237, 62,461, 108,455 and 115,199 | 1.2 to 4.5 s |
+| And a small pool's lead is as long as its reserve, up to a third of its spare room | 98,330 and 44,138 | 0.8 and 1.5 s, and in one run 0.3 s more later |
+
+The host was overloaded in all of them, so the last step's gain is not certain. Its price is earlier cleaning in
+pools of under about a thousand segments.
