@@ -8,7 +8,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} segments and tables have no copy that can be read."
-          action: If a memory server is only out of reach, bring it back without restarting it.
+          action: If a memory server is only out of reach, bring it back without restarting it. If its data is gone, run `hotshard accept-loss`.
 
       - alert: HotshardRepairStuck
         expr: |
@@ -34,6 +34,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Live records take {{ $value | humanizePercentage }} of the pool, so cleaning costs more."
+          action: Add a memory server, or delete keys.
+
+      - alert: HotshardPoolCrowded
+        expr: hotshard_cluster_pool_crowded == 1
+        labels: { severity: critical }
+        annotations:
+          summary: New keys and longer values are refused, so that the keys in the pool can still be written.
           action: Add a memory server, or delete keys.
 
       - alert: HotshardDamagedRecords

@@ -60,8 +60,8 @@ pub fn run(args: Args) -> Result<()> {
     let text = match most {
         0 => "Nothing is lost.".to_owned(),
         _ => format!(
-            "Gave up {most} segments and tables. Their keys are now absent, and can be written."
+            "{most} segments and tables had no copy left. Lost keys are now absent, and can be written."
         ),
     };
-    args.output.report(&json!({"given_up": most}), text)
+    args.output.report(&json!({"were_lost": most}), text)
 }

@@ -56,7 +56,7 @@ fn a_damaged_record_is_an_error_or_is_healed_and_holds_up_no_cleaning() {
     assert!(redis.get::<_, Option<String>>("none").is_err());
     assert_eq!(redis.incr::<_, _, i64>("none", 1).unwrap_err().code(), Some("DATALOSS"));
 
-    assert_eq!(local.json("accept-loss")["given_up"], 1);
+    assert_eq!(local.json("accept-loss")["were_lost"], 1);
     assert_eq!(redis.get("one"), Ok("has one good copy".to_owned()));
     assert_eq!(redis.incr("none", 1), Ok(1));
 }

@@ -82,7 +82,7 @@ fn restore_budgets_after_a_power_cut(policy: &str, lose_a_node: bool) {
     }
     assert_eq!(health(&local), [false; 2]);
 
-    assert!(local.json("accept-loss")["given_up"].as_u64() > Some(0));
+    assert!(local.json("accept-loss")["were_lost"].as_u64() > Some(0));
     // A value that a steward still had is saved, and then the dump's older one must not replace it.
     let saved: BTreeSet<usize> =
         hot().filter(|(_, found)| found.as_ref().unwrap().is_some()).map(|(nth, _)| nth).collect();
@@ -127,7 +127,7 @@ fn accepting_a_loss_keeps_what_survived_and_gives_up_no_server_unasked() {
     for pairs in Vec::from_iter(&content).chunks(100) {
         let () = local.redis(0).mset(pairs).unwrap();
     }
-    assert_eq!(local.json("accept-loss")["given_up"], 0);
+    assert_eq!(local.json("accept-loss")["were_lost"], 0);
     local.assert_holds(0, &content);
 
     // Three of the ten pairs of servers are away, and the keys fill thirty segments.

@@ -8,6 +8,7 @@ mod loss;
 mod marks;
 mod shortage;
 mod sites;
+mod supervision;
 mod survey;
 mod victims;
 
@@ -23,12 +24,13 @@ use crate::clock::Awake;
 use crate::command::Step;
 use crate::leader::{ServerWatch, View};
 use crate::pool::{Supply, usable};
-use crate::state::{Homes, Kind, Round, State, Tally};
+use crate::state::{Homes, Kind, State, Tally};
 use balance::Balance;
 use crowding::Growth;
 use marks::{Demand, Marks};
 use shortage::Shortage;
 use sites::Clearer;
+use supervision::Running;
 use survey::Findings;
 use victims::{Selection, candidates};
 
@@ -42,24 +44,12 @@ const LEAST_PAUSE: Duration = Duration::from_millis(100);
 const FRUITLESS_PAUSE: Duration = Duration::from_millis(300);
 /// How often a full pool is looked at while no report shows a write, in case one was lost.
 const IDLE_PAUSE: Duration = Duration::from_secs(2);
-/// A round in which nothing is moved or cleaned for this long is abandoned. It doubles each time.
-const STALL: Duration = Duration::from_secs(5);
-/// The same, without doubling, when there is no space to move records to.
-const STARVED: Duration = Duration::from_secs(1);
 /// While a decision depends on the live data, that is surveyed again once this share of the pool has
 /// been written, or after this long if there were any writes. Deletes take next to no room.
 const RESURVEY_SHARE: u64 = 32;
 const RESURVEY_AFTER: Duration = Duration::from_secs(30);
 /// Segments with more than this share live are not worth cleaning for space.
 const DENSE: f64 = 0.9;
-
-/// The round in progress, as this leader has seen it.
-#[derive(Debug)]
-struct Running {
-    round: MapVersion,
-    /// The pending shards and the count of relocations when it last advanced, and when that was.
-    advanced: ((usize, u64), Awake),
-}
 
 /// How things stood when the last round was planned.
 #[derive(Debug, Default)]
@@ -271,40 +261,6 @@ impl Cleaner {
         self.needed(view) >= supply.capacity.saturating_sub(supply.reserve) as f64
             && view.map.servers.values().all(usable)
             && view.state.census.count(repairable) > 0
-    }
-
-    /// Abandons a round that cannot end, so that one with other victims can begin.
-    fn supervise(
-        &mut self,
-        round: &Round,
-        name: MapVersion,
-        supply: Supply,
-        view: View,
-        totals: &Counters,
-    ) -> Option<Step> {
-        let advanced = ((round.pending.len(), totals.relocations + totals.forfeits), view.awake);
-        let running = match &mut self.running {
-            Some(running) if running.round == name => running,
-            other => other.insert(Running { round: name, advanced }),
-        };
-        if running.advanced.0 != advanced.0 {
-            running.advanced = advanced;
-        }
-        let unreadable =
-            |id| view.map.segment(id).is_some_and(|s| !Homes::of(&s.copies).readable(view.map));
-        let starved = supply.free <= supply.deep
-            || round.live_bytes > 0 && round.victims.iter().copied().any(unreadable);
-        let patience = if starved { STARVED } else { STALL * (1 << self.abandoned.min(4)) };
-        if view.awake - running.advanced.1 < patience {
-            return None;
-        }
-        warn!(pending = round.pending.len(), "abandoning a cleaning round that is stuck");
-        if round.live_bytes == 0 {
-            // Dead victims need no room, so the findings may have missed a shard.
-            self.findings = None;
-        }
-        (self.running, self.abandoned) = (None, self.abandoned + 1);
-        Some(Step::AbandonRound(name))
     }
 
     fn begin(

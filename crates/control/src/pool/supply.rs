@@ -47,13 +47,22 @@ fn reserves(capacity: u64, map: &Map) -> (u64, u64) {
 }
 
 impl Pool {
-    /// The segments above the reserve that the other usable servers would hold, beside all tables.
-    /// It is negative if they could not even hold the tables and the reserve.
+    /// The segments above the reserve that the other usable servers would hold, beside all tables and
+    /// the draft that repairs one. It is negative if they could not even hold those and the reserve.
     pub fn room_without(&self, lost: ServerId, map: &Map) -> i64 {
-        self.room_on(self.usable(map).filter(|(id, ..)| *id != lost).map(|(.., size)| size), map)
+        let others = self.usable(map).filter(|(id, ..)| *id != lost).map(|(.., size)| size);
+        let draft = self.table_blocks(map) / map.shards.len().max(1) as u64;
+        self.room_on(others, map) - draft as i64
     }
 
-    /// The same for all servers that are not draining. One that is down will be back, or be replaced.
+    /// The room that one copy of every table takes, in segments.
+    fn table_blocks(&self, map: &Map) -> u64 {
+        let bytes: u64 = self.arenas.values().map(|arena| arena.table_bytes).sum();
+        bytes.div_ceil(2 * u64::from(map.settings.segment_bytes).max(1))
+    }
+
+    /// The segments above the reserve that all servers hold beside the tables, unless they are draining.
+    /// One that is down will be back, or be replaced.
     pub fn room_with_all(&self, map: &Map) -> i64 {
         self.room_on(
             map.servers.values().filter(|row| !row.draining).map(|row| row.region_bytes),
@@ -64,7 +73,7 @@ impl Pool {
     fn room_on(&self, regions: impl Iterator<Item = u64>, map: &Map) -> i64 {
         let block = u64::from(map.settings.segment_bytes).max(1);
         let all = pairs(regions.map(|size| size / block));
-        let tables = self.arenas.values().map(|it| it.table_bytes).sum::<u64>().div_ceil(2 * block);
+        let tables = self.table_blocks(map);
         all as i64 - (tables + reserves(all.saturating_sub(tables), map).1) as i64
     }
 

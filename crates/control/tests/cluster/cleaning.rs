@@ -322,3 +322,17 @@ fn an_added_server_gets_its_share_of_records_that_nobody_overwrites_and_then_not
         assert_eq!(cluster.status().rounds, rounds);
     }
 }
+
+/// The records and both copies of each table would fit on three servers, but no draft beside them.
+#[test]
+fn status_warns_if_a_large_table_could_not_be_repaired() {
+    let shape =
+        Shape { servers: 4, segments_per_server: 384, shards: 8, buckets: 204 << 12, ..tiny() };
+    let mut cluster = Cluster::formed(&shape);
+    cluster.load(40);
+    cluster.world.records.put_rate = 10.0;
+    cluster.run(ms(2000));
+    assert_eq!(cluster.status().warnings, [""; 0]);
+    cluster.load(100);
+    cluster.within(ms(3000), |c| c.status().warnings.concat().contains("the loss of"));
+}
