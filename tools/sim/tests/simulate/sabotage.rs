@@ -111,7 +111,7 @@ macro_rules! rules {
             assert_caught(Rule::$rule, $script);
         })*
 
-        /// A script that fails in under 2% of its runs needs to be made sharper.
+        /// A script that fails in under 1% of its runs needs to be made sharper.
         #[test]
         #[ignore = "a measurement: prints how many runs fail without each rule"]
         fn catch_rates() {
