@@ -60,7 +60,9 @@ impl World {
                 control.received(link, postcard::from_bytes(&body).expect("a node's message"), now);
             }
             Packet::Closed => control.closed(link),
-            Packet::Welcome(_) => unreachable!("coordinators do not dial"),
+            Packet::Welcome(_) | Packet::Datagram(_) => {
+                unreachable!("a coordinator got {packet:?}")
+            }
         }
         self.queue.wake(host, self.now() + 20 * MICRO);
     }

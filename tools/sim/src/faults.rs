@@ -19,6 +19,8 @@ pub struct Faults {
     pub leaving: [bool; MOST_NODES],
     /// The one memory server that may be draining, and since when.
     pub server_drain: Option<(ServerId, Nanos)>,
+    /// Senders and receivers between which datagrams are dropped, and until when.
+    pub blocks: Vec<(Hosts, Hosts, Nanos)>,
     /// The one memory server in which bits may have flipped.
     pub damaged: Option<usize>,
     /// When the last fault that has begun, or is scheduled, ends.
@@ -34,6 +36,7 @@ impl Faults {
             paused_until: [0; HOSTS],
             leaving: [false; MOST_NODES],
             server_drain: None,
+            blocks: Vec::new(),
             damaged: None,
             healed_at: 0,
             excuses: Excuses::default(),
@@ -119,6 +122,9 @@ impl World {
         let now = self.now();
         match (fault, host) {
             (Fault::Cut { others, way, span }, _) => self.cut(host, others, way, span),
+            (Fault::Block { others, way, span }, _) => {
+                self.block_datagrams(host, others, way, span)
+            }
             (Fault::StepWall { millis }, _) => {
                 self.clocks[host.index()].wall_error_millis += millis;
                 self.faults.excuses.wall_stepped(host, millis);

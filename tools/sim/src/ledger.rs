@@ -108,6 +108,13 @@ impl World {
         self.give_node(n, Input::Job(ticket, job, deadline));
     }
 
+    /// A thread that has the job does nothing for this long.
+    pub(crate) fn hold_up(&mut self, ticket: Ticket, span: Nanos) {
+        if let Some(open) = &mut self.ledger.jobs[ticket.0 as usize] {
+            (open.deadline, open.excused) = (open.deadline.max(self.queue.now() + span), true);
+        }
+    }
+
     pub(crate) fn job_ended(&mut self, ticket: Ticket, done: Done) {
         let Some(mut open) = self.ledger.jobs.get_mut(ticket.0 as usize).and_then(Option::take)
         else {

@@ -10,6 +10,7 @@
 mod coordinator;
 mod cues;
 mod cuts;
+mod datagrams;
 mod dice;
 mod excuses;
 mod faults;
@@ -39,7 +40,7 @@ mod world;
 pub use cuts::Cuts;
 pub use dice::{MICRO, MILLI, Nanos, SECOND};
 pub use host::{Host, Hosts};
-pub use plan::{Cue, Fault, Load, Plan, Scene, Setup, Start, Way, Who};
+pub use plan::{Cue, Datagrams, Fault, Load, Plan, Scene, Setup, Start, Way, Who};
 pub use report::{Check, Failure, Report, Tally};
 pub use run::run;
 pub use search::{Findings, search, shrink};

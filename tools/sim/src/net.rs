@@ -25,6 +25,8 @@ pub enum Packet {
     /// The acceptor's half.
     Welcome(Identity),
     Frame(Vec<u8>),
+    /// It travels beside the stream.
+    Datagram(Vec<u8>),
     Closed,
 }
 

@@ -49,9 +49,22 @@ pub struct Setup {
     pub work: Nanos,
     /// The bytes a second that a memory server's network carries each way, if there is a limit.
     pub bandwidth: Option<u64>,
+    /// Without them, all frames between nodes go on streams.
+    pub datagrams: Option<Datagrams>,
+    /// Whether nodes hand the reads of large batches to another thread, for most of the time.
+    pub fetchers: bool,
     pub drift: bool,
     /// Whether a memory server may be lost while the last loss is not repaired.
     pub reckless: bool,
+}
+
+/// What the paths between nodes do to datagrams at all times. None of it excuses an error.
+#[derive(Clone, Copy, Debug)]
+pub struct Datagrams {
+    pub longest: usize,
+    pub loss_percent: u64,
+    /// The share that is repeated, and the share that comes late.
+    pub stray_percent: u64,
 }
 
 impl Setup {
@@ -172,7 +185,13 @@ pub enum Fault {
         way: Way,
         span: Nanos,
     },
-    /// Its open links stall, and then deliver even if the sender has long closed them.
+    /// Its datagrams are dropped, while its streams work.
+    Block {
+        others: Hosts,
+        way: Way,
+        span: Nanos,
+    },
+    /// Its open streams stall, and then deliver even if the sender has long closed them. Datagrams pass.
     Hold {
         others: Hosts,
         way: Way,

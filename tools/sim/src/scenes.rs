@@ -11,6 +11,7 @@ pub type Story = fn(&mut Author, Nanos) -> Vec<Scene>;
 /// The stories that any theme may draw. A change here changes the plan of every seed.
 pub const COMMON: &[Story] = &[
     ambush,
+    blocked_datagrams,
     burst,
     clock_step,
     coordinator_fault,
@@ -31,6 +32,7 @@ pub const COMMON: &[Story] = &[
     reshape,
     server_crash,
     sharer_fails,
+    stalled_streams,
     triple_crash,
     troubled_move,
     uneven_append,
@@ -196,6 +198,21 @@ pub fn pause(a: &mut Author, at: Nanos) -> Vec<Scene> {
 
 pub fn link_fault(a: &mut Author, at: Nanos) -> Vec<Scene> {
     vec![befall(at, a.anyone(), a.link_fault())]
+}
+
+pub fn blocked_datagrams(a: &mut Author, at: Nanos) -> Vec<Scene> {
+    let fault = Fault::Block { others: Hosts::NODES, way: a.way(), span: a.any_span() };
+    vec![befall(at, Who::AnyNode, a.burst()), befall(at + WARMING / 2, Who::Owner, fault)]
+}
+
+/// An owner with copies out loses a few datagrams, while the streams that would mend that stall.
+pub fn stalled_streams(a: &mut Author, at: Nanos) -> Vec<Scene> {
+    let (others, span) = (Hosts::NODES, a.any_span());
+    let acts = vec![
+        (0, Who::Subject, Fault::Hold { others, way: a.way(), span }),
+        (0, Who::Subject, Fault::Block { others, way: Way::Out, span: a.moment() }),
+    ];
+    vec![befall(at, Who::AnyNode, a.burst()), a.on(at, Cue::Invalidate, acts)]
 }
 
 pub fn clock_step(a: &mut Author, at: Nanos) -> Vec<Scene> {

@@ -95,7 +95,7 @@ impl World {
                 self.send(socket, Packet::Frame(reply));
             }
             Packet::Closed => server.detach(socket),
-            Packet::Welcome(_) => unreachable!("memory servers do not dial"),
+            Packet::Welcome(_) | Packet::Datagram(_) => unreachable!("a server got {packet:?}"),
         }
     }
 

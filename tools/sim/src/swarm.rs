@@ -11,7 +11,7 @@ use hotshard_wire::region::FIRST_EXTENT;
 use crate::cuts::Cuts;
 use crate::dice::{Dice, MICRO, MILLI, SECOND};
 use crate::host::{MOST_NODES, MOST_SERVERS};
-use crate::plan::{Load, Plan, Setup};
+use crate::plan::{Datagrams, Load, Plan, Setup};
 use crate::scenes::{self, Author, Story};
 
 /// What a seed dwells on. Consecutive seeds take the themes in turn.
@@ -72,12 +72,14 @@ impl Theme {
         use scenes::*;
         let own: &[Story] = match self {
             Self::Calm if dice.percent(30) => return vec![reshape, flood, damage],
-            Self::Calm => return vec![reshape, reshape, burst, flood, drain, election],
+            Self::Calm => {
+                return vec![reshape, reshape, burst, flood, drain, election, blocked_datagrams];
+            }
             Self::Promise | Self::Cuts => return vec![reshape, burst],
             Self::Mixed | Self::Full | Self::Large | Self::Overload => &[],
             Self::Zombies => &[zombie, ambush, unwitting_zombie, uneven_append],
             Self::Recoverers => &[recoverer_fails, recoverer_fails, uneven_append, lost_reply],
-            Self::Copies => &[sharer_fails, owner_fails, burst],
+            Self::Copies => &[sharer_fails, owner_fails, stalled_streams, burst],
             Self::Moves => &[troubled_move, direct_reader_fails, island, reshape],
             Self::LateVerbs => &[late_verbs, lost_reply, server_crash],
             Self::Coordinators => &[coordinator_fault, coordinator_fault, partition, zombie],
@@ -168,6 +170,8 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
         cost: dice.spread(MICRO, 500 * MICRO),
         work: if dice.percent(20) { dice.spread(MICRO, 10 * MICRO) } else { 0 },
         bandwidth: None,
+        datagrams: dice.percent(80).then(|| datagrams(dice)),
+        fetchers: dice.percent(50),
         drift: dice.percent(60),
         reckless: theme == Theme::Reckless,
     };
@@ -196,6 +200,14 @@ fn large(usual: Setup, dice: &mut Dice) -> Setup {
         policy: Policy::Planner,
         cost: dice.spread(100 * MICRO, 1000 * MICRO),
         ..usual
+    }
+}
+
+fn datagrams(dice: &mut Dice) -> Datagrams {
+    Datagrams {
+        longest: dice.pick(&[120, 400, 1420, 1420, 1420, 16_304]),
+        loss_percent: dice.pick(&[0, 0, 1, 5, 30]),
+        stray_percent: dice.pick(&[0, 0, 1, 10]),
     }
 }
 

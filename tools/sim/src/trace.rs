@@ -84,6 +84,7 @@ impl World {
                 message => format!("{message:?}"),
             },
             (Packet::Frame(body), Host::Node(_), _) => peer_frame(body),
+            (Packet::Datagram(body), ..) => format!("datagram {}", peer_frame(body)),
             (Packet::Frame(body), ..) => format!("{} bytes", body.len()),
             _ => format!("{packet:?}"),
         };
@@ -162,7 +163,7 @@ fn peer_frame(body: &[u8]) -> String {
     let (head, mut rest) = Head::ref_from_prefix(body).expect("a peer's frame has a head");
     let mut text =
         format!("#{} confirms {}, lease until {}", head.number, head.confirmed, head.lease_until);
-    while let Some((message, after)) = Message::decode(rest) {
+    while let Some((message, after)) = Message::decode(rest).filter(|_| !head.has(Head::BARE)) {
         let _ = match message {
             Message::Write { request, key, .. } => {
                 write!(text, "; Write({request}, {})", short(key))

@@ -104,6 +104,21 @@ fn reads_of_outgrown_tables(seed: u64) -> Plan {
     plan
 }
 
+/// An invalidation is lost as a datagram, and the stream that would repeat it stalls.
+fn lost_invalidation(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    plan.setup.datagrams = Some(Datagrams { longest: 1420, loss_percent: 0, stray_percent: 0 });
+    (plan.load.keys, plan.load.rate, plan.load.write_percent) = (4, 4000, 1);
+    plan.load.span = SECOND;
+    let (others, way) = (Hosts::NODES, Way::Out);
+    let acts = [
+        (0, Who::Subject, Fault::Hold { others, way, span: 300 * MILLI }),
+        (0, Who::Subject, Fault::Block { others, way, span: 3 * MILLI }),
+    ];
+    plan.scenes = vec![on(300, Cue::Invalidate, &acts)];
+    plan
+}
+
 macro_rules! rules {
     ($($test:ident: $rule:ident, $script:expr;)*) => {
         $(#[test]
@@ -119,7 +134,7 @@ macro_rules! rules {
         }
 
         /// Stops compiling when a rule has no test.
-        const _: fn(Rule) = |rule| match rule { $(Rule::$rule)|* | Rule::LeaseInOrder => {} };
+        const _: fn(Rule) = |rule| match rule { $(Rule::$rule)|* => {} };
     };
 }
 
@@ -147,6 +162,7 @@ rules! {
     keep_log: KeepLog, themed(Theme::Away);
     catch_up_with_tails: CatchUpWithTails, themed(Theme::Away);
     hold_after_catch_up: HoldAfterCatchUp, themed(Theme::Away);
+    lease_in_order: LeaseInOrder, lost_invalidation;
     write_limit: WriteLimit, late_writes;
     await_overdue: AwaitOverdue, late_appends(Policy::Static);
     direct_lease: DirectLease, late_appends(Policy::Pooled);

@@ -29,6 +29,8 @@ pub fn plan(seed: u64) -> Plan {
         cost: MICRO,
         work: 0,
         bandwidth: None,
+        datagrams: None,
+        fetchers: false,
         drift: false,
         reckless: false,
     };

@@ -4,9 +4,11 @@ use hotshard_sim::{Plan, Theme, run};
 
 use crate::script::{assert_passes, assert_reaches};
 
-const UNDER_LOAD: [&str; 6] = [
+const UNDER_LOAD: [&str; 8] = [
+    "batches that a fetcher gave back",
     "jobs queued for admission",
     "large reads queued",
+    "lookups_handed_off",
     "moves for load",
     "pool links congested",
     "pacing rounds",
@@ -25,6 +27,7 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
         "catch_ups",
         "cued scenes",
         "damaged_records",
+        "datagrams lost",
         "departures",
         "doubts that a repeat settled",
         "drafts",
@@ -35,6 +38,7 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
         "lookups on a caller's thread",
         "lookups_direct",
         "lookups_shared",
+        "peer_datagrams",
         "rejoins",
         "relocations",
         "reshapes",

@@ -1,15 +1,19 @@
 //! Drives the real [`Node`] of each bidder, in turns that can be paused or killed at any step.
 
+mod fetcher;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Counters;
-use hotshard_node::{Config, Copies, Done, Io, Job, LinkId, Node, Phase, Ticket};
-use hotshard_wire::{Identity, frame};
-use rustc_hash::FxHashMap;
+use hotshard_node::{Config, Copies, Done, Fetch, Fetcher, Io, Job, LinkId, Node, Phase, Ticket};
+use hotshard_wire::{Identity, Role, frame};
+use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::fetcher::Parcel;
+use self::fetcher::is_fetchers;
 use crate::dice::{MICRO, MILLI, Nanos};
 use crate::host::{COORDINATORS, Host};
 use crate::net::{Packet, SocketId};
@@ -18,6 +22,7 @@ use crate::world::World;
 pub enum Input {
     Packet(SocketId, Packet),
     Job(Ticket, Job, Moment),
+    Fetch(Fetch),
     Leave,
 }
 
@@ -25,7 +30,11 @@ pub enum Output {
     Dial(LinkId, Host, Identity),
     Close(LinkId),
     Frame(LinkId, Vec<u8>),
+    Datagram(LinkId, Vec<u8>),
     Complete(Ticket, Done),
+    /// Batches for the fetcher, and one that the fetcher is done with.
+    Fetch(Fetch),
+    Fetched(Ticket, Done),
 }
 
 #[derive(Default)]
@@ -47,8 +56,12 @@ impl Io for Outputs {
         }
     }
 
-    fn send_datagram(&mut self, _: LinkId, _: &[u8]) {
-        unreachable!("no simulated link has datagrams");
+    fn send_datagram(&mut self, link: LinkId, body: &[u8]) {
+        self.0.push_back(Output::Datagram(link, body.into()));
+    }
+
+    fn fetch(&mut self, fetch: Fetch) {
+        self.0.push_back(Output::Fetch(fetch));
     }
 
     fn complete(&mut self, ticket: Ticket, done: Done) {
@@ -59,6 +72,9 @@ impl Io for Outputs {
 pub struct NodeProcess {
     pub node: Node,
     pub copies: Arc<Copies>,
+    fetcher: Fetcher,
+    /// The deadlines of the fetcher's batches, by their tickets.
+    fetching: FxHashMap<u64, Moment>,
     inbox: Vec<Input>,
     /// A clock reading from before a pause, and how many inputs had arrived by then.
     stale_reading: Option<(Now, usize)>,
@@ -69,6 +85,8 @@ pub struct NodeProcess {
     unsent: Outputs,
     sockets: FxHashMap<LinkId, SocketId>,
     links: FxHashMap<usize, LinkId>,
+    /// The links that can have datagrams.
+    routes: FxHashSet<LinkId>,
     /// Its counters before the present turn.
     pub counted: Counters,
 }
@@ -95,6 +113,7 @@ impl NodeProcess {
     }
 
     fn unbind(&mut self, link: LinkId) -> Option<SocketId> {
+        self.routes.remove(&link);
         self.sockets.remove(&link).inspect(|socket| _ = self.links.remove(&socket.0))
     }
 }
@@ -115,6 +134,8 @@ impl World {
         let copies = Arc::new(Copies::new(config.memory_budget));
         self.nodes[n] = Some(NodeProcess {
             node: Node::new(config, copies.clone(), self.dice.any()),
+            fetcher: Fetcher::new(copies.clone()),
+            fetching: FxHashMap::default(),
             copies,
             inbox: Vec::new(),
             stale_reading: None,
@@ -123,6 +144,7 @@ impl World {
             unsent: Outputs::default(),
             sockets: FxHashMap::default(),
             links: FxHashMap::default(),
+            routes: FxHashSet::default(),
             counted: Counters::default(),
         });
     }
@@ -158,7 +180,11 @@ impl World {
             self.feed(&mut process, input, now);
         }
         process.node.add_busy(Duration::from_nanos(self.setup.cost * arrived as Nanos));
-        let next = self.clocks[host.index()].when(process.node.poll(now, &mut process.unsent));
+        if self.setup.fetchers && self.dice.percent(5) {
+            process.node.hand_off(self.dice.percent(80));
+        }
+        let next = process.node.poll(now, &mut process.unsent).min(process.poll_fetcher(now));
+        let next = self.clocks[host.index()].when(next);
         let next = if inbox.is_empty() { next } else { 0 };
         let steps = arrived + process.unsent.0.len();
         process.busy_until = self.now() + self.setup.work * steps as Nanos;
@@ -182,24 +208,47 @@ impl World {
     fn feed(&mut self, process: &mut NodeProcess, input: Input, now: Now) {
         let (socket, packet) = match input {
             Input::Job(ticket, job, by) => return process.node.submit(ticket, job, by, now),
+            Input::Fetch(fetch) => {
+                process.fetching.extend(fetch.batches.iter().map(|it| (it.ticket.0, it.deadline)));
+                return process.fetcher.submit(fetch, now);
+            }
             Input::Leave => return process.node.leave(),
             Input::Packet(socket, packet) => (socket, packet),
         };
         match (packet, process.links.get(&socket.0).copied()) {
+            (packet, Some(link)) if is_fetchers(link) => {
+                process.fetcher_receives(link, packet, now)
+            }
             (Packet::Hello(remote), _) => {
                 self.send(socket, Packet::Welcome(process.node.identity()));
                 match process.node.accepted(remote, now) {
-                    Some(link) => process.bind(link, socket),
+                    Some(link) => {
+                        process.bind(link, socket);
+                        self.add_route(process, link, remote);
+                    }
                     None => self.close(socket, 0),
                 }
             }
-            (Packet::Welcome(remote), Some(link)) => process.node.connected(link, remote, now),
+            (Packet::Welcome(remote), Some(link)) => {
+                process.node.connected(link, remote, now);
+                self.add_route(process, link, remote);
+            }
+            (Packet::Datagram(body), Some(link)) if process.routes.contains(&link) => {
+                process.node.received_datagram(link, &body, now);
+            }
             (Packet::Frame(body), Some(link)) => process.node.received(link, &body, now),
             (Packet::Closed, Some(link)) => {
                 process.unbind(link);
                 process.node.closed(link, now);
             }
-            (_, None) => {}
+            (Packet::Datagram(_), _) | (_, None) => {}
+        }
+    }
+
+    fn add_route(&self, process: &mut NodeProcess, link: LinkId, remote: Identity) {
+        if let Some(path) = self.setup.datagrams.filter(|_| remote.role == Role::Node) {
+            process.routes.insert(link);
+            process.node.allow_datagrams(link, path.longest);
         }
     }
 
@@ -229,7 +278,14 @@ impl World {
                         self.send(socket, Packet::Frame(body));
                     }
                 }
+                Some(Output::Datagram(link, body)) => {
+                    if let Some(socket) = process.socket(link) {
+                        self.send_datagram(socket, body);
+                    }
+                }
                 Some(Output::Complete(ticket, done)) => self.job_ended(ticket, done),
+                Some(Output::Fetch(fetch)) => self.hand_off(n, fetch),
+                Some(Output::Fetched(ticket, done)) => self.fetched(n, ticket, done),
             }
         }
     }
