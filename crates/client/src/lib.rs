@@ -28,6 +28,8 @@ mod endpoint;
 mod engine;
 mod hashes;
 mod helm;
+#[cfg(all(test, feature = "loom"))]
+mod interleavings;
 mod jobs;
 mod links;
 mod mailbox;
@@ -38,6 +40,7 @@ mod requests;
 mod resolver;
 mod shared;
 mod store;
+mod sync;
 mod workers;
 
 pub use config::{Config, JoinError};

@@ -1,10 +1,11 @@
 //! Where the engine leaves results for one caller.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::task::Waker;
 
 use hotshard_node::Done;
-use parking_lot::Mutex;
+
+use crate::sync::{AtomicBool, Mutex};
 
 /// The results for one pipeline or one pending request, each with its caller's token.
 #[derive(Default)]

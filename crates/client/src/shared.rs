@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::jobs::Request;
 use crate::metrics::Latencies;
+use crate::sync::{self, AtomicBool};
 
 /// Past this many requests waiting for the engine, more are refused as retryable.
 const MAX_QUEUED: usize = 1 << 16;
@@ -28,7 +29,7 @@ pub(crate) struct Shared {
     /// Set, under the queue's lock, once the engine has ended.
     stopped: AtomicBool,
     waker: Arc<mio::Waker>,
-    queue: Apart<Mutex<Queue>>,
+    queue: Apart<sync::Mutex<Queue>>,
     pub latencies: Latencies,
     status: Mutex<Status>,
     phase_changed: Condvar,
@@ -79,7 +80,7 @@ impl Shared {
             copies,
             stopped: AtomicBool::new(false),
             waker,
-            queue: Apart(Mutex::default()),
+            queue: Apart(sync::Mutex::default()),
             latencies: Latencies::default(),
             status: Mutex::new(status),
             phase_changed: Condvar::new(),

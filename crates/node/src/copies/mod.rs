@@ -1,10 +1,14 @@
 //! The leased copies on this node. The node's thread changes them; callers' threads read them.
 
+#[cfg(all(test, feature = "loom"))]
+mod interleavings;
 mod sharer;
 
 use std::sync::OnceLock;
+#[cfg(not(all(test, feature = "loom")))]
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
-use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU32};
 
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
@@ -13,8 +17,11 @@ use hotshard_format::time::{Moment, Now, UnixMillis};
 use hotshard_map::Settings;
 use hotshard_wire::prefetch::{prefetch, prefetch_span};
 use hotshard_wire::region::FENCE_WORDS;
+#[cfg(not(all(test, feature = "loom")))]
 use parking_lot::RwLock;
 
+#[cfg(all(test, feature = "loom"))]
+use self::interleavings::{AtomicU64, RwLock};
 pub use self::sharer::Sharer;
 use crate::Lookups;
 use crate::hot_keys::Sampler;
