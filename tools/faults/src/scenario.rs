@@ -96,6 +96,13 @@ pub enum Step {
     Cut(Targets, Targets),
     /// These nodes' clients expect service again from now on, although a fault has touched them.
     Expect(Targets),
+    /// Drops a share of the datagrams that these nodes get, and repeats a share of those that they
+    /// send. Their streams work, so their clients are still owed service.
+    SpoilDatagrams {
+        on: Targets,
+        lose_percent: u8,
+        repeat_percent: u8,
+    },
     /// Copies a dead coordinator's folder, puts that copy back, or empties the folder.
     SaveDisk(Targets),
     RestoreDisk(Targets),

@@ -46,6 +46,8 @@ mod signals {
 /// Without root, leave these out with `--skip namespaces`.
 mod namespaces {
     scenarios![
+        blocked_datagrams,
+        lossy_datagrams,
         cut_off_owner,
         cut_off_sharer,
         cut_from_peers,

@@ -107,6 +107,15 @@ impl Stage {
         Ok(())
     }
 
+    pub fn spoil_datagrams(&mut self, ids: &[Id], lose: u8, repeat: u8) -> Result<()> {
+        let network = self.network.as_ref().context("that takes `namespaces = true`")?;
+        for host in (0..self.all.len()).filter(|host| ids.contains(&self.all[*host])) {
+            network.spoil_datagrams(host, lose, repeat)?;
+            self.deaf.insert(host);
+        }
+        Ok(())
+    }
+
     pub fn resume(&mut self, (role, index): Id) -> Result<()> {
         self.harmed.remove(&(role, index));
         Ok(self.cluster.signal(role, index, Signal::CONT)?)

@@ -15,7 +15,7 @@ use crate::figures::Figures;
 const POLL: Duration = Duration::from_millis(250);
 const TOTALS: [&str; 5] =
     ["moves", "evictions", "segments_repaired", "segments_cleaned", "pool_bytes"];
-const COUNTERS: [&str; 9] = [
+const COUNTERS: [&str; 12] = [
     "catch_ups",
     "lookups_local",
     "lookups_direct",
@@ -25,6 +25,9 @@ const COUNTERS: [&str; 9] = [
     "relocations",
     "expirations",
     "hedges",
+    "lookups_handed_off",
+    "peer_datagrams",
+    "peer_frames",
 ];
 
 /// Polls `hotshard status` on a thread of its own, because a call can take seconds during a fault.

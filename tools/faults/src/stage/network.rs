@@ -43,10 +43,11 @@ impl Network {
         run(&[], &format!("ip link add host{host} type veth peer name uplink netns {path}"))?;
         run(&[], &format!("ip link set host{host} master hub up"))?;
         run(&inside, &format!("ip address add {}/24 dev uplink", Self::address(host)))?;
-        run(&inside, "ip link set uplink up")?;
+        run(&inside, "ip link set uplink mtu 1500 up")?;
         run(&inside, "ip link set lo up")?;
         let chain = "add chain ip cuts input { type filter hook input priority 0 ; }";
-        run(&inside, &format!("nft add table ip cuts ; {chain}"))
+        let copies = "add chain ip cuts output { type filter hook output priority 0 ; }";
+        run(&inside, &format!("nft add table ip cuts ; {chain} ; {copies}"))
     }
 
     pub fn address(host: usize) -> IpAddr {
@@ -69,8 +70,20 @@ impl Network {
         run(&self.prefix(host), &rule)
     }
 
+    /// Drops a share of the datagrams that reach a host, and sends a share of its own twice.
+    pub fn spoil_datagrams(&self, host: usize, lose_percent: u8, repeat_percent: u8) -> Result<()> {
+        let rules =
+            [("input", lose_percent, "drop"), ("output", repeat_percent, "dup to ip daddr")];
+        rules.into_iter().filter(|(_, percent, _)| *percent > 0).try_for_each(
+            |(chain, percent, verdict)| {
+                let share = format!("meta l4proto udp numgen random mod 100 <= {}", percent - 1);
+                run(&self.prefix(host), &format!("nft add rule ip cuts {chain} {share} {verdict}"))
+            },
+        )
+    }
+
     pub fn heal(&self, host: usize) -> Result<()> {
-        run(&self.prefix(host), "nft flush chain ip cuts input")
+        run(&self.prefix(host), "nft flush table ip cuts")
     }
 }
 
