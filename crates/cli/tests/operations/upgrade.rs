@@ -98,14 +98,24 @@ fn replace_server(local: &mut Local, index: usize) {
     local.wait_serving();
 }
 
-fn a_running_pool_comes_through(policy: &str) {
+/// A server that is `away` is paused from before the crash until the new nodes have started.
+fn a_running_pool_comes_through(policy: &str, away: Option<usize>) {
     let mut local = released_cluster(policy);
     let mut content = fill(&local);
+    if let Some(server) = away {
+        local.cluster.signal(Role::MemoryServer, server, Signal::STOP).unwrap();
+        eventually("it is down", || {
+            local.cluster.status().unwrap()["memory_servers"] == SERVERS - 1
+        });
+    }
     let rounds = crash_amid_writes(&mut local);
 
     install(&local);
     (0..COORDINATORS).for_each(|id| local.cluster.restart(Role::Coordinator, id).unwrap());
     (0..2).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
+    if let Some(server) = away {
+        local.cluster.signal(Role::MemoryServer, server, Signal::CONT).unwrap();
+    }
     // Node 2 was overlooked. It still runs the last release, and must neither answer nor hinder.
     eventually("the new nodes serve", || {
         local.cluster.status().is_ok_and(|it| it["healthy"] == true && it["evictions"] == NODES)
@@ -134,13 +144,19 @@ fn a_running_pool_comes_through(policy: &str) {
 #[test]
 #[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
 fn a_running_pool_of_owned_shards_comes_through() {
-    a_running_pool_comes_through("planner");
+    a_running_pool_comes_through("planner", None);
 }
 
 #[test]
 #[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
 fn a_running_pool_of_pooled_shards_comes_through() {
-    a_running_pool_comes_through("pooled");
+    a_running_pool_comes_through("pooled", None);
+}
+
+#[test]
+#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
+fn a_running_pool_with_a_server_away_comes_through() {
+    a_running_pool_comes_through("planner", Some(1));
 }
 
 #[test]
