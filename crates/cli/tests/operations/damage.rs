@@ -9,15 +9,21 @@ use crate::support::{Local, eventually};
 
 const MEMORY: u64 = 192 << 20;
 
-/// Changes one byte wherever this server holds `value`, and says whether it holds it at all.
-fn damage(local: &Local, server: usize, value: &str) -> bool {
+/// A link to a memory server, and all that the server holds.
+pub fn read_region(local: &Local, server: usize) -> (Client, Vec<u8>) {
     const PIECE: u64 = 1 << 20;
     let address = local.cluster.process(Role::MemoryServer, server).address;
     let mut client = Client::connect(address, node(u64::MAX), None).unwrap();
     let mut region = Vec::new();
-    for offset in (0..MEMORY).step_by(PIECE as usize) {
+    for offset in (0..client.server.region_bytes).step_by(PIECE as usize) {
         region.extend(&client.call(&[Verb::Read { offset, length: PIECE as u32 }]).unwrap()[1..]);
     }
+    (client, region)
+}
+
+/// Changes one byte wherever this server holds `value`, and says whether it holds it at all.
+fn damage(local: &Local, server: usize, value: &str) -> bool {
+    let (mut client, region) = read_region(local, server);
     let writes: Vec<_> = memchr::memmem::find_iter(&region, value)
         .map(|offset| Verb::Write { offset: offset as u64, bytes: b"?" })
         .collect();

@@ -10,8 +10,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, fs, thread};
 
 use hotshard_cluster::{COORDINATORS, Cluster, Role, Signal, Spec};
+use hotshard_wire::region::FIRST_EXTENT;
+use hotshard_wire::verb::Verb;
 use redis::Commands;
 
+use crate::damage::read_region;
 use crate::support::{Content, Local, PATIENCE, PROGRAM, eventually, fails, succeeds};
 
 const NODES: usize = 3;
@@ -38,6 +41,17 @@ fn released_cluster(policy: &str) -> Local {
 fn install(local: &Local) {
     fs::remove_file(local.path("hotshard")).unwrap();
     symlink(PROGRAM, local.path("hotshard")).unwrap();
+}
+
+fn everything_but_the_pool() -> impl Iterator<Item = (Role, usize)> {
+    let nodes = (0..NODES).map(|index| (Role::Node, index));
+    nodes.chain((0..COORDINATORS).map(|id| (Role::Coordinator, id)))
+}
+
+fn upgrade(local: &mut Local) {
+    install(local);
+    everything_but_the_pool().for_each(|(role, index)| local.cluster.restart(role, index).unwrap());
+    local.wait_serving();
 }
 
 /// Stores keys of every kind that the last release had.
@@ -159,22 +173,57 @@ fn a_running_pool_with_a_server_away_comes_through() {
     a_running_pool_comes_through("planner", Some(1));
 }
 
+/// Undoes the swaps of slots since a server held `before`, and counts them. Appends only replace zeros.
+fn undo_swaps(local: &Local, server: usize, before: &[u8]) -> usize {
+    const SLOT: usize = 16;
+    let (mut client, now) = read_region(local, server);
+    let slots = (0..).step_by(SLOT).zip(before.chunks(SLOT).zip(now.chunks(SLOT)));
+    let swapped = slots.filter(|(offset, (old, new))| {
+        *offset >= FIRST_EXTENT && old.iter().zip(*new).any(|(old, new)| *old != 0 && old != new)
+    });
+    let writes = Vec::from_iter(swapped.map(|(offset, (bytes, _))| Verb::Write { offset, bytes }));
+    client.call(&writes).unwrap();
+    writes.len()
+}
+
+/// An owner acknowledges a write before the tables have it. A kill seldom falls between the two, so
+/// the tables are put back to where such a kill leaves them.
+#[test]
+#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
+fn a_write_that_is_only_in_a_killed_nodes_log_comes_through() {
+    let mut local = released_cluster("planner");
+    let () = local.redis(0).set("budget", 1000).unwrap();
+    let regions = || Vec::from_iter((0..SERVERS).map(|server| read_region(&local, server).1));
+    let mut before = regions();
+    eventually("the pool is at rest", || {
+        let earlier = std::mem::replace(&mut before, regions());
+        let extents = FIRST_EXTENT as usize..;
+        earlier.iter().zip(&before).all(|(a, b)| a[extents.clone()] == b[extents.clone()])
+    });
+    assert_eq!(
+        redis::cmd("HS.SPEND").arg(("budget", 100)).query(&mut local.redis(0)),
+        Ok((1, 900))
+    );
+    let mut undone = 0;
+    eventually("both tables have had the write", || {
+        undone += (0..SERVERS).map(|it| undo_swaps(&local, it, &before[it])).sum::<usize>();
+        undone == 2
+    });
+    everything_but_the_pool().for_each(|(role, index)| local.cluster.kill(role, index).unwrap());
+    upgrade(&mut local);
+    assert_eq!(local.redis(0).get("budget"), Ok(900));
+}
+
 #[test]
 #[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
 fn after_an_orderly_upgrade_the_last_release_refuses_the_folders_and_harms_none() {
     let mut local = released_cluster("planner");
     let content = fill(&local);
-    let processes = [(Role::Node, NODES), (Role::Coordinator, COORDINATORS)];
-    let processes = Vec::from_iter(
-        processes.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, index))),
-    );
-    for &(role, index) in &processes {
+    for (role, index) in everything_but_the_pool() {
         local.cluster.signal(role, index, Signal::TERM).unwrap();
         assert!(local.cluster.wait_exit(role, index, PATIENCE).is_some());
     }
-    install(&local);
-    processes.iter().for_each(|&(role, index)| local.cluster.restart(role, index).unwrap());
-    local.wait_serving();
+    upgrade(&mut local);
     assert_whole(&local, &content);
 
     // All are stopped, so that no coordinator could refill another's harmed folder.
