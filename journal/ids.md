@@ -67,11 +67,27 @@ runs of the optimised test build, with an id on every increment or on none.
 | The same: update p99, and failed updates of 8M | 9 ms, 0 | 383 ms, 76,987 (25 moves); in a second run 23 ms, 0 (no moves) |
 | 140,000 increments/s on one budget, 3 nodes: update p50, p99 | 0.4 ms, 3.2 ms | 0.8 ms, 8.6 ms |
 
-So an id costs about 1.6 µs of node time, and about 250 bytes of log. The auction has 0.04 budget updates for
-each lookup, which makes that 64 ns a lookup. Runs of the auction itself were lost in the host's noise.
+So an id costs about 1.6 µs of node time, and about 250 bytes of log.
 
-A move itself is as short as before, but a key's next write with an id waits while the heir reads its chunks.
-Draining one of three stewards under 300,000 ids a second, 10 and 15 s into the load, held such writes for at
-most about 310 and 430 ms. None failed, and the auctions' p99 for the second of those runs was 4.8 ms. The
-failed updates in the table came in a run with moves, and their cause was not established. The likely one is
-that waiting writes filled their origins' windows.
+Runs of the auction one after another were lost in the host's noise. So `auction` and `auction-ids` ran at the same
+time on the same cores, each with 3 nodes, 1M keys and an offered 1M lookups/s, which was more than either
+could carry. This is not the passing rate, which needs a quiet host.
+
+| Run | Lookups/s without ids | With ids | Node CPU for a lookup, without | With |
+|---|---|---|---|---|
+| 1 | 910,000 | 869,000 | 2.00 µs | 2.13 µs |
+| 2 | 948,000 | 954,000 | 2.27 µs | 2.27 µs |
+| 3 | 834,000 | 846,000 | 1.99 µs | 2.20 µs |
+
+A move freezes no more than before, but a key's next write with an id waits while the heir reads its chunks.
+That grows with the ids that move. Lookups do not wait for it.
+
+| Event | Worst update p99 of a tenth of a second | Refused with `TryAgain` |
+|---|---|---|
+| One of three stewards drained, 10 s into 300,000 ids/s | 310 ms | 0 |
+| The same, 15 s in | 430 ms | 0 |
+| The same, 15 s into 400,000 ids/s, which the stewards could hardly carry before | 500 ms, and then overload | 399,533 |
+| One of four nodes and a memory server killed, 18 s into 250,000 ids/s | 1.2 s | 14,655 |
+
+No answer was wrong, and no write ended as unknown or was refused for want of room for ids. The heir could
+read the chunks before the move, or read only the ids' short hashes. Neither is built.
