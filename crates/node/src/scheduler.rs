@@ -19,6 +19,9 @@ use hotshard_format::time::Moment;
 /// The period for each link that a round uses. An exchange of frames takes about 10 µs of the two
 /// ends' time together, so frames take about a quarter of a core for each node at any cluster size.
 const PERIOD_FOR_LINK: Duration = Duration::from_micros(40);
+/// The period for each unit of queueing at one hop, beyond what a round's own frames cause. A lookup
+/// queues at three hops after its wait for a round, and the two kinds of wait are kept about equal.
+const QUEUE_GAIN: u32 = 3;
 /// A node's timers must run at least this often.
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
 /// The rests in a period. A sleep shorter than the least costs more than it saves.
@@ -120,7 +123,8 @@ impl Scheduler {
             self.own_paced_until = now + MEMORY;
         }
         self.links = (3 * self.links + 16 * links as u32).div_ceil(4);
-        let own = (PERIOD_FOR_LINK * self.links / 16).max(queueing).min(LONGEST_PERIOD);
+        let least = PERIOD_FOR_LINK * self.links / 16;
+        let own = least.max(QUEUE_GAIN * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
     }
 
@@ -256,7 +260,7 @@ mod tests {
     fn queues_lengthen_the_period_unless_it_is_set_by_hand() {
         for (fixed, expected) in [(Duration::ZERO, 3 * PERIOD), (PERIOD, PERIOD)] {
             let mut scheduler = Scheduler::new(fixed);
-            scheduler.round_began(1, LINKS, 3 * PERIOD, at(0));
+            (0..40).for_each(|_| scheduler.round_began(1, LINKS, 3 * PERIOD / 2, at(0)));
             assert_eq!(scheduler.round_due(0, at(1)), at(0) + expected);
         }
     }
