@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use hotshard_format::POOL_FORMAT;
 use hotshard_format::ids::ServerId;
 use hotshard_map::{Extent, Map};
 
@@ -11,6 +12,13 @@ use super::{Pool, Supply};
 const ONE: i64 = 1 << 16;
 /// The most turns by which a server can be ahead of its share, or behind it.
 const MOST_TURNS: i64 = 4;
+
+/// Whether the servers form two [sides](Map::side) of the same size. The steps of an older release's
+/// log must place segments as that release did.
+fn has_two_sides(map: &Map, servers: &[ServerId]) -> bool {
+    let on_first = servers.iter().filter(|id| map.side(id.index()) == Some(0)).count();
+    map.settings.pool_format == POOL_FORMAT && 2 * on_first == servers.len()
+}
 
 impl Pool {
     /// Servers take turns in proportion to their free space. One that is far emptier than the
@@ -37,8 +45,10 @@ impl Pool {
             (!(needed && exact), avoid.contains(id), !(needed && scarce), is_low)
         };
         order.sort_by_key(|id| (fitness(id), Reverse(self.arenas[id].credit + self.jitter(*id))));
-        if let [first, rest @ ..] = &mut order[..] {
-            // A side that is smaller or fuller gets ahead of its share, and is then passed over.
+        if has_two_sides(map, &order)
+            && let [first, rest @ ..] = &mut order[..]
+        {
+            // A side that is fuller gets ahead of its share, and is then passed over.
             let suits = |id: &ServerId| {
                 map.side(id.index()) != map.side(first.index())
                     && fitness(id) == fitness(&rest[0])
