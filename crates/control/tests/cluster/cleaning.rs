@@ -336,3 +336,13 @@ fn status_warns_if_a_large_table_could_not_be_repaired() {
     cluster.load(100);
     cluster.within(ms(3000), |c| c.status().warnings.concat().contains("the loss of"));
 }
+
+#[test]
+fn each_side_of_a_large_pool_has_a_copy_of_nearly_every_segment() {
+    let cluster = filled(&Shape { servers: 12, segments_per_server: 200, ..Shape::default() }, 60);
+    let map = cluster.map();
+    let side = |copy: &hotshard_map::Extent| map.side(copy.server.index());
+    let split = map.all_segments().filter(|(_, row)| side(&row.copies[0]) != side(&row.copies[1]));
+    let (split, all) = (split.count(), map.all_segments().count());
+    assert!(all > 500 && split * 100 >= all * 99, "{split} of {all}");
+}
