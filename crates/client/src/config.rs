@@ -32,7 +32,7 @@ pub struct Config {
     /// the protocol, and the others read and check records while that one is busy. The default is 2,
     /// or 1 in a process that has one core.
     pub threads: usize,
-    /// Settings for unusual networks, and switches for benchmarks.
+    /// Settings for unusual networks.
     pub tuning: Tuning,
 }
 

@@ -110,7 +110,7 @@ impl Pipeline {
     }
 
     /// For benchmarks: does the local part of `submit` early, so that they can see what it answers.
-    #[doc(hidden)]
+    #[cfg(feature = "comparisons")]
     pub fn answer_locally(&self, lookups: &mut hotshard_node::Lookups) {
         self.store.shared().answer_locally(lookups, clock::now());
     }

@@ -111,7 +111,7 @@ impl Store {
 
     /// For benchmarks that aim at shards: the seed of the keys' hash, and each shard's placement.
     /// `None` if the node does not answer within a second.
-    #[doc(hidden)]
+    #[cfg(feature = "comparisons")]
     pub fn placements(&self) -> Option<(u64, Vec<hotshard_map::Placement>)> {
         if self.has_failed() {
             return None;

@@ -8,7 +8,7 @@ use hotshard_map::{Extent, Tables};
 use hotshard_wire::verb::Verb;
 
 use crate::context::Context;
-use crate::pool::Purpose;
+use crate::purpose::Purpose;
 
 /// The most swaps that may be unanswered.
 const IN_FLIGHT: usize = 4096;

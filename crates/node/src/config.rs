@@ -36,12 +36,15 @@ impl Config {
     }
 }
 
-/// Settings for unusual networks and for comparing mechanisms. None of them can cause a wrong answer.
+/// Settings for unusual networks. None of them can cause a wrong answer.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tuning {
-    /// Grant no copies.
+    /// Grant no copies. It only loses speed, and is for showing what copies gain (journal/hot-keys.md).
+    #[cfg(feature = "comparisons")]
     pub no_copies: bool,
-    /// Send each invalidation in a frame of its own.
+    /// Send each invalidation in a frame of its own. It too only loses speed, and is for showing
+    /// what batches gain (journal/hot-keys.md).
+    #[cfg(feature = "comparisons")]
     pub unbatched_invalidations: bool,
     /// The pace at which tables are loaded and written, in place of the default. The cleaner goes
     /// faster when it must.
@@ -53,7 +56,16 @@ pub struct Tuning {
 
 impl Tuning {
     /// The longest [`gather`](Self::gather).
-    pub const MOST_GATHER: Duration = crate::scheduler::LONGEST_PERIOD;
+    pub const MOST_GATHER: Duration = crate::channel::scheduler::LONGEST_PERIOD;
+
+    /// Whether copies are granted, and whether their invalidations share frames.
+    #[inline]
+    pub(crate) fn mechanisms(&self) -> (bool, bool) {
+        #[cfg(feature = "comparisons")]
+        return (!self.no_copies, !self.unbatched_invalidations);
+        #[cfg(not(feature = "comparisons"))]
+        (true, true)
+    }
 }
 
 /// Where a node is in its life.

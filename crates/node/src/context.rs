@@ -9,9 +9,10 @@ use hotshard_map::{Counters, Map, Proposal, Shard, Span, Survey};
 use hotshard_wire::prefetch::prefetch_whole;
 
 use crate::Config;
-use crate::peers::Peers;
-use crate::pool::{Pool, Reader, Unreadable};
-use crate::scheduler::Scheduler;
+use crate::channel::peers::Peers;
+use crate::channel::pool::{Pool, Unreadable};
+use crate::channel::scheduler::Scheduler;
+use crate::purpose::{Purpose, Reader};
 
 pub struct Context {
     pub config: Config,
@@ -19,7 +20,7 @@ pub struct Context {
     pub now: Moment,
     /// When the pool round before this one began, or 5 ms ago if that is later. Background work catches
     /// up from there, so it keeps its pace however far apart they are.
-    pub last_lap: Moment,
+    pub last_pool_round: Moment,
     /// The time by which expiry is judged.
     pub wall: UnixMillis,
     /// The earlier and the later median of the coordinators' wall clocks, less `now`, in milliseconds.
@@ -30,7 +31,7 @@ pub struct Context {
     pub lease: Moment,
     pub map: Map,
     pub checksums: Checksums,
-    pub pool: Pool,
+    pub pool: Pool<Purpose>,
     pub peers: Peers,
     /// By how many bytes the live data has grown here since the leader was last told.
     pub grown: i64,
@@ -48,7 +49,7 @@ impl Context {
             scheduler: Scheduler::new(config.tuning.gather),
             config,
             now: Moment::default(),
-            last_lap: Moment::default(),
+            last_pool_round: Moment::default(),
             wall: UnixMillis::default(),
             wall_offsets: None,
             me: Incarnation::default(),
@@ -148,7 +149,7 @@ impl Context {
         reader: Reader,
     ) -> Result<(), Unreadable> {
         let (at, length) = self.known_record(slot, version).ok_or(Unreadable::ForNow)?;
-        self.pool.read_segment(&self.map, at, length, reader)
+        self.pool.read_segment(&self.map, at, length, Purpose::Segment(at, reader))
     }
 
     /// Reads a part of a segment, from either copy.
@@ -156,6 +157,6 @@ impl Context {
     pub fn read_span(&mut self, span: Span, reader: Reader) -> Result<(), Unreadable> {
         let born = self.map.segment(span.segment).ok_or(Unreadable::ForNow)?.born;
         let at = Address { segment: span.segment, born, offset: span.offset };
-        self.pool.read_segment(&self.map, at, span.length, reader)
+        self.pool.read_segment(&self.map, at, span.length, Purpose::Segment(at, reader))
     }
 }

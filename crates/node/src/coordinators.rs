@@ -8,7 +8,7 @@ use hotshard_format::time::{LEASE, Moment, RENEWAL, less_drift};
 use hotshard_map::{Applicant, Grant, Renewal, SUSPECT, ToCoordinator};
 use hotshard_wire::{Identity, frame};
 
-use crate::dial::{Dial, Links};
+use crate::channel::dial::{Dial, Links};
 use crate::pace::Every;
 use crate::{Io, LinkId};
 

@@ -19,7 +19,7 @@ use hotshard_map::Server;
 use hotshard_wire::verb::{DONE, Verb};
 use hotshard_wire::{Identity, Role, frame};
 
-use crate::dial::{Dial, Links};
+use crate::channel::dial::{Dial, Links};
 use crate::{Copies, Done, Io, LinkId, Lookups, Ticket};
 
 /// The most reads in a frame. Their records are small, so its reply is at most 2 MiB.
@@ -255,7 +255,8 @@ impl Fetcher {
     /// A link is dialled only while it has reads, and shows no incarnation, since it never writes.
     fn send(&mut self, now: Moment, io: &mut impl Io) -> Moment {
         let stuck = |(&server, link): (&ServerId, &Link)| {
-            let late = link.sent.front().is_some_and(|sent| now - sent.at >= crate::pool::BROKEN);
+            let late =
+                link.sent.front().is_some_and(|sent| now - sent.at >= crate::channel::pool::BROKEN);
             (late || !self.servers.contains_key(&server)).then_some(server)
         };
         for server in Vec::from_iter(self.links.iter().filter_map(stuck)) {

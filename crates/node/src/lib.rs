@@ -5,40 +5,33 @@
 //! node left. A driver feeds [`Node`] frames and time, and carries out what it asks through [`Io`].
 
 mod advance;
+mod channel;
 mod config;
 mod context;
 mod coordinators;
 mod copies;
-mod datagram_path;
 mod departure;
-mod dial;
 mod fetcher;
 mod hot_keys;
-mod io;
 mod job;
 mod lookups;
 mod node;
 mod origin;
 mod owned_record;
 mod pace;
-mod pair_lease;
-mod peers;
-mod pool;
+mod purpose;
 mod recovery;
-mod scheduler;
-mod session;
 mod slab_map;
 mod steward;
 mod sweep;
 mod trouble;
-mod window;
 
+pub use channel::io::{Io, LinkId};
+pub use channel::scheduler::start_by;
 pub use config::{Config, Phase, Status, Tuning};
 pub use copies::Copies;
 pub use fetcher::{Fetch, Fetcher, Located};
-pub use io::{Io, LinkId};
 pub use job::{Done, Entry, Job, Page, Ticket};
 pub use lookups::{Answer, Lookups};
 pub use node::Node;
-pub use scheduler::start_by;
 pub use trouble::Trouble;

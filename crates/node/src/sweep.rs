@@ -11,9 +11,10 @@ use hotshard_map::Proposal;
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 
+use crate::channel::pool::word_at;
 use crate::context::Context;
 use crate::pace::Every;
-use crate::pool::{Purpose, word_at};
+use crate::purpose::Purpose;
 
 /// How often a server that is not swept yet is read at first, and later by all members together.
 const EVERY: Duration = Duration::from_millis(20);

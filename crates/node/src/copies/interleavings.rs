@@ -14,7 +14,7 @@ pub use loom::sync::atomic::AtomicU64;
 use loom::sync::{RwLockReadGuard, RwLockWriteGuard};
 
 use super::{Copies, Sharer};
-use crate::session::Peer;
+use crate::channel::session::Peer;
 use crate::{Answer, Lookups};
 
 /// loom's lock, with the methods of `parking_lot`'s.

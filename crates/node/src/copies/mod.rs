@@ -24,9 +24,9 @@ use parking_lot::RwLock;
 use self::interleavings::{AtomicU64, RwLock};
 pub use self::sharer::Sharer;
 use crate::Lookups;
+use crate::channel::session::Peer;
 use crate::hot_keys::Sampler;
 use crate::owned_record::OwnedRecord;
-use crate::session::Peer;
 
 /// The places that one fingerprint's copy may take.
 const WAYS: usize = 4;

@@ -13,9 +13,9 @@ use hotshard_map::{HotKey, Settings};
 use hotshard_wire::region::FENCE_WORDS;
 
 use super::{Copies, Copy, UNKNOWN_OFFSET, WAYS};
+use crate::channel::session::Peer;
 use crate::hot_keys::HotKeys;
 use crate::pace::Every;
-use crate::session::Peer;
 
 /// With memory to spare, the evictor does one of its steps this often: all of them in about 10 s.
 const STEPS: usize = 1024;

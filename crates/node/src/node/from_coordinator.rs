@@ -10,10 +10,10 @@ use hotshard_map::{Change, Delta, Map, ToNode};
 
 use super::Node;
 use crate::Trouble;
+use crate::channel::peers::Peers;
+use crate::channel::pool::Pool;
+use crate::channel::session::Peer;
 use crate::departure::Stage;
-use crate::peers::Peers;
-use crate::pool::Pool;
-use crate::session::Peer;
 
 /// The rows that a new version of the map may have changed.
 #[derive(Default)]

@@ -9,7 +9,7 @@ use hotshard_wire::frame;
 use zerocopy::FromBytes;
 
 use super::Node;
-use crate::session::{Peer, Way};
+use crate::channel::session::{Peer, Way};
 use crate::steward::Asker;
 
 impl Node {

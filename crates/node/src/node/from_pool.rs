@@ -7,7 +7,7 @@ use hotshard_format::record::Record;
 
 use super::Node;
 use crate::context::Context;
-use crate::pool::{Purpose, Reader};
+use crate::purpose::{Purpose, Reader};
 
 /// How many results ahead of the present one memory is asked for.
 const AHEAD: usize = 8;
@@ -20,10 +20,10 @@ impl Node {
         pending.as_slice().iter().take(AHEAD).for_each(|(purpose, _)| self.prefetch(purpose));
         while let Some((purpose, length)) = pending.next() {
             pending.as_slice().get(AHEAD - 1).inspect(|(later, _)| self.prefetch(later));
-            if let Some((Purpose::Segment(_, Reader::Lane(of, _) | Reader::Key(of, _)), _)) =
+            if let Some((Purpose::Segment(_, Reader::Write(of, _) | Reader::Key(of, _)), _)) =
                 pending.as_slice().get(AHEAD / 2 - 1)
             {
-                self.life.steward.prefetch_turn(*of);
+                self.life.steward.prefetch_step(*of);
             }
             let (result, rest) = results.split_at(length as usize);
             self.result(server, purpose, Some(result));
@@ -42,8 +42,8 @@ impl Node {
     fn prefetch(&self, purpose: &Purpose) {
         match *purpose {
             Purpose::Segment(_, Reader::Lookup(request)) => self.origin.prefetch(request),
-            Purpose::Segment(_, Reader::Lane(of, _) | Reader::Key(of, _)) => {
-                self.life.steward.prefetch_lane(of)
+            Purpose::Segment(_, Reader::Write(of, _) | Reader::Key(of, _)) => {
+                self.life.steward.prefetch_queue_of(of)
             }
             _ => {}
         }
@@ -64,9 +64,9 @@ impl Node {
         let mut record = |at| record(ctx, server, at, result?);
         match purpose {
             Purpose::Heartbeat => drop(result.map(|word| ctx.pool.passes_fence(word))),
-            Purpose::Segment(at, Reader::Lane(of, slot)) => match record(at) {
+            Purpose::Segment(at, Reader::Write(of, slot)) => match record(at) {
                 None if result.is_some() => life.steward.misread(ctx, (server, at), of, slot),
-                record => life.steward.lane_read(ctx, of, slot, record),
+                record => life.steward.record_read(ctx, of, slot, record),
             },
             Purpose::Segment(_, Reader::Key(of, slot)) => {
                 life.steward.key_read(ctx, of, slot, result)

@@ -1,4 +1,4 @@
-//! One poll of a node: each part does what the [scheduler](crate::scheduler) says is due.
+//! One poll of a node: each part does what the [scheduler](crate::channel::scheduler) says is due.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use hotshard_format::time::{Moment, Now};
 
 use super::{Node, TICK};
 use crate::Io;
-use crate::peers::Outlook;
+use crate::channel::peers::Outlook;
 
 /// While a move, a barrier or a recovery waits, pool rounds are at most this far apart. Each takes
 /// several round trips in turn, and other nodes' writes wait for it.
@@ -151,7 +151,8 @@ impl Node {
         if !self.origin.has_located() {
             ctx.scheduler.reads_left();
         }
-        ctx.last_lap = before.max(Moment(ctx.now.0.saturating_sub(TICK.as_nanos() as u64 / 2)));
+        ctx.last_pool_round =
+            before.max(Moment(ctx.now.0.saturating_sub(TICK.as_nanos() as u64 / 2)));
         ctx.pool.watch(&ctx.map, ctx.now, &mut ctx.counters, &mut self.links);
         self.fail_broken();
         if self.tick.due(self.ctx.now, TICK / 2) {

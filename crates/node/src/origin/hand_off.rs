@@ -6,7 +6,7 @@ use hotshard_format::slot::Slot;
 use super::{Origin, Running, Work, split};
 use crate::context::Context;
 use crate::fetcher::{Fetch, Located, Read};
-use crate::pool::Reader;
+use crate::purpose::Reader;
 
 /// Fewer reads are not worth waking another thread for.
 const LEAST_READS: usize = 32;

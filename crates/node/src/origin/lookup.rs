@@ -16,9 +16,10 @@ use rustc_hash::FxHashMap;
 
 use super::shared_reads::SharedReads;
 use super::{LARGE, Locating, Origin, Running, Work, split};
+use crate::channel::pool::Unreadable;
 use crate::context::Context;
 use crate::lookups::Asked;
-use crate::pool::{Purpose, Reader, Unreadable};
+use crate::purpose::{Purpose, Reader};
 use crate::{Answer, Done, Lookups};
 
 /// Asks for a key's slot, unless it has its answer. Returns false if there is nobody to ask now.

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 
 use super::{Origin, split};
 use crate::context::Context;
-use crate::pool::Reader;
+use crate::purpose::Reader;
 
 #[derive(Default)]
 pub struct Orphans(BTreeMap<Incarnation, Left>);

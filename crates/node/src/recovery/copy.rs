@@ -15,7 +15,7 @@ use hotshard_wire::verb::Verb;
 
 use super::read::Reading;
 use crate::context::Context;
-use crate::pool::{Purpose, Step};
+use crate::purpose::{Purpose, Step};
 
 /// A batch of the copy, with its place in the room.
 struct Piece {

@@ -17,7 +17,7 @@ use self::read::Reading;
 use self::replay::Replaying;
 use crate::context::Context;
 use crate::pace::Every;
-use crate::pool::Step;
+use crate::purpose::Step;
 
 enum Stage {
     Reading(Reading),

@@ -12,8 +12,9 @@ use hotshard_format::ids::{Incarnation, Seat, SegmentId, ServerId};
 use hotshard_map::SegmentState;
 use hotshard_wire::verb::Verb;
 
+use crate::channel::pool::{CHUNKS, word_at};
 use crate::context::Context;
-use crate::pool::{CHUNKS, Purpose, Step, word_at};
+use crate::purpose::{Purpose, Step};
 use crate::sweep::raise_fence;
 
 #[derive(Clone, Copy, PartialEq, Eq)]

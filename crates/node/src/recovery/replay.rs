@@ -7,8 +7,9 @@ use hotshard_format::ids::Incarnation;
 use hotshard_map::{Span, Tail};
 
 use crate::advance::Advancing;
+use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::pool::{Purpose, Reader, Step, Unreadable};
+use crate::purpose::{Purpose, Reader, Step};
 
 pub struct Replaying {
     spans: Vec<Span>,

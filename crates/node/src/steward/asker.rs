@@ -6,9 +6,9 @@ use hotshard_format::ids::RequestId;
 use hotshard_format::peer::{Cursor, Message};
 use hotshard_format::write::{Error, Outcome};
 
+use crate::channel::pool::Unreadable;
+use crate::channel::session::Peer;
 use crate::context::Context;
-use crate::pool::Unreadable;
-use crate::session::Peer;
 
 /// Whom to reply to.
 #[derive(Clone, Copy, Debug)]

@@ -17,8 +17,8 @@ use super::shard::index::Search;
 use super::shard::{load, rebuild};
 use super::{Asker, Steward, Swap, Waiter};
 use crate::advance::Advance;
+use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::pool::Unreadable;
 
 /// From peers.
 impl Steward {
@@ -113,22 +113,22 @@ impl Steward {
 
     /// Starts to load a key queue whose read is about to be taken in.
     #[inline]
-    pub fn prefetch_lane(&self, of: Fingerprint) {
+    pub fn prefetch_queue_of(&self, of: Fingerprint) {
         self.writes.queues.prefetch(of);
         self.shards.get(of.shard()).map(|shard| shard.index.search(of.tag()));
         self.reads.sketch.prefetch(of);
     }
 
-    /// Some time after [`Self::prefetch_lane`], starts to load what that has shown the way to.
+    /// Some time after [`Self::prefetch_queue_of`], starts to load what that has shown the way to.
     #[inline]
-    pub fn prefetch_turn(&self, of: Fingerprint) {
+    pub fn prefetch_step(&self, of: Fingerprint) {
         self.writes.queues.prefetch_first_write(of);
         let search = self.shards.get(of.shard()).and_then(|shard| shard.index.search(of.tag()));
         search.inspect(Search::prefetch_slots);
     }
 
     /// Takes in the record for one of a key queue's slots.
-    pub fn lane_read(
+    pub fn record_read(
         &mut self,
         ctx: &mut Context,
         of: Fingerprint,

@@ -15,8 +15,9 @@ pub(super) use self::walk::Reply;
 use self::walk::Walk;
 use super::lookup::inspect;
 use super::{Origin, Running, Work, failed, request_of, split};
+use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::pool::{Reader, Unreadable};
+use crate::purpose::Reader;
 use crate::{Done, Entry, Page};
 
 /// For how long a page is added to, at most. It then ends with the keys that it has.

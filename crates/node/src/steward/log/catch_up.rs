@@ -15,9 +15,10 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{Proposal, Stale};
 
 use crate::advance::Advancing;
+use crate::channel::pool::CHUNKS;
 use crate::context::Context;
 use crate::pace::{Every, Pace};
-use crate::pool::{CHUNKS, Purpose, Reader};
+use crate::purpose::{Purpose, Reader};
 use crate::steward::log::missed::Missed;
 use crate::steward::shard::load::bulk_rate;
 
@@ -143,10 +144,14 @@ impl CatchUp {
             }
             let (at, length) = self.unread[which];
             let length = length.min(ctx.map.settings.segment_bytes - at.offset);
-            if ctx.pool.read_segment(&ctx.map, at, length, Reader::CatchUp).is_ok() {
+            if ctx
+                .pool
+                .read_segment(&ctx.map, at, length, Purpose::Segment(at, Reader::CatchUp))
+                .is_ok()
+            {
                 self.unread.swap_remove(which);
                 self.reading += 1;
-                self.pace.spend(ctx.last_lap, length.into(), bulk_rate(ctx));
+                self.pace.spend(ctx.last_pool_round, length.into(), bulk_rate(ctx));
             }
         }
     }

@@ -24,14 +24,14 @@ use hotshard_format::time::{Moment, REQUEST_LIMIT, plus_drift};
 use hotshard_map::Map;
 use hotshard_wire::verb::Verb;
 
+use crate::channel::peers::Receipt;
+use crate::channel::window::Window;
 use crate::context::Context;
 use crate::pace::{Every, Pace};
-use crate::peers::Receipt;
-use crate::pool::Purpose;
+use crate::purpose::Purpose;
 use crate::steward::log::segments::{Segments, capacity};
 use crate::steward::log::streams::{Stream, Streams};
 use crate::steward::log::write_back::WriteBack;
-use crate::window::Window;
 
 /// A batch is closed once it is this long, or an eighth of a segment.
 const BATCH_BYTES: usize = 128 << 10;
@@ -231,7 +231,7 @@ impl Log {
             };
             if hedge {
                 ctx.counters.hedges += 1;
-                self.hedging.spend(ctx.last_lap, closed.length as u64, HEDGE_RATE);
+                self.hedging.spend(ctx.last_pool_round, closed.length as u64, HEDGE_RATE);
             }
             (closed.address, closed.attempt) = (Some(address), closed.attempt + 1);
             closed.awaited = copies.iter().map(|copy| copy.server).collect();

@@ -15,7 +15,7 @@ use super::catch_up::CatchUp;
 use super::missed::Missed;
 use crate::advance::Advance;
 use crate::context::Context;
-use crate::pool::Purpose;
+use crate::purpose::Purpose;
 use crate::steward::write::work::Logged;
 
 /// One change of one slot in one table.

@@ -6,9 +6,9 @@ use hotshard_wire::prefetch::{prefetch_at, prefetch_whole};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::channel::peers::Receipt;
 use crate::context::Context;
 use crate::owned_record::OwnedRecord;
-use crate::peers::Receipt;
 
 /// What a write costs a key that has copies, in lookups for each member: an invalidation and the
 /// lookup that fetches the copy again.
@@ -78,7 +78,7 @@ impl Cached {
 
     /// Invalidates all copies.
     pub fn recall(&mut self, ctx: &mut Context, of: Fingerprint) {
-        let alone = ctx.config.tuning.unbatched_invalidations;
+        let alone = !ctx.config.tuning.mechanisms().1;
         for seat in self.sharers.drain(..) {
             ctx.counters.invalidations += 1;
             let receipts = ctx.peers.invalidate(seat, of, alone);

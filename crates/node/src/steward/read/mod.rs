@@ -16,9 +16,10 @@ use super::shard::{STRIDE, ShardState, Shards};
 use super::write::key_queue::KeyQueues;
 use super::{Asker, Waiter};
 use crate::Copies;
+use crate::channel::pool::Unreadable;
 use crate::context::Context;
 use crate::owned_record::OwnedRecord;
-use crate::pool::{Reader, Unreadable};
+use crate::purpose::Reader;
 
 /// A copy that goes unused is likely to last until its node has made this many lookups for each place.
 const LOOKUPS_FOR_PLACE: usize = 4;
@@ -115,7 +116,7 @@ impl Reads {
         let granted = cached.read(ctx, self.horizon)
             && has_room_for_copy
             && grants_copies
-            && !ctx.config.tuning.no_copies
+            && ctx.config.tuning.mechanisms().0
             && !ctx.has_direct_readers(of.shard())
             && queues.logged_mut(of).is_none();
         if granted {

@@ -8,8 +8,8 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 
 use crate::Page;
+use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::pool::Unreadable;
 use crate::steward::log::Log;
 use crate::steward::shard::Shards;
 use crate::steward::shard::index::{Index, PAGE_BUCKETS};

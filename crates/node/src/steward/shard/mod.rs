@@ -27,8 +27,9 @@ use super::read::cache::Cache;
 use super::upkeep::clean::Cleaning;
 use super::write::ids::Histories;
 use super::write::work::Logged;
+use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::pool::{Purpose, Unreadable};
+use crate::purpose::Purpose;
 
 /// The number of requests whose cache misses overlap.
 pub const STRIDE: usize = 32;

@@ -22,7 +22,7 @@ use super::stage::Stage;
 use super::{ShardState, Shards};
 use crate::context::Context;
 use crate::pace::{Every, Pace};
-use crate::pool::Purpose;
+use crate::purpose::Purpose;
 use crate::steward::log::segments::is_usable;
 
 /// How many tables are rebuilt at once, gently and urgently.
@@ -351,7 +351,7 @@ impl Rebuilder {
                 break;
             }
             let Some(bytes) = image.step(ctx, id, &shard.index) else { break };
-            pace.spend(ctx.last_lap, bytes, rate);
+            pace.spend(ctx.last_pool_round, bytes, rate);
         }
         shard.fill.crowded |= image.overflowed;
         Some(image.overflowed || image.is_sent() && image.dirty.len() <= LEFT_AT_FREEZE)

@@ -20,13 +20,13 @@ const BYTE: u64 = 30;
 /// The least multiples while copies are missing and while puts wait.
 const REPAIRING: f64 = 2.0;
 const SHORTAGE: f64 = 16.0;
-/// This is more than the thread can do, and only bounds the work of one lap.
+/// This is more than the thread can do, and only bounds the work of one pool round.
 const MOST: f64 = 64.0;
 /// The work that may be under way: 30,000 usual records, or 32 MiB. It bounds memory, and is enough
 /// for the round trips of a distant or overloaded pool.
 const WINDOW: u64 = 1_000_000_000;
-/// The most lost time that one lap makes up for.
-const LONGEST_LAP: Duration = Duration::from_millis(100);
+/// The most lost time that one pool round makes up for.
+const LONGEST_GAP: Duration = Duration::from_millis(100);
 /// A node that is otherwise idle waits this long, so that its frames are worth sending.
 const GATHER: Duration = Duration::from_micros(500);
 
@@ -59,8 +59,8 @@ impl Pages {
 pub struct Effort {
     pacer: Pacer,
     stored: Option<u64>,
-    /// When the last lap began, how long the one before took, and the time that this one makes up for.
-    lap: (Moment, Duration),
+    /// When the last pool round began, how long the one before took, and the time that this one makes up for.
+    round: (Moment, Duration),
     since: Moment,
     pace: Pace,
     /// Work a second.
@@ -78,13 +78,13 @@ pub struct Effort {
 }
 
 impl Effort {
-    /// Begins a lap. It watches the headroom, and what clients store in this many shards.
+    /// Begins a pool round. It watches the headroom, and what clients store in this many shards.
     pub fn follow(&mut self, ctx: &Context, shards: usize) {
-        // One long lap is a hiccup, but a node whose laps are all long must keep its pace.
-        let (began, before) = self.lap;
-        self.lap = (ctx.now, ctx.now - began);
-        let lost = self.lap.1.min(before).min(LONGEST_LAP).as_nanos() as u64;
-        self.since = ctx.last_lap.min(Moment(ctx.now.0 - lost));
+        // One long pool round is a hiccup, but a node whose pool rounds are all long must keep its pace.
+        let (began, before) = self.round;
+        self.round = (ctx.now, ctx.now - began);
+        let lost = self.round.1.min(before).min(LONGEST_GAP).as_nanos() as u64;
+        self.since = ctx.last_pool_round.min(Moment(ctx.now.0 - lost));
 
         let stored = ctx.counters.stored_bytes;
         let bytes = stored - self.stored.replace(stored).unwrap_or(stored);

@@ -24,8 +24,8 @@ use super::log::Log;
 use super::log::write_back::WriteBack;
 use super::read::Reads;
 use super::shard::{ShardState, Shards};
+use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::pool::Unreadable;
 
 /// Key queues are run this many strides at a time, so that lookups wait behind no more.
 const STRIDES_AT_ONCE: usize = 8;

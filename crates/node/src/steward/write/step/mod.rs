@@ -13,9 +13,10 @@ use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_map::{Settings, Space};
 
+use crate::channel::pool::Unreadable;
 use crate::context::Context;
 use crate::owned_record::OwnedRecord;
-use crate::pool::{Reader, Unreadable};
+use crate::purpose::Reader;
 use crate::steward::log::Log;
 use crate::steward::log::streams::Stream;
 use crate::steward::read::sketch::Sketch;
@@ -151,7 +152,7 @@ impl WriteStep<'_> {
             }
             let record = match self.shard.cache.get(self.of.tag()) {
                 Some(cached) => Some(cached.record.clone()),
-                None => match self.ctx.read_record(slot, Reader::Lane(self.of, slot)) {
+                None => match self.ctx.read_record(slot, Reader::Write(self.of, slot)) {
                     Ok(()) => return Err(Pause::Reading),
                     Err(Unreadable::ForNow) => return Err(Pause::Stalled),
                     Err(Unreadable::Lost) => None,

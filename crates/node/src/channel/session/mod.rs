@@ -20,9 +20,9 @@ use hotshard_format::time::Moment;
 use hotshard_wire::frame;
 use zerocopy::IntoBytes;
 
-use crate::datagram_path::{BURST, DatagramPath, WINDOW};
-use crate::dial::Dial;
-use crate::pair_lease::PairLeases;
+use crate::channel::datagram_path::{BURST, DatagramPath, WINDOW};
+use crate::channel::dial::Dial;
+use crate::channel::pair_lease::PairLeases;
 
 /// How long an ordinary confirmation may wait for a frame to ride on.
 pub const CONFIRM: Duration = Duration::from_millis(20);
@@ -65,7 +65,7 @@ pub struct Terms {
     /// The end of the node's own lease, or zero if it gives no pair leases.
     pub lease: Moment,
     pub wants_lease: bool,
-    /// See [`crate::scheduler::Scheduler`].
+    /// See [`crate::channel::scheduler::Scheduler`].
     pub period: Duration,
     pub patience: Duration,
 }

@@ -10,8 +10,8 @@ use hotshard_map::{Counters, Map, PING};
 use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
 
-use crate::dial::Links;
-use crate::session::{CONFIRM, Peer, Session, Terms, Way};
+use crate::channel::dial::Links;
+use crate::channel::session::{CONFIRM, Peer, Session, Terms, Way};
 use crate::{Io, LinkId};
 
 /// A peer that is silent for this long is reported, and gets no more requests.

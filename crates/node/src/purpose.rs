@@ -8,12 +8,14 @@ use hotshard_format::ids::{
 use hotshard_format::slot::Slot;
 
 use crate::advance::Advance;
+use crate::channel::pool::Token;
 use crate::steward::{Swap, Waiter};
 
 /// Each purpose comes back exactly once: with the result, or with none if the link broke.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub enum Purpose {
     /// The result is of no use.
+    #[default]
     Nothing,
     /// The fence word.
     Heartbeat,
@@ -46,9 +48,15 @@ pub enum Purpose {
     Recovery(Incarnation, Step),
 }
 
-impl Purpose {
+impl Token for Purpose {
+    const HEARTBEAT: Self = Self::Heartbeat;
+
+    fn address(&self) -> Option<Address> {
+        if let Self::Segment(at, _) = self { Some(*at) } else { None }
+    }
+
     #[inline]
-    pub fn holds_up_a_lookup(&self) -> bool {
+    fn holds_up_a_lookup(&self) -> bool {
         match self {
             Self::Segment(_, reader) => {
                 matches!(reader, Reader::Lookup(_) | Reader::LargeLookup(..))
@@ -59,14 +67,13 @@ impl Purpose {
         }
     }
 
-    /// For the reads that requests can cause without limit: how many times full a link must be to
-    /// refuse one. Writes' reads are the last to wait, so that lookups cannot starve them.
+    /// Writes' reads are the last to wait, so that lookups cannot starve them.
     #[inline]
-    pub fn refused_at(&self) -> Option<usize> {
+    fn refused_at(&self) -> Option<usize> {
         match self {
             Self::Segment(_, Reader::Cache(..)) => Some(1),
             Self::Segment(_, Reader::Lookup(_)) | Self::Direct(..) => Some(2),
-            Self::Segment(_, Reader::Lane(..)) => Some(3),
+            Self::Segment(_, Reader::Write(..)) => Some(3),
             _ => None,
         }
     }
@@ -82,8 +89,9 @@ pub enum Reader {
     Scan(RequestId, u32),
     /// An origin wants the replies in an evicted steward's decided tail.
     Replies(Incarnation),
-    Lane(Fingerprint, Slot),
-    /// A lane wants only a record's head and key.
+    /// A key's queue wants the record that its writes apply to.
+    Write(Fingerprint, Slot),
+    /// A key's queue wants only a record's head and key.
     Key(Fingerprint, Slot),
     Cache(Fingerprint, Slot),
     /// A recoverer wants this batch of the decided tail.

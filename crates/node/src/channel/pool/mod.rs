@@ -1,6 +1,5 @@
 //! The node's side of the pool: one link to each memory server, and reads that hedge between copies.
 
-mod purpose;
 mod server;
 
 use std::collections::BTreeMap;
@@ -16,10 +15,9 @@ use hotshard_wire::verb::{DONE, Verb};
 use hotshard_wire::{Identity, Role, region};
 use rustc_hash::FxHashMap;
 
-pub use self::purpose::{Purpose, Reader, Step};
-pub use self::server::Purposes;
 use self::server::Server;
-use crate::dial::Links;
+pub use self::server::Tokens;
+use crate::channel::dial::Links;
 use crate::{Io, LinkId};
 
 /// An idle link carries a read of the fence word this often.
@@ -53,17 +51,32 @@ pub enum Unreadable {
     Lost,
 }
 
+/// What the pool must know of the tokens that say why verbs were sent.
+pub trait Token: Default {
+    /// For a read of the fence word. The default is for a result that is of no use.
+    const HEARTBEAT: Self;
+
+    /// Where it reads, if either copy of a segment can give the result.
+    fn address(&self) -> Option<Address>;
+
+    fn holds_up_a_lookup(&self) -> bool;
+
+    /// For the reads that requests can cause without limit: how many times full a link must be to
+    /// refuse one.
+    fn refused_at(&self) -> Option<usize>;
+}
+
 #[derive(Debug, Default)]
-pub struct Pool {
-    servers: Vec<Server>,
+pub struct Pool<T> {
+    servers: Vec<Server<T>>,
     /// The map's rows for them.
     rows: Arc<BTreeMap<ServerId, hotshard_map::Server>>,
     seat: Seat,
     me: Incarnation,
     /// Breaks ties between copies.
     turn: usize,
-    /// Servers whose links broke, with the purposes that will get no result.
-    pub broken: Vec<(ServerId, Vec<Purpose>)>,
+    /// Servers whose links broke, with the tokens that will get no result.
+    pub broken: Vec<(ServerId, Vec<T>)>,
     /// A fence word named this life: it has been evicted.
     pub fenced: bool,
     verbs: u64,
@@ -73,7 +86,7 @@ pub struct Pool {
     bad_copies: FxHashMap<Address, ServerId>,
 }
 
-impl Pool {
+impl<T: Token> Pool<T> {
     pub fn new(seat: Seat, me: Incarnation) -> Self {
         Self { seat, me, ..Self::default() }
     }
@@ -109,7 +122,7 @@ impl Pool {
     /// Whether new lookups should wait. One full link is no reason, since the other copies can be
     /// read, and neither is a server that has stopped.
     pub fn is_congested(&self, now: Moment) -> bool {
-        let congested = |server: &&Server| server.is_full(1) && server.waited(now) < SILENT;
+        let congested = |server: &&Server<T>| server.is_full(1) && server.waited(now) < SILENT;
         self.servers.iter().filter(congested).count() >= 2
     }
 
@@ -117,15 +130,15 @@ impl Pool {
     /// lookup's and its link has no room.
     #[inline]
     #[must_use]
-    pub fn send(&mut self, id: ServerId, verbs: &[Verb<'_>], purpose: Purpose) -> bool {
-        let ready = self.position(id).filter(|&at| self.servers[at].takes(&purpose));
-        ready.inspect(|&at| self.push(at, verbs, purpose)).is_some()
+    pub fn send(&mut self, id: ServerId, verbs: &[Verb<'_>], token: T) -> bool {
+        let ready = self.position(id).filter(|&at| self.servers[at].takes(&token));
+        ready.inspect(|&at| self.push(at, verbs, token)).is_some()
     }
 
     #[inline]
-    fn push(&mut self, at: usize, verbs: &[Verb<'_>], purpose: Purpose) {
+    fn push(&mut self, at: usize, verbs: &[Verb<'_>], token: T) {
         self.verbs += verbs.len() as u64;
-        self.servers[at].push(verbs, purpose);
+        self.servers[at].push(verbs, token);
     }
 
     /// The verb that reads this life's fence word.
@@ -146,14 +159,13 @@ impl Pool {
         map: &Map,
         at: Address,
         length: u32,
-        reader: Reader,
+        token: T,
     ) -> Result<(), Unreadable> {
         let (server, offset) = self.best_copy(map, at, |_| 0)?;
-        let purpose = Purpose::Segment(at, reader);
-        if !self.servers[server].takes(&purpose) {
+        if !self.servers[server].takes(&token) {
             return Err(Unreadable::ForNow);
         }
-        self.push(server, &[Verb::Read { offset, length }], purpose);
+        self.push(server, &[Verb::Read { offset, length }], token);
         Ok(())
     }
 
@@ -200,17 +212,17 @@ impl Pool {
     /// every server seems slow, so only a small share is moved, and only to links with room.
     fn hedge(&mut self, slow: usize, map: &Map, counters: &mut Counters) {
         let mut sent = std::mem::take(&mut self.servers[slow].sent);
-        for (purpose, length) in sent.iter_mut().flat_map(|sent| &mut sent.purposes) {
+        for (token, length) in sent.iter_mut().flat_map(|sent| &mut sent.tokens) {
             if self.hedged >= HEDGE_AHEAD {
                 break;
             }
-            if let Purpose::Segment(at, _) = *purpose
+            if let Some(at) = token.address()
                 && let Ok((other, offset)) = self.best_copy(map, at, |_| 0)
                 && self.servers[other].is_healthy()
                 && !self.servers[other].is_full(1)
             {
-                let purpose = std::mem::replace(purpose, Purpose::Nothing);
-                self.push(other, &[Verb::Read { offset, length: *length }], purpose);
+                let token = std::mem::take(token);
+                self.push(other, &[Verb::Read { offset, length: *length }], token);
                 self.hedged += *length as usize;
                 counters.hedges += 1;
             }
@@ -264,7 +276,7 @@ impl Pool {
             return self.close(at, now, links);
         }
         self.servers[at].dial.opened(link, links);
-        self.push(at, &[self.fence_read()], Purpose::Heartbeat);
+        self.push(at, &[self.fence_read()], T::HEARTBEAT);
     }
 
     pub fn close(&mut self, at: usize, now: Moment, links: &mut Links) {
@@ -277,19 +289,19 @@ impl Pool {
         }
     }
 
-    /// Closes every link, and returns all purposes that have not come back.
-    pub fn close_all(&mut self, now: Moment, links: &mut Links) -> Vec<Purpose> {
+    /// Closes every link, and returns all tokens that have not come back.
+    pub fn close_all(&mut self, now: Moment, links: &mut Links) -> Vec<T> {
         (0..self.servers.len()).for_each(|at| self.close(at, now, links));
-        self.broken.drain(..).flat_map(|(_, purposes)| purposes).collect()
+        self.broken.drain(..).flat_map(|(_, tokens)| tokens).collect()
     }
 
-    /// Matches a reply with its frame. Returns the server, the purposes and their results.
+    /// Matches a reply with its frame. Returns the server, the tokens and their results.
     pub fn answered<'a>(
         &mut self,
         at: usize,
         body: &'a [u8],
         now: Moment,
-    ) -> Option<(ServerId, Purposes, &'a [u8])> {
+    ) -> Option<(ServerId, Tokens<T>, &'a [u8])> {
         let server = &mut self.servers[at];
         let (&DONE, results) = body.split_first()? else { return None };
         server.sent.front().filter(|sent| sent.reply_bytes == results.len())?;
@@ -298,8 +310,8 @@ impl Pool {
         Some((server.id, server.answered(now)?, results))
     }
 
-    pub fn recycle(&mut self, at: usize, purposes: Purposes) {
-        self.servers[at].recycle(purposes);
+    pub fn recycle(&mut self, at: usize, tokens: Tokens<T>) {
+        self.servers[at].recycle(tokens);
     }
 
     /// This node's part of the barrier.
@@ -319,7 +331,7 @@ impl Pool {
     }
 
     pub fn silent(&self, now: Moment) -> Vec<ServerId> {
-        let silent = |server: &&Server| match server.ready {
+        let silent = |server: &&Server<T>| match server.ready {
             true => server.waited(now) >= SILENT,
             false => !server.up || now - server.heard >= SILENT,
         };
@@ -359,7 +371,7 @@ impl Pool {
             }
             let idle = server.sent.is_empty() && now - server.last_sent >= HEARTBEAT;
             if idle && server.open.is_empty() {
-                server.push(&[heartbeat], Purpose::Heartbeat);
+                server.push(&[heartbeat], T::HEARTBEAT);
             }
         }
     }
@@ -374,7 +386,7 @@ impl Pool {
     }
 
     /// An empty list for each server, in the order of their places, with room for its share of `reads`.
-    pub fn no_reads<T>(&self, reads: usize) -> Vec<(ServerId, Vec<T>)> {
+    pub fn no_reads<R>(&self, reads: usize) -> Vec<(ServerId, Vec<R>)> {
         let share = reads * 3 / 2 / self.servers.len().max(1);
         self.servers.iter().map(|server| (server.id, Vec::with_capacity(share))).collect()
     }

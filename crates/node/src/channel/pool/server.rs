@@ -8,10 +8,10 @@ use hotshard_format::time::Moment;
 use hotshard_wire::frame;
 use hotshard_wire::verb::Verb;
 
-use super::Purpose;
-use crate::dial::Dial;
+use super::Token;
+use crate::channel::dial::Dial;
+use crate::channel::window::Window;
 use crate::pace::Every;
-use crate::window::Window;
 
 /// A frame is ended once it, or its reply, is this long.
 const FRAME_BYTES: usize = 256 << 10;
@@ -22,12 +22,12 @@ const LEAST_WINDOW: usize = 64 << 10;
 /// The bounds on how long a reply may take before reads and appends go elsewhere.
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(5));
 
-/// The purposes of one frame's verbs, each with the length of its result.
-pub type Purposes = Vec<(Purpose, u32)>;
+/// The tokens of one frame's verbs, each with the length of its result.
+pub type Tokens<T> = Vec<(T, u32)>;
 
 #[derive(Debug)]
-pub struct Sent {
-    pub purposes: Purposes,
+pub struct Sent<T> {
+    pub tokens: Tokens<T>,
     pub reply_bytes: usize,
     at: Moment,
     /// The version of the map under which its first write or swap was issued, if it has any.
@@ -35,7 +35,7 @@ pub struct Sent {
 }
 
 #[derive(Debug, Default)]
-pub struct Server {
+pub struct Server<T> {
     pub id: ServerId,
     pub dial: Dial,
     /// The fence word was read on this connection, so verbs may be sent.
@@ -53,12 +53,12 @@ pub struct Server {
     /// When it last answered, or entered the map.
     pub heard: Moment,
     pub last_sent: Moment,
-    pub sent: VecDeque<Sent>,
-    /// The purposes that have not come back.
+    pub sent: VecDeque<Sent<T>>,
+    /// The tokens that have not come back.
     pub outstanding: usize,
-    /// Frames not yet handed to the driver. The last is still open if `open` has any purposes.
+    /// Frames not yet handed to the driver. The last is still open if `open` has any tokens.
     pub out: Vec<u8>,
-    pub open: Purposes,
+    pub open: Tokens<T>,
     /// A lookup waits for something in `out`.
     pub hurried: bool,
     open_at: usize,
@@ -68,10 +68,10 @@ pub struct Server {
     round_trip: Duration,
     /// On this connection.
     least_round_trip: Option<Duration>,
-    spare: Vec<Purposes>,
+    spare: Vec<Tokens<T>>,
 }
 
-impl Server {
+impl<T: Token> Server<T> {
     pub fn new(id: ServerId, now: Moment) -> Self {
         Self { id, heard: now, ..Self::default() }
     }
@@ -87,16 +87,16 @@ impl Server {
         self.replies.is_full(LEAST_WINDOW, times)
     }
 
-    /// Whether verbs with this purpose may be sent now. Requests that end at their deadline leave
+    /// Whether verbs with this token may be sent now. Requests that end at their deadline leave
     /// their reads on the link, so without a bound here it could queue any number.
     #[inline]
-    pub fn takes(&self, purpose: &Purpose) -> bool {
-        self.ready && !purpose.refused_at().is_some_and(|times| self.is_full(times))
+    pub fn takes(&self, token: &T) -> bool {
+        self.ready && !token.refused_at().is_some_and(|times| self.is_full(times))
     }
 
     /// Adds verbs whose results come back together.
     #[inline]
-    pub fn push(&mut self, verbs: &[Verb<'_>], purpose: Purpose) {
+    pub fn push(&mut self, verbs: &[Verb<'_>], token: T) {
         if self.open.is_empty() {
             self.open_at = frame::begin(&mut self.out);
         }
@@ -108,8 +108,8 @@ impl Server {
                 self.open_changes_from.get_or_insert(self.version);
             }
         }
-        self.hurried |= purpose.holds_up_a_lookup();
-        self.open.push((purpose, length));
+        self.hurried |= token.holds_up_a_lookup();
+        self.open.push((token, length));
         self.open_reply += length as usize;
         self.replies.sent(length as usize);
         self.outstanding += 1;
@@ -130,34 +130,34 @@ impl Server {
 
     fn end_frame(&mut self) {
         frame::end(&mut self.out, self.open_at);
-        let purposes = std::mem::replace(&mut self.open, self.spare.pop().unwrap_or_default());
+        let tokens = std::mem::replace(&mut self.open, self.spare.pop().unwrap_or_default());
         let reply_bytes = std::mem::take(&mut self.open_reply);
         let changes_from = self.open_changes_from.take();
-        self.sent.push_back(Sent { purposes, reply_bytes, at: Moment::NEVER, changes_from });
+        self.sent.push_back(Sent { tokens, reply_bytes, at: Moment::NEVER, changes_from });
     }
 
     /// Takes the oldest frame as answered.
-    pub fn answered(&mut self, now: Moment) -> Option<Purposes> {
+    pub fn answered(&mut self, now: Moment) -> Option<Tokens<T>> {
         let sent = self.sent.pop_front()?;
         self.round_trip = (self.round_trip * 15 + (now - sent.at)) / 16;
         self.least_round_trip = self.least_round_trip.into_iter().chain([now - sent.at]).min();
         // The server closed any older connection before it answered on this one.
         self.abandoned_from = None;
-        self.outstanding -= sent.purposes.len();
+        self.outstanding -= sent.tokens.len();
         self.replies.answered(sent.reply_bytes, sent.at, now);
         self.heard = now;
         self.slow = false;
         self.dial.works();
-        Some(sent.purposes)
+        Some(sent.tokens)
     }
 
     pub fn queueing(&self) -> Duration {
         self.round_trip.saturating_sub(self.least_round_trip.unwrap_or_default())
     }
 
-    pub fn recycle(&mut self, purposes: Purposes) {
+    pub fn recycle(&mut self, tokens: Tokens<T>) {
         if self.spare.len() < 16 {
-            self.spare.push(purposes);
+            self.spare.push(tokens);
         }
     }
 
@@ -186,20 +186,20 @@ impl Server {
     }
 
     pub fn audit(&self) {
-        let all = || self.sent.iter().flat_map(|sent| &sent.purposes).chain(&self.open);
+        let all = || self.sent.iter().flat_map(|sent| &sent.tokens).chain(&self.open);
         let bytes: usize = all().map(|&(_, length)| length as usize).sum();
         let kept = (self.outstanding, self.replies.in_flight());
         assert_eq!(kept, (all().count(), bytes), "what a memory server owes");
         assert!(self.dial.open().is_some() || !self.ready, "a server that is ready has a link");
     }
 
-    /// Forgets the connection, and returns the purposes that it leaves unanswered, in order.
-    pub fn abandon(&mut self) -> impl Iterator<Item = Purpose> {
+    /// Forgets the connection, and returns the tokens that it leaves unanswered, in order.
+    pub fn abandon(&mut self) -> impl Iterator<Item = T> {
         (self.ready, self.slow, self.outstanding, self.open_reply) = (false, false, 0, 0);
         (self.abandoned_from, self.open_changes_from) = (self.changing_from(), None);
         (self.replies, self.least_round_trip, self.hurried) = (Window::default(), None, false);
         self.out.clear();
-        let sent = self.sent.drain(..).flat_map(|sent| sent.purposes);
-        sent.chain(self.open.drain(..)).map(|(purpose, _)| purpose)
+        let sent = self.sent.drain(..).flat_map(|sent| sent.tokens);
+        sent.chain(self.open.drain(..)).map(|(token, _)| token)
     }
 }
