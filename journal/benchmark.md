@@ -1,5 +1,7 @@
 # Checking every answer at full speed
 
+Date: 2027-01-05
+
 ## The problem
 
 A run must show that no read is older than a write acknowledged before it began, for millions of

@@ -1,5 +1,7 @@
 # Loading a million keys a second, after checking the whole file
 
+Date: 2027-01-05
+
 A load has two aims that pull apart. It should store 1M keys a second on 10 nodes and 3 memory
 servers. And a file with a fault on its last line should change nothing, which means reading it twice.
 

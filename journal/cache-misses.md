@@ -1,5 +1,7 @@
 # Where a node's own time went
 
+Date: 2027-01-05
+
 ## The problem
 
 The profile by function was flat, and we had concluded that nothing was left. By instruction it was not: 70

@@ -1,5 +1,7 @@
 # How fast stewards clean
 
+Date: 2027-01-05
+
 ## The problem
 
 A node relocates about one record for each that it puts, on the thread that also answers lookups. Each

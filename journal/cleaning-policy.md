@@ -1,5 +1,7 @@
 # Cleaning policy: late, in large rounds, by least live bytes
 
+Date: 2027-01-05
+
 **The problem.** Each round makes every steward walk its whole index, and frees nothing until the last
 shard is clean. Starting early wastes relocation on segments that would have died by themselves. Starting
 late stops puts. The aim was 220 MB/s of overwrites on a 24 GB pool that is 60% full, with no put waiting.

@@ -1,5 +1,7 @@
 # Victims, streams and segment size
 
+Date: 2027-01-05
+
 **The problem.** A relocation costs nearly as much as a put, and `auction` needed about 0.9 for each update.
 `ycsb-a` needed so many that it failed at every rate.
 

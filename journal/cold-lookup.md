@@ -1,5 +1,7 @@
 # The cold lookup
 
+Date: 2027-01-05
+
 ## The problem
 
 Two thirds of the lookups are for keys that nobody has cached. Each needs a slot and then a record, and

@@ -1,5 +1,7 @@
 # A coordinator that does not trust its disk
 
+Date: 2027-01-05
+
 All figures are from a 32-core Xeon VM with other work running, on loopback and one ext4 virtual disk.
 
 ## The problem

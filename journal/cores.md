@@ -1,5 +1,7 @@
 # What each core does
 
+Date: 2027-01-05
+
 ## The problem
 
 A node had one protocol thread, and its second core ran only the caller. At 6.25M lookups/s on a Zen 5
@@ -28,7 +30,7 @@ changed by up to a half from minute to minute (below), so only large differences
 | 14 + 12 split | | 1.1 / 79 | | 1.2 / 237 |
 | 16 + 10 split | | | 0.70 / 2.4 | |
 
-[Performance](../docs/performance.md) has the runs that count.
+[Performance](figures-one-machine.md) has the runs that count.
 
 ## The choice
 

@@ -1,5 +1,7 @@
 # The node's design, and what it rejects
 
+Date: 2027-01-05
+
 ## The problem
 
 Memory servers cannot refuse anyone and a lease cannot stop a verb that is already on the wire. So each

@@ -1,5 +1,7 @@
 # Failure detection: a majority's silence, timed by a clock that stops
 
+Date: 2027-01-05
+
 **The problem.** A dead node's shards should serve again in under 1 s, even when the leader and a memory
 server die with it. The lease alone takes up to 500 ms of that and an election up to 300 ms, so the two
 have to overlap. Yet a coordinator that was paused wakes to find every renewal overdue.

@@ -1,5 +1,7 @@
 # What the fault runner found
 
+Date: 2027-01-05
+
 The runner and its checker were written from the interface, before the node existed. On their first
 run, 16 of 20 short scenarios passed, 3 were late and 1 failed, and none gave a wrong answer. Runs were on a 32-core Xeon VM shared
 with builds and benchmarks, at a load average of 15 to 80.
@@ -201,7 +203,7 @@ wait may still be above that of 20d305b; two runs cannot tell.
 ## The check of a4c266a
 
 It repeated the earlier checks on 8-core EPYC VMs, with no limit, seed or timing changed, and added some for what had changed. No
-history had a wrong answer or a lost key. [Promises](../docs/promises.md) has the figures.
+history had a wrong answer or a lost key. [Promises](figures-faults.md) has the figures.
 
 | Check | Result |
 |---|---|
@@ -233,7 +235,7 @@ against 4.7 ms, close to its limit of 10 ms, and the longest request in `rolling
 
 **The scenario that failed** asked for a put to succeed 1 to 2 s after the pool was whole again. But that pool was full before any
 fault, at 59% live: of its 96 segments, 22 are the reserve, six stewards hold 18 open, and the live records need 57. That agrees with
-[the levels](../docs/cleaning.md#levels-of-free-space), so the scenario asked for more than is promised. It was not changed or run
+[the levels](../docs/internals/space.md#levels-of-free-space), so the scenario asked for more than is promised. It was not changed or run
 again. All eight recoveries in it found room, and no lookup was late from 3 s after the node's death.
 
 **A small pool that loses a server takes few puts.** In the seven runs:
@@ -283,7 +285,7 @@ That benchmark's `ycsb-b` runs of the library and the port were spoiled too, and
 ## The checks of 5d39bfe, 0dba64d and 04c57ed
 
 The set is 75 runs: the 33 short scenarios, the 13 on one core, repeats that include `double-failure` 20 times, and a soak of 8 minutes. 50,000 simulator seeds go with it.
-Three one-off scenarios added [large tables](../docs/promises.md#large-tables) in a pool that is being cleaned. They drain and kill nodes, and kill servers and the leader. Two use a
+Three one-off scenarios added [large tables](figures-faults.md#large-tables) in a pool that is being cleaned. They drain and kill nodes, and kill servers and the leader. Two use a
 patched runner to pick a node that is loading a table. No history had a wrong answer or a lost key. Separate machines were not repeated.
 
 | Commit | Check | Result |
@@ -308,7 +310,7 @@ It is weaker in two ways: it does not cover the default, and a node's resident s
 **The small scenario** was meant for CI: 3 nodes, 4 servers of 576 MiB with `--prefault`, 4 tables of 100 MB, and 12,000 values of 20 KB. After 15 s of overwrites a server is killed, and
 restarted 1.5 s later. On 5d39bfe all 5 runs, on 1 to 5 cores, still had two tables on one copy after 60 s. On 04c57ed all 11 runs, on 1 to 8 cores, were whole again 3 to 14 s after the restart.
 But two had 555 and 32,108 `OOM`, against the default limit of none. In both the pool turned `Full` while the server was still down, 1.6 and 2.7 s after the kill. That fits
-[the log that a stale table keeps](../docs/stale-tables.md#limits), with each table a sixth of a region. 5d39bfe had no `OOM` in its five runs, so the sites may have a part in it. The scenario was not changed, and not added.
+[the log that a stale table keeps](../docs/internals/space.md#stale-tables), with each table a sixth of a region. 5d39bfe had no `OOM` in its five runs, so the sites may have a part in it. The scenario was not changed, and not added.
 
 Six earlier drafts, with tables of 34 and 50 MB, did not show the bug on 5d39bfe. They ran on 2 cores beside a build, without `--prefault`, and one was late on each commit: a recovery of 2.4 s
 with 59 `UNKNOWN` on 04c57ed, and a request of 2.6 s on 5d39bfe. A seventh, with two tables of 100 MB, failed on 5d39bfe and passed on 04c57ed in one run each.
@@ -337,7 +339,7 @@ The host was busy, and left each core about 60% of its speed.
 
 | Run | Result | Cause |
 |---|---|---|
-| `large-tables` | **Failed**: 57,415 `OOM` in 0.8 s | The restarted server took 1.2 s to touch its memory, so it was away for 2.7 s. The pool turned `Full` 2.0 s after the kill, and took puts again as soon as the server was back. That fits [the log that a stale table keeps](../docs/stale-tables.md#limits): 75a44db [did not end this](room-for-tables.md#sites-that-filled-a-small-pool). |
+| `large-tables` | **Failed**: 57,415 `OOM` in 0.8 s | The restarted server took 1.2 s to touch its memory, so it was away for 2.7 s. The pool turned `Full` 2.0 s after the kill, and took puts again as soon as the server was back. That fits [the log that a stale table keeps](../docs/internals/space.md#stale-tables): 75a44db [did not end this](room-for-tables.md#sites-that-filled-a-small-pool). |
 | `brief-pauses` | **Late**: 17 `UNKNOWN` | A node woke from a pause of 464 ms within about 1 ms of the leader's decision to evict it. The runner saw a healthy status 18 ms later, and counted the node as a survivor from then on. It learnt of its eviction after another 0.5 s, and all 17 were its own clients' writes at that moment. That is allowed of an evicted node; the fault is in the runner's `settle`. |
 | `soak` | Passed, with 67,712 `TRYAGAIN` | All came in one second, which began 1 s after one of the 13 cuts of a node. They are 529 tries of three sweeps of 128 keys, which retry every 5 ms. No other client was refused, and the longest hot write took 1.3 s. So puts probably queued for over 250 ms while space was `Tight`; a run that passes keeps no logs to confirm it. The 45,067 on 04c57ed may have been the same. |
 

@@ -1,5 +1,7 @@
 # When a node sends
 
+Date: 2027-01-05
+
 ## The problem
 
 A frame costs a node's thread 6 µs (Xeon) to 13 µs (EPYC) to send and receive, as much as 6 to 12 whole

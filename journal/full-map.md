@@ -1,7 +1,9 @@
 # A map of the full size on real coordinators
 
+Date: 2027-01-05
+
 The in-process model put the leader at 11% of a core at the peak rate. It left out Raft, disks and sockets. We put the model's
-nodes on threads and sockets, against three real coordinator processes. [coordinators.md](../docs/coordinators.md) has the
+nodes on threads and sockets, against three real coordinator processes. [figures-parts.md](figures-parts.md#coordinators-with-a-map-of-the-full-size) has the
 command and the present figures.
 
 Three things make a stand-in cost what a real node does, or more: reports name all of its shards, surveys name every
@@ -34,7 +36,7 @@ left the stand-ins as they are.
 
 ## Real nodes, and a small pool
 
-With 65,536 shards and a roomy pool, clients are back under 10 ms as soon as with 1,024 ([sizing.md](../docs/sizing.md)). Our first try left the pool at
+With 65,536 shards and a roomy pool, clients are back under 10 ms as soon as with 1,024 ([figures](figures-parts.md#carried-to-4-billion-keys)). Our first try left the pool at
 the benchmark's own size, and puts were refused for seconds:
 
 ```sh

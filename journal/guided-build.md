@@ -1,5 +1,7 @@
 # A profile-guided release
 
+Date: 2027-01-05
+
 ## The problem
 
 The profile of a loaded node is flat (`speed.md`): no function of ours has over 5%, so there was nothing left to tune by hand. One trial of a

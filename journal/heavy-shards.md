@@ -1,5 +1,7 @@
 # Moving shards of 300 MB
 
+Date: 2027-01-05
+
 **The problem.** On `heavy-shards`, 5717e1c passed 1.5M with static placement and only 1.1M with the planner. Five more clusters, run in turn, passed 1.5M
 in two runs of four with the planner and in five of six without. Yet the planner had moved nothing, by design: it counted a move's gain only from the end
 of the table's load, so nothing over 250 MB ever paid (27d3371). That also meant that no benchmark had ever moved a large shard, though drains and

@@ -1,5 +1,7 @@
 # Which keys get copies
 
+Date: 2027-01-05
+
 ## The problem
 
 A copy saves a hop for each hit, and costs an invalidation and a refetch for each write. If writes follow

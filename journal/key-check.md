@@ -1,5 +1,7 @@
 # How a put checks its key
 
+Date: 2027-01-05
+
 ## The problem
 
 A slot has a 32-bit tag, not the key. With 61,000 keys in a shard, one new key in 70,000 meets another's

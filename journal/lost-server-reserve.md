@@ -1,5 +1,7 @@
 # A reserve that outlasts a server
 
+Date: 2027-01-05
+
 ## The problem
 
 A node and one of three memory servers were killed together, in a pool that was only 37% live. In about half of the runs, puts never came back. In

@@ -1,5 +1,7 @@
 # The main job and its target
 
+Date: 2027-01-05
+
 ## The problem
 
 An ad exchange has 40 bidders and 12 memory servers with plenty of RAM and almost no CPU. Each 10 ms

@@ -1,5 +1,7 @@
 # How the memory server spends its one core
 
+Date: 2027-01-05
+
 ## The problem
 
 At 25M lookups and 3M updates a second, each of 12 servers gets about 2M reads of 400 bytes, 0.5M

@@ -1,5 +1,7 @@
 # The widest gaps between operations
 
+Date: 2027-01-05
+
 The first table of operation times had several gaps, and the Redis port had reached 1.4 times Valkey where the aim is 2.
 Two machines were used, each a 32-vCPU EPYC VM on a shared host: "fast" is the Zen 5 of the other figures, and "slow" carries about
 half its rate. Old and new ran alternately, except where a figure is said to be one run.

@@ -1,10 +1,12 @@
 # Overload
 
+Date: 2027-01-05
+
 ## The problem
 
 The scenario `overload` evicted healthy nodes, got a healthy memory server marked down, and stretched a
 pipeline to 2.12 s. On VMs with full links, nodes were evicted and lookups took 4.8 verbs each.
-[Overload](../docs/overload.md) describes what bounds each queue now.
+[Overload](../docs/internals/architecture.md#overload) describes what bounds each queue now.
 
 All runs here were on a 32-vCPU EPYC VM. The scenarios were pinned to 2 to 8 cores while others were busy.
 

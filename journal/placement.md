@@ -1,5 +1,7 @@
 # Placement: gain against cost
 
+Date: 2027-01-05
+
 **The problem.** A hot set that falls on a few stewards overloads them, and only a move helps. But moves that
 chase noise freeze shards for nothing. The planner has to act within 500 ms of a shift and never on even load.
 
@@ -82,7 +84,7 @@ better balanced than static placement until the load shifts.
 
 ## Forty unequal machines
 
-Three sittings had 40 + 8 small VMs, 8M keys and `--gather-us 4000`; [docs/scale.md](../docs/scale.md#hot-keys-at-40-nodes) has the
+Three sittings had 40 + 8 small VMs, 8M keys and `--gather-us 4000`; [figures-many-machines.md](figures-many-machines.md#hot-keys-at-40-nodes) has the
 shape. The first two ran drafts with switches, on `clustered` at 4M with two or three shifts. One run each, and the hot stewards are drawn at
 random, so single rows prove little. The third ran `b2c70de` on hosts that were 1.7 times slower, and is in the docs.
 
@@ -209,7 +211,7 @@ them near saturation. The long ones come in batches, since a turn's moves freeze
 `b2c70de` still had 251 of 722 over 10 ms in two runs at 6.25M and 7.5M, both of which failed while single cores ran slow for seconds.
 A write that is refused after a long freeze may also wait up to 15 ms to be sent again, which the freeze does not count.
 
-**Later runs** (`docs/performance.md`), with 20M keys and the cleaner at work, had no freeze over 10 ms in 575 moves at rates that
+**Later runs** (`figures-one-machine.md`), with 20M keys and the cleaner at work, had no freeze over 10 ms in 575 moves at rates that
 passed. The lead over static placement was 1.75 times in one series and nothing in another, since static passed 7.5M after
 failing 6.25M. [Above](#why-static-placement-sometimes-passes) is why. On 40 real machines the
 balance, the freezes and the share of copies all miss their aims, and even `steady` makes moves.

@@ -1,5 +1,7 @@
 # Prior work
 
+Date: 2027-01-05
+
 What earlier systems offer on the three things that this store stands on: index proxying, ranking by
 heat, and cache coherence that does not cost a message for each write. Every figure here is its
 authors' own. None was measured by this project.

@@ -1,5 +1,7 @@
 # Parsing Redis commands: `redis-protocol` or a parser of our own
 
+Date: 2027-01-05
+
 ## The problem
 
 One thread parses every command of a node's Redis clients. It also has to refuse an oversized command

@@ -1,5 +1,7 @@
 # Running a Redis pipeline concurrently
 
+Date: 2027-01-05
+
 ## The problem
 
 Redis runs a pipeline one command after another, each in about a microsecond. Here a command takes a

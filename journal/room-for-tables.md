@@ -1,5 +1,7 @@
 # Room for a table in a pool that is being cleaned
 
+Date: 2027-01-05
+
 **The problem.** The fault check of 5d39bfe killed a memory server under 8 tables of 299 MB, in a pool that was 48% live. Segments were repaired in
 6 s. The server's four tables were still on one copy after 60 s, and nothing was going to change that. No answer was wrong, but the next loss would have taken data.
 

@@ -1,6 +1,8 @@
 # Many machines: a network that charges by the packet
 
-[docs/scale.md](../docs/scale.md) has the machines and the figures. There were two sittings at full size. The first had
+Date: 2027-01-05
+
+[figures-many-machines.md](figures-many-machines.md) has the machines and the figures. There were two sittings at full size. The first had
 builds **A** (`006a663` with `9cc244f`) and **B** (`c0970be`), and the second `20d305b`. Three later ones on smaller
 machines served [placement](placement.md#forty-unequal-machines). Pairs of times are
 p50 and p99, in ms.

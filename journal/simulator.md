@@ -1,5 +1,7 @@
 # The simulator, and what it found
 
+Date: 2027-01-05
+
 ## The problem
 
 Most of the protocol's rules had only been reasoned about, and a real cluster meets perhaps one bad

@@ -1,5 +1,7 @@
 # The rate at quarter scale
 
+Date: 2027-01-05
+
 ## The baseline
 
 The tag `baseline` is commit 05a5496. It already has a cleaner, but is measured with a pool that does not wrap:

@@ -1,5 +1,7 @@
 # What a server that is only away keeps
 
+Date: 2027-01-05
+
 ## The problem
 
 A memory server that was marked down lost its tables at once, so that trimming and recovery could go on
@@ -24,7 +26,7 @@ Only the last was built. The others fail a requirement, by the arithmetic given.
 
 ## The choice
 
-[Stale tables](../docs/stale-tables.md), in 4c50afa. These points made it small:
+[Stale tables](../docs/internals/space.md#stale-tables), in 4c50afa. These points made it small:
 
 - A missed change is logged only after its own commit, with its final address. So the entry is true even
   if its batch never commits, is written twice, or comes from an evicted node. A reader needs no history.

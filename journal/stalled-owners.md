@@ -1,5 +1,7 @@
 # Short deadlines while an owner is down
 
+Date: 2027-01-06
+
 **The problem.** `node-down` was late once, on 75a44db: its replies had a p99 of 10.76 ms against a deadline of 10. While an owner is dead or paused, nearly every batch of 20
 keys has one of its keys, so nearly every batch waited the full 9 ms and left 1 ms for three wake-ups: the node's timer, the Redis thread and the client.
 

@@ -1,5 +1,7 @@
 # Growing tables under traffic
 
+Date: 2027-01-05
+
 ## The problem
 
 Keys spread evenly, so all of a cluster's tables fill together and grow within seconds of each other. We loaded 4M
@@ -38,7 +40,7 @@ starve one that had turned urgent.
 The pace follows the inserts: 2,400 bytes of rebuilding for each, which finishes a whole wave within 3% more fill, between a
 fifth of the full pace and all of it. A table gets the full pace, on a budget of its own, if a write has found no slot in it,
 it lacks a copy, or no lookups are coming. The oldest rebuild goes first. The check's load then waited at most 0.56 s in one run, with
-no refusal. So a fast load buys its inserts with some of the auctions' latency, and [performance](../docs/performance.md) has
+no refusal. So a fast load buys its inserts with some of the auctions' latency, and [performance](figures-one-machine.md) has
 the figure.
 
 `--expected-keys` avoids all of it. Starting growth earlier, and at a different fill for each shard, would spread the

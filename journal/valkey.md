@@ -1,5 +1,7 @@
 # Comparing with Valkey Cluster
 
+Date: 2027-01-05
+
 The aim was 3x Valkey through the library and 2x through the Redis port on the same cores, and 8x with
 its servers on three cores. At first all were missed; [the later sitting](#the-later-sitting) met the last. The expectation was that Valkey would be held back by one
 `GET` for each key. In fact a pipelined Valkey primary serves about 300,000 lookups/s on a core, and
@@ -141,7 +143,7 @@ updates were never this late without cleaning on a quiet host. It was not profil
 
 ## The later sitting
 
-d411970 on a Zen 5. `docs/valkey.md` has `auction`. The other workloads, with 10M keys and 3 s a run; where a p99 under 2 ms
+d411970 on a Zen 5. `figures-valkey.md` has `auction`. The other workloads, with 10M keys and 3 s a run; where a p99 under 2 ms
 failed, the updates were late.
 
 | | Library | Port | Valkey | 3 cores |

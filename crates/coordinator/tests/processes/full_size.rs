@@ -1,4 +1,4 @@
-//! Not a test: this prints the figures for a map of the full size in `docs/coordinators.md`.
+//! Not a test: this prints the figures for real coordinators with a map of the full size.
 //! It needs about 4 cores and 4 GB.
 
 use std::sync::Arc;

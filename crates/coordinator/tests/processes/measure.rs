@@ -1,4 +1,4 @@
-//! Not tests: these print the figures in `docs/coordinators.md`, and write the fixture.
+//! Not tests: these time commits, leases and elections, and write the fixture.
 
 use std::time::{Duration, Instant};
 use std::{fs, thread};

@@ -1,7 +1,12 @@
-# The time of each operation
+# Figures of 0.1.0 for each operation
+
+Date: 2027-01-05
+
+These figures were in the manual of release 0.1.0, and describe the code as it was then.
+[Performance](../docs/performance.md) has the current ones.
 
 The median time in µs for a whole batch from one caller, as *library / Redis port*. The cluster is otherwise idle. These are one run of
-`hotshard bench operations` at b64c48a on [the machine of the other figures](performance.md). The command also prints each p99.
+`hotshard bench operations` at b64c48a on [the machine of the other figures](figures-one-machine.md). The command also prints each p99.
 The host is shared: in a run 15 minutes earlier, the median cell took 1.2 times as long.
 
 `get` and `put` are one request for each key, pipelined; `get_many` is one for the batch. Each read has new keys, so no copy or
@@ -57,7 +62,7 @@ The port's times include the client's parsing, by redis-rs. Each node's heap is 
 
 ## The widest gaps
 
-- 500 values of 1 MiB are more than one Redis command or reply [may hold](commands.md#limits). Send them as separate commands.
+- 500 values of 1 MiB are more than one Redis command or reply [may hold](../docs/commands.md#limits). Send them as separate commands.
 - Reading 500 values of 10 KB through the port takes about three times as long as through the library, and 12 times if they are hot.
 - `EXISTS`, `STRLEN`, `TYPE` and `TTL` read the whole record, because its one checksum covers the value too. They slow down with its size.
 - A scan takes one round of requests for each shard. This store has about 20 keys in a shard, so 100 keys take several.

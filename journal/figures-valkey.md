@@ -1,7 +1,12 @@
-# Against Valkey Cluster
+# Figures of 0.1.0 against Valkey Cluster
 
-Unless marked, both sides ran in one sitting on [the machine and commit of the other figures](performance.md), against Valkey 9.1.0. No answer
-was wrong. Rates are lookups a second, and [benchmark](benchmark.md) defines a pass.
+Date: 2027-01-06
+
+These figures were in the manual of release 0.1.0, and describe the code as it was then.
+[Performance](../docs/performance.md) has the current ones.
+
+Unless marked, both sides ran in one sitting on [the machine and commit of the other figures](figures-one-machine.md), against Valkey 9.1.0. No answer
+was wrong. Rates are lookups a second, and [benchmark](../docs/benchmark.md) defines a pass.
 
 ```sh
 sudo HOTSHARD="$(packaging/build)" tools/bench/figures out headline sides workloads     # about 30 minutes
@@ -9,7 +14,7 @@ sudo HOTSHARD="$(packaging/build)" tools/bench/figures out headline sides worklo
 
 ## `auction`
 
-20M keys, 40 s at each rate. Times are in ms. The library's runs are in [performance](performance.md#auction).
+20M keys, 40 s at each rate. Times are in ms. The library's runs are in [performance](figures-one-machine.md#auction).
 
 | Side, on 24 cores | Highest pass | Over Valkey's best, 7M | Aim |
 |---|---|---|---|
@@ -47,7 +52,7 @@ the aim is 8. Valkey passed 1.9M there in shorter runs of other workloads, which
 ## Other workloads
 
 10M keys, one run of 3 s at each rate. A cell has the highest rate that passed, and in brackets the next that was tried.
-[The journal](../journal/valkey.md#the-later-sitting) has every run.
+[The journal](valkey.md#the-later-sitting) has every run.
 
 | Workload | Library | Redis port | Valkey, same cores | Valkey on 3 cores |
 |---|---|---|---|---|
@@ -57,12 +62,12 @@ the aim is 8. Valkey passed 1.9M there in shorter runs of other workloads, which
 | `ycsb-b` | 7M (10M) | 10M (none) | 7M (10M) | 2.8M (4M) |
 | `ycsb-c` | 12M (14M) | None of 7M to 20M; p99 3.5 ms at 7M and 10M | 10M (14M) | 4M (5.6M) |
 
-The port's `ycsb-c` passed 7M and 10M in [later runs](../journal/operation-gaps.md). Valkey wins on `ycsb-a`, since it overwrites in place and hotshard has to clean. With one key in each request, the library has little
+The port's `ycsb-c` passed 7M and 10M in [later runs](operation-gaps.md). Valkey wins on `ycsb-a`, since it overwrites in place and hotshard has to clean. With one key in each request, the library has little
 or no lead: a driven node and its generator complete at most about 1.3M such requests a second.
 
 ## On an overloaded host
 
-Commit 5717e1c was measured while [the host was overloaded](performance.md#on-an-overloaded-host). It then misses all three aims.
+Commit 5717e1c was measured while [the host was overloaded](figures-one-machine.md#on-an-overloaded-host). It then misses all three aims.
 
 | Side, `auction` for 40 s | Passes | Fails | The library or port over Valkey's best |
 |---|---|---|---|

@@ -1,9 +1,14 @@
-# Many machines
+# Figures of 0.1.0 on many machines
+
+Date: 2027-01-05
+
+These figures were in the manual of release 0.1.0, and describe the code as it was then.
+[Performance](../docs/performance.md) has the current ones.
 
 Commit 20d305b, unless marked, at 10 + 3, 20 + 6 and 40 + 12 (nodes + memory servers), on virtual machines joined by
 user-space tunnels.
 
-- **The target of 25M lookups/s is missed, and no run passes [the limits](benchmark.md#when-a-run-passes).**
+- **The target of 25M lookups/s is missed, and no run passes [the limits](../docs/benchmark.md#when-a-run-passes).**
   A bare round trip takes 1 ms and a cold lookup needs two. Valkey passes none either.
 - With 200M keys and the cleaner at work, 40 + 12 completed every request at 12M lookups/s, and over 99% at
   20M. It levels off at 21M, and Valkey Cluster at 16M.
@@ -37,7 +42,7 @@ hotshard bench merge result-*.json --lost 1 --json
 ```
 
 `$T` is 210 s ahead. Three nodes' machines also run the coordinators. The smaller clusters have 1,024 and
-2,048 shards, 4 MiB segments and `--gather-us 2000`. [benchmark.md](benchmark.md#across-machines) says what is checked.
+2,048 shards, 4 MiB segments and `--gather-us 2000`. [benchmark.md](../docs/benchmark.md#across-machines) says what is checked.
 
 ## `auction`
 
@@ -140,6 +145,6 @@ the lower p99. At 40 + 12 and 25M hotshard answers 1.3 times as many lookups.
 
 | Seen | Cause |
 |---|---|
-| Up to 15 reads a run reported as stale in `clustered`, and up to 6,919 in the last runs with 10 nodes | Clocks had drifted up to 123 ms apart, and that commit's check allowed 100. There are none with `--clock-skew-ms 125`, nor with b2c70de, which measured the clocks to 3.5 ms. [The journal](../journal/scale.md#stale-reads-that-were-clocks) has the evidence. |
+| Up to 15 reads a run reported as stale in `clustered`, and up to 6,919 in the last runs with 10 nodes | Clocks had drifted up to 123 ms apart, and that commit's check allowed 100. There are none with `--clock-skew-ms 125`, nor with b2c70de, which measured the clocks to 3.5 ms. [The journal](scale.md#stale-reads-that-were-clocks) has the evidence. |
 | A node was evicted for missing a memory server while 200M keys were loaded. It joined again at once. | Not known. No other live node was evicted. |
-| With b2c70de, 0.06% of `clustered`'s auctions failed at 4M. | Most failures came in the 600 ms after a shift, before the hot stewards were relieved. [The journal](../journal/placement.md#a-stall-after-a-shift) has what is known. |
+| With b2c70de, 0.06% of `clustered`'s auctions failed at 4M. | Most failures came in the 600 ms after a shift, before the hot stewards were relieved. [The journal](placement.md#a-stall-after-a-shift) has what is known. |

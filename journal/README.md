@@ -1,0 +1,95 @@
+# Journal
+
+Each entry records one design decision, with the options that lost, or one set of measurements. An entry describes the code as it was
+on its date, so its figures, paths and words may be out of date. The [manual](../README.md#documentation) describes the code as it is.
+
+## The design
+
+| Entry | Date | Subject |
+|---|---|---|
+| [main-job](main-job.md) | 2027-01-05 | The workload that the store is built for, and its target. |
+| [prior-work](prior-work.md) | 2027-01-05 | What earlier systems offer on index proxying, hot keys and coherence. |
+| [design](design.md) | 2027-01-05 | The node's design, and the designs that it rejects. |
+| [steward-parts](steward-parts.md) | 2027-01-06 | How the steward is divided into parts that own their state. |
+| [key-check](key-check.md) | 2027-01-05 | How a put makes sure of its key when a slot holds only a tag. |
+| [cold-lookup](cold-lookup.md) | 2027-01-05 | How a key that nobody has cached is looked up. |
+| [hot-keys](hot-keys.md) | 2027-01-05 | Which keys get copies. |
+| [hashes](hashes.md) | 2027-01-06 | How hashes are stored, and how atomic lists apply. |
+| [ids](ids.md) | 2027-01-06 | Where the ids of spends and increments are kept. |
+| [scan-cursors](scan-cursors.md) | 2027-01-06 | How a cursor fits 53 bits, and how a scan passes over empty shards. |
+| [table-growth](table-growth.md) | 2027-01-05 | How tables grow under traffic. |
+
+## Speed
+
+| Entry | Date | Subject |
+|---|---|---|
+| [speed](speed.md) | 2027-01-05 | How the rate with 10 nodes was raised, step by step. |
+| [framing](framing.md) | 2027-01-05 | When a node sent its frames in 0.1.0. |
+| [cores](cores.md) | 2027-01-05 | What each of a bidder's two cores does. |
+| [cache-misses](cache-misses.md) | 2027-01-05 | Where a node's own time went. |
+| [memory-server](memory-server.md) | 2027-01-05 | How the memory server spends its one core. |
+| [guided-build](guided-build.md) | 2027-01-05 | What a profile-guided build gains. |
+| [operation-gaps](operation-gaps.md) | 2027-01-05 | Why some operations were much slower than others. |
+| [scale](scale.md) | 2027-01-05 | What many machines on a slow network showed. |
+| [valkey](valkey.md) | 2027-01-05 | How the comparison with Valkey Cluster was made fair. |
+
+## Placement and failure
+
+| Entry | Date | Subject |
+|---|---|---|
+| [placement](placement.md) | 2027-01-05 | How the planner weighs a move's gain against its cost. |
+| [heavy-shards](heavy-shards.md) | 2027-01-05 | When a shard of 300 MB is worth moving. |
+| [failure-detection](failure-detection.md) | 2027-01-05 | How a node's silence is timed. |
+| [stalled-owners](stalled-owners.md) | 2027-01-06 | Why a short deadline does not wait for a silent owner. |
+| [overload](overload.md) | 2027-01-05 | Where requests wait when there are too many. |
+| [stale-tables](stale-tables.md) | 2027-01-05 | What a memory server keeps while it is only away. |
+| [server-life](server-life.md) | 2027-01-06 | How a memory server starts, stops and is recognised. |
+| [coordinator-disks](coordinator-disks.md) | 2027-01-05 | Why a coordinator does not trust its disk. |
+| [coordinator-restarts](coordinator-restarts.md) | 2027-01-06 | How many others a restarted coordinator must hear from. |
+| [full-map](full-map.md) | 2027-01-05 | How real coordinators carry a map of the full size. |
+| [accepting-loss](accepting-loss.md) | 2027-01-06 | How a cluster goes on after data is lost. |
+| [upgrade](upgrade.md) | 2027-01-06 | How a cluster is upgraded around a running pool. |
+
+## Space
+
+| Entry | Date | Subject |
+|---|---|---|
+| [cleaning-policy](cleaning-policy.md) | 2027-01-05 | When cleaning begins, and which segments it takes. |
+| [cleaning-pace](cleaning-pace.md) | 2027-01-05 | How fast stewards clean. |
+| [cleaning-segments](cleaning-segments.md) | 2027-01-05 | How victims, streams and segment size change the cost of cleaning. |
+| [lost-server-reserve](lost-server-reserve.md) | 2027-01-05 | How the reserve outlasts a server. |
+| [room-for-tables](room-for-tables.md) | 2027-01-05 | How a large table finds room in a pool that is being cleaned. |
+| [full-pool-verdict](full-pool-verdict.md) | 2027-01-06 | When the pool is called full, and what a stale table keeps. |
+| [crowded-pool](crowded-pool.md) | 2027-01-06 | How budgets stay spendable in a filling pool, and how a new server is filled. |
+
+## The Redis port and the commands
+
+| Entry | Date | Subject |
+|---|---|---|
+| [redis-parser](redis-parser.md) | 2027-01-05 | Why the Redis port has a parser of its own. |
+| [redis-pipelining](redis-pipelining.md) | 2027-01-05 | How a pipeline's commands run at the same time. |
+| [redis-read-order](redis-read-order.md) | 2027-01-06 | How pipelined reads of one key stay in order. |
+| [redis-bytes](redis-bytes.md) | 2027-01-06 | How the bytes that the Redis port holds are bounded. |
+| [bulk-load](bulk-load.md) | 2027-01-05 | How a load is fast although it checks the whole file first. |
+| [doubtful-rows](doubtful-rows.md) | 2027-01-06 | What a load refuses, what it notes, and how it counts. |
+| [listing-hot-keys](listing-hot-keys.md) | 2027-01-06 | How `top` finds the keys that copies answer. |
+
+## Testing
+
+| Entry | Date | Subject |
+|---|---|---|
+| [simulator](simulator.md) | 2027-01-05 | How the simulator was built, and what it found. |
+| [fault-findings](fault-findings.md) | 2027-01-05 | What the fault runner found, check by check. |
+| [benchmark](benchmark.md) | 2027-01-05 | How the benchmark checks every answer at full speed. |
+| [generator](generator.md) | 2027-01-06 | Why load generators sleep, and how 40 bidders fit one machine. |
+
+## The figures of 0.1.0
+
+| Entry | Date | Subject |
+|---|---|---|
+| [figures-one-machine](figures-one-machine.md) | 2027-01-06 | Rates, shifts and failures with 10 bidders on one machine. |
+| [figures-valkey](figures-valkey.md) | 2027-01-06 | The same against Valkey Cluster. |
+| [figures-many-machines](figures-many-machines.md) | 2027-01-05 | Up to 40 nodes and 12 memory servers on separate machines. |
+| [figures-operations](figures-operations.md) | 2027-01-05 | The time of each operation. |
+| [figures-faults](figures-faults.md) | 2027-01-06 | Stalls and errors in each fault scenario. |
+| [figures-parts](figures-parts.md) | 2027-01-06 | Cleaning, coordinators, a memory server, loads and dumps, each by itself. |
