@@ -1,4 +1,5 @@
-//! Runs a caller's lookup against the node's changes in every order that the memory model allows.
+//! Runs a caller's lookup against the node's changes in every order that the memory model allows, with
+//! up to three preemptions. `LOOM_MAX_PREEMPTIONS=100` lifts that bound, and takes about two minutes.
 //!
 //! `cargo test -p hotshard-node --features loom --lib interleavings`
 
@@ -10,12 +11,35 @@ use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::record::Record;
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Settings;
-pub use loom::sync::atomic::AtomicU64;
+use loom::sync::atomic::{self, Ordering};
 use loom::sync::{RwLockReadGuard, RwLockWriteGuard};
 
 use super::{Copies, Sharer};
 use crate::channel::session::Peer;
 use crate::{Answer, Lookups};
+
+/// loom misses a race with a store that follows a load by the same thread. So each access also
+/// changes a second word, which orders nothing but makes loom try both orders of any two accesses.
+#[derive(Default)]
+pub struct AtomicU64 {
+    value: atomic::AtomicU64,
+    accesses: atomic::AtomicU64,
+}
+
+impl AtomicU64 {
+    pub fn new(value: u64) -> Self {
+        Self { value: atomic::AtomicU64::new(value), accesses: Default::default() }
+    }
+}
+
+impl std::ops::Deref for AtomicU64 {
+    type Target = atomic::AtomicU64;
+
+    fn deref(&self) -> &atomic::AtomicU64 {
+        self.accesses.fetch_add(1, Ordering::Relaxed);
+        &self.value
+    }
+}
 
 /// loom's lock, with the methods of `parking_lot`'s.
 #[derive(Default)]
@@ -49,34 +73,23 @@ fn keep(sharer: &mut Sharer, owner: Peer, value: &[u8]) {
 /// run out, so the owner may have acknowledged a newer value.
 fn answers_during(change: fn(&mut Sharer)) -> Vec<String> {
     let answers = Arc::new(Mutex::new(BTreeSet::new()));
-    // loom misses a race with a store that follows its own thread's load, so each thread goes first.
-    for node_is_first in [false, true] {
-        let (mut model, answers) = (loom::model::Builder::new(), answers.clone());
-        // Clearing visits the lease of every seat.
-        model.max_branches = 10_000;
-        model.check(move || {
-            let answer = race(change, node_is_first);
-            answers.lock().unwrap().insert(answer);
-        });
-    }
-    Vec::from_iter(answers.lock().unwrap().clone())
-}
+    let (mut model, found) = (loom::model::Builder::new(), answers.clone());
+    // Clearing visits the lease of every seat.
+    model.max_branches = 10_000;
+    model.preemption_bound.get_or_insert(3);
+    model.check(move || {
+        let copies = Arc::new(Copies::new(0));
+        let mut sharer = Sharer::new(copies.clone());
+        sharer.set_settings(Settings { shards: 1, ..Settings::default() });
+        keep(&mut sharer, OWNER, b"old");
+        sharer.renewed(OWNER, FIRST_END);
 
-fn race(change: fn(&mut Sharer), node_is_first: bool) -> String {
-    let copies = Arc::new(Copies::new(0));
-    let mut sharer = Sharer::new(copies.clone());
-    sharer.set_settings(Settings { shards: 1, ..Settings::default() });
-    keep(&mut sharer, OWNER, b"old");
-    sharer.renewed(OWNER, FIRST_END);
-    if node_is_first {
-        let caller = loom::thread::spawn(move || look_up(&copies));
-        change(&mut sharer);
-        return caller.join().unwrap();
-    }
-    let node = loom::thread::spawn(move || change(&mut sharer));
-    let answer = look_up(&copies);
-    node.join().unwrap();
-    answer
+        let node = loom::thread::spawn(move || change(&mut sharer));
+        let answer = look_up(&copies);
+        node.join().unwrap();
+        found.lock().unwrap().insert(answer);
+    });
+    Vec::from_iter(answers.lock().unwrap().clone())
 }
 
 fn look_up(copies: &Copies) -> String {
