@@ -1,0 +1,67 @@
+# Making the simulator reach large and busy clusters
+
+Date: 2027-01-06
+
+## The problem
+
+A run had at most 8 nodes, work took no time, and no byte was ever damaged. So the code that only a
+large or busy cluster uses was never run, and nothing said so. Some regression tests named raw seeds,
+which any change to the store moves away from their bugs.
+
+## What was added
+
+| Addition | What the fixed seeds must now reach |
+|---|---|
+| 10 to 40 nodes under the real planner | Moves for load, also among 40 nodes with 12 servers |
+| Work that takes time, narrow links to servers, rushes of callers | Queued jobs and large reads, congested links, a steward that is behind, paced rounds |
+| Datagrams that are lost, repeated, late or blocked | Datagrams sent and lost. None of this excuses an error. |
+| A fetcher beside each node, sometimes stalled | Batches handed off, and given back |
+| Flipped bits in one server's sealed segments | Damaged records. No request may fail. |
+| Repeats of writes with ids | Doubts that a repeat settled |
+
+A large seed takes about 0.75 s of a core, against 45 ms for a usual one before, so only one theme is large.
+`Node::audit` runs after each turn.
+
+Of these, only damage found a bug. A scan begins its page again when a record fails its checksum, and
+chose the same copies each time: 19 of 2,500 calm seeds ended in `TRYAGAIN`. The pool now remembers a bad
+copy, and none of 2,000 does.
+
+## Tests that stay on their bugs
+
+A script now names the states that its bug needed, and runs seeds until enough runs have reached them.
+That showed at once that one script reached its catch-up in 2 runs of 30.
+
+Reaching a state is weaker than catching the bug, so six old fixes were taken out again, together:
+
+| Fix taken out | Its script |
+|---|---|
+| b3217d2 and a3810ea, leaving with a lost shard | Both fail |
+| Puts wait while repair needs the room | Fails. It had only raw seeds before. |
+| 4a79c33, freeing a dead node's spares | Passed, as did six harsher ones and 500 full pools. It now requires that a spare is freed. |
+| 94faab7, the empty survey | Passes, as did five harsher ones and 500 full pools |
+| da14dc0, a scan and a recovered tail | Passes |
+
+The last two reach the state that their bugs began in, but do not guard their fixes.
+
+Each rule's test may try 2,000 seeds. The weakest failed in 4 of 300 runs (`HoldAfterCatchUp`), and the next in
+6 (`KeepLog`, `WithholdLease`). The ignored test `catch_rates` prints them all.
+
+## Overflow checks
+
+Callgrind counted the instructions inside `Node::{submit, received, poll}` over 12 overload seeds, in release builds:
+1,020 million without overflow checks and 1,044 million with them. That is 2.3%, so releases leave them
+off, and long runs use the `sim` profile. Time was not measured, because the host was too noisy to show 1%.
+
+## Threads
+
+loom checks `Copies` and the hand-off between callers and the engine. A feature swaps the primitives in
+those crates' own tests only, so no other crate is built twice.
+
+At first loom never let a lookup see a renewal. It misses a race with a store that follows a load by
+the same thread, and `renewed` does just that. Running each thread first in turn showed the renewal,
+but still passed when the lease was checked outside the copy's lock. Now each access also changes a
+second word, which makes loom try both orders. That took 110 s, and takes 0.6 s with at most three
+preemptions, which still catches the mistake.
+
+Four more mistakes were each caught: a relaxed store of the lease's end, dozing without a look at the
+queue, reading `stopped` before the lock, and clearing `filled` after it.
