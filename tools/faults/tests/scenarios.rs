@@ -18,8 +18,10 @@ fn assert_correct(scenario: &str) {
 }
 
 macro_rules! scenarios {
-    ($($name:ident),* $(,)?) => {$(
+    (#[$mark:meta] $($name:ident),* $(,)?) => { scenarios![$($name #[$mark]),*]; };
+    ($($name:ident $(#[$mark:meta])?),* $(,)?) => {$(
         #[test]
+        $(#[$mark])?
         fn $name() {
             super::assert_correct(&stringify!($name).replace('_', "-"));
         }
@@ -43,9 +45,10 @@ mod signals {
     ];
 }
 
-/// Without root, leave these out with `--skip namespaces`.
+/// `cargo test --workspace --test scenarios -- --ignored` runs these.
 mod namespaces {
     scenarios![
+        #[ignore = "needs root, ip and nft"]
         blocked_datagrams,
         lossy_datagrams,
         cut_off_owner,
