@@ -45,6 +45,8 @@ pub(crate) struct Leases {
     holders: BTreeMap<Incarnation, Holder>,
     /// The last renewal from anyone.
     heard: Option<Awake>,
+    /// Members that fell silent together do not all come back in the same instant.
+    stragglers_until: Awake,
     /// The recent renewals on each link, from members or not.
     callers: BTreeMap<LinkId, Awake>,
     /// Each other coordinator's newest gossip.
@@ -61,6 +63,7 @@ impl Leases {
             caught_up: false,
             holders: BTreeMap::new(),
             heard: None,
+            stragglers_until: Awake::default(),
             callers: BTreeMap::new(),
             opinions: BTreeMap::new(),
             said: None,
@@ -142,6 +145,9 @@ impl Leases {
         out: &mut Vec<Output>,
     ) {
         self.callers.retain(|_, worked| awake - *worked < SUSPECT);
+        if self.most_are_silent(awake) {
+            self.stragglers_until = awake + RECENT;
+        }
         if self.voters == 1 {
             return;
         }
@@ -170,22 +176,25 @@ impl Leases {
 
     /// The members that have stopped renewing here. A coordinator that hears nobody blames nobody.
     fn quiet(&self, awake: Awake) -> Vec<Incarnation> {
-        let silent_for = |limit| {
-            let holders = self.holders.iter();
-            holders
-                .filter(move |(_, holder)| awake - holder.silent_from >= limit)
-                .map(|(id, _)| *id)
-        };
         let limit = if self.deaf(awake) {
             Duration::MAX
-        } else if silent_for(RECENT).count() * 2 > self.holders.len() {
+        } else if self.most_are_silent(awake) || awake < self.stragglers_until {
             MASS_SILENCE
         } else if upheld(Rule::EvictAfterLease) {
             LEASE
         } else {
             RECENT
         };
-        silent_for(limit).collect()
+        self.silent_for(limit, awake).collect()
+    }
+
+    fn silent_for(&self, limit: Duration, awake: Awake) -> impl Iterator<Item = Incarnation> {
+        let silent = self.holders.iter().filter(move |(_, it)| awake - it.silent_from >= limit);
+        silent.map(|(id, _)| *id)
+    }
+
+    fn most_are_silent(&self, awake: Awake) -> bool {
+        self.silent_for(RECENT, awake).count() * 2 > self.holders.len()
     }
 
     fn expired(&self, id: Incarnation, map: &Map, now: Moment) -> bool {

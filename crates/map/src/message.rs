@@ -42,8 +42,8 @@ pub struct Renewal {
     pub have: MapVersion,
     /// This node's part of [`Globals::settled`](crate::Globals::settled).
     pub settled: MapVersion,
-    /// How long the node has waited for this coordinator to answer. It shows a link that works only
-    /// one way.
+    /// How long the node has waited for this coordinator to answer, beyond what its own stalls
+    /// explain. It shows a link that works only one way.
     pub unanswered: Duration,
 }
 

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::encoding::append;
+use hotshard_format::ids::Incarnation;
 use hotshard_format::time::{LEASE, Moment, RENEWAL, less_drift};
-use hotshard_map::{Applicant, Grant, Renewal, SUSPECT, ToCoordinator};
+use hotshard_map::{Applicant, Grant, Reach, Renewal, SUSPECT, ToCoordinator};
 use hotshard_wire::{Identity, frame};
 
 use crate::channel::dial::{Dial, Links};
@@ -48,13 +49,15 @@ pub struct Coordinators {
     grants: BTreeMap<u64, Moment>,
     /// Grants for renewals sent before this were made to an earlier life.
     joined: Moment,
+    /// As last told.
+    stall: Duration,
 }
 
 impl Coordinators {
     pub fn new(addresses: &[String]) -> Self {
         let one = |address: &String| Coordinator { address: address.clone(), ..Default::default() };
         let all = addresses.iter().map(one).collect();
-        Self { all, grants: BTreeMap::new(), joined: Moment::NEVER }
+        Self { all, grants: BTreeMap::new(), joined: Moment::NEVER, stall: Duration::ZERO }
     }
 
     pub fn find(&self, link: LinkId) -> Option<usize> {
@@ -134,8 +137,10 @@ impl Coordinators {
         }
     }
 
-    /// Sends a message to every coordinator, and a renewal with it, so that both take one write.
-    pub fn tell_all(&mut self, message: &ToCoordinator) {
+    /// Tells every coordinator what this member reaches, and renews, so that both take one write.
+    pub fn tell_reach(&mut self, me: Incarnation, reach: Reach) {
+        self.stall = reach.stall;
+        let message = &ToCoordinator::Reach(me, reach);
         for coordinator in self.all.iter_mut().filter(|one| one.dial.open().is_some()) {
             coordinator.say(message);
             coordinator.renewal.reset();
@@ -156,7 +161,8 @@ impl Coordinators {
                 continue;
             }
             if coordinator.renewal.due(now, RENEWAL) {
-                let unanswered = now - *coordinator.asked.get_or_insert(now);
+                // A node that is slow to attend to its links may have left the answer unread.
+                let unanswered = now - (*coordinator.asked.get_or_insert(now) + 2 * self.stall);
                 coordinator.say(&ToCoordinator::Renew(Renewal { unanswered, ..renewal }));
             }
             if !coordinator.out.is_empty() {

@@ -206,6 +206,17 @@ fn a_node_that_is_silent_because_it_is_busy_is_given_longer() {
 }
 
 #[test]
+fn nodes_that_stall_together_and_wake_to_the_coordinators_in_turn_are_not_evicted() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.run(ms(2000));
+    for (cut_from, millis) in [(vec![0, 1, 2], 1000), (vec![0, 1], 150), (vec![], 3000)] {
+        cluster.nodes[1..].iter_mut().for_each(|node| node.cut_from.clone_from(&cut_from));
+        cluster.run(ms(millis));
+    }
+    assert!(cluster.status().healthy && cluster.status().evictions == 0);
+}
+
+#[test]
 fn a_node_that_is_slow_to_find_a_returning_server_is_not_evicted() {
     let mut cluster = Cluster::formed(&Shape::default());
     cluster.world.servers[0].answers = false;
@@ -216,6 +227,20 @@ fn a_node_that_is_slow_to_find_a_returning_server_is_not_evicted() {
     cluster.nodes[1].blind_to.clear();
     cluster.run(ms(3000));
     assert!(cluster.status().healthy && cluster.status().evictions == 0);
+}
+
+#[test]
+fn a_server_that_is_silent_to_one_node_after_another_is_swamped_and_not_cut() {
+    let mut cluster = Cluster::formed(&Shape { nodes: 7, ..Shape::default() });
+    cluster.run(ms(2000));
+    cluster.nodes[1].blind_to = vec!["server-0".to_owned()];
+    for turn in 0..15 {
+        assert!(turn > 8 || cluster.status().healthy && cluster.status().evictions == 0);
+        cluster.nodes[2 + turn % 5].blind_to = vec!["server-0".to_owned()];
+        cluster.run(ms(400));
+        cluster.nodes[2 + turn % 5].blind_to.clear();
+    }
+    assert_eq!(cluster.status().evictions, 1, "a link that never answers is cut after all");
 }
 
 #[test]

@@ -78,7 +78,7 @@ impl Node {
         self.life.reports |= ctx.pool.is_known(ctx.now);
         if self.life.reports && self.reporter.every.due(ctx.now, RENEWAL) {
             let (reach, report) = (self.reach(), Box::new(self.report()));
-            self.coordinators.tell_all(&ToCoordinator::Reach(self.ctx.me, reach));
+            self.coordinators.tell_reach(self.ctx.me, reach);
             self.coordinators.tell_leader(&ToCoordinator::Report(self.ctx.me, report));
         }
         renewal

@@ -26,6 +26,8 @@ const CONFIRM: Duration = Duration::from_millis(500);
 /// Links that heal together are all in use again this long after the first. A node gives an attempt
 /// to connect 700 ms, pauses for 100 ms, and says so in its next report.
 const REDIAL: Duration = Duration::from_millis(900);
+/// The longest that a member is excused for missing a server that others keep losing and regaining.
+const SWAMPED: Duration = Duration::from_secs(5);
 /// How long a better arrangement must last before one that works is given up for it.
 pub(crate) const LASTING: Duration = REDIAL.saturating_add(CONFIRM);
 /// How long another coordinator must have a better standing to be offered the lead. All hear of a
@@ -104,8 +106,10 @@ pub(crate) struct Group {
     entries: BTreeMap<Incarnation, Entry>,
     /// The servers that the group does without. `None` while there is no group.
     unused: Option<Servers>,
-    /// Until when nobody is left out at all, or for missing a server, because links are coming back.
+    /// Until when nobody is left out, because there was no group and links are coming back.
     healing_until: Awake,
+    /// Until when nobody is left out for missing a server. Another member has just regained it, so
+    /// it is coming back, or is so swamped that it answers each in turn.
     returning_until: BTreeMap<ServerId, Awake>,
     could_be_larger: Streak,
     standing: Standing,
@@ -120,9 +124,7 @@ impl Group {
         let Some(entry) = self.entries.get_mut(&from) else { return };
         let missed = entry.reach.iter().flat_map(|(_, before)| &before.silent_servers);
         let regained = missed.filter(|id| !reach.silent_servers.contains(id));
-        let returning =
-            regained.filter(|id| self.unused.as_ref().is_some_and(|all| all.contains(id)));
-        self.returning_until.extend(returning.map(|id| (*id, now + LASTING)));
+        self.returning_until.extend(regained.map(|id| (*id, now + LASTING)));
         entry.reach = Some((now, reach));
     }
 
@@ -194,7 +196,9 @@ impl Group {
         let places = self.select(&ids, state, now);
         out.extend(ids.iter().zip(places).filter_map(|(id, reason)| Some((*id, reason?))));
         for (id, entry) in &mut self.entries {
-            let since = entry.out.map_or(now, |(since, _)| since);
+            // One that wakes from a pause is not heard everywhere in the same instant.
+            let before = entry.out.filter(|(_, reason)| *reason != Reason::Silent);
+            let since = before.map_or(now, |(since, _)| since);
             entry.out = out.get(id).map(|reason| (since, *reason));
         }
         self.confirm(now);
@@ -294,12 +298,16 @@ impl Group {
             Reason::Silent | Reason::NoSteward => return None,
             // It may still have to connect, or find itself in the map.
             Reason::New => confirmed + REDIAL,
-            _ if entry.reach.is_none() => confirmed + REDIAL,
-            Reason::Leader | Reason::Coordinators => since + CONFIRM,
+            // The age of its last word is no sign of a stall here, but of the cut itself.
+            Reason::Leader | Reason::Coordinators => match &entry.reach {
+                Some((_, reach)) => since + CONFIRM + 2 * reach.stall,
+                None => since + CONFIRM + REDIAL,
+            },
             Reason::Peer(other) => confirmed + 2 * self.entries[&other].stall(now),
             // A server is reported sooner than a peer, but is given as long in all.
             Reason::Server(id) => {
-                (confirmed + PING).max(self.returning_until.get(&id).copied().unwrap_or_default())
+                let returning = self.returning_until.get(&id).copied().unwrap_or_default();
+                (confirmed + PING).max(returning.min(since + SWAMPED))
             }
         };
         Some(due.max(self.healing_until))
