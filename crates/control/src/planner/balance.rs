@@ -1,12 +1,16 @@
 //! Moves hot shards from pressed nodes to idle ones.
+//!
+//! An excess that a hot set explains is levelled at once. Any other must last, and its moves are rationed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::Incarnation;
 
 use super::TURN;
-use super::board::{Board, Node, Piece};
-use super::pressure::Gauge;
+use super::board::{Board, DWELL, Node, Piece};
+use super::pressure::{Gauge, work};
+use super::ration::Ration;
+use super::rescue::is_swamped;
 
 /// Balancing starts when a node's pressure stays above the mean by a margin, and then goes on down to
 /// [`EVEN`]. The gap between the two is what keeps a settled placement still.
@@ -30,11 +34,19 @@ const DEVIATIONS: f64 = 3.0;
 /// For how many turns balancing goes on once it has started, while reports catch up with the shift.
 const EPISODE: u32 = 5;
 
-/// A shard with less than this share of the mean shard's load stays. Such shards are all that can
-/// move when no node has room for another table, and dozens of them would relieve nothing.
-const SLIGHT: f64 = 0.25;
-/// How long a shard is expected to stay as hot as it is: half of a typical spell of heat.
-const LIFETIME_SECONDS: f64 = 5.0;
+/// The most that one turn adds if no hot set explains the excess, so that it has to last for 2 s.
+const EVIDENCE_WITHOUT_HEAT: f64 = 0.015;
+/// A node has a hot set if its shards' loads differ by this share of their mean, and by this many
+/// times the jitter more. Real nodes showed 1.1 with a hot set, and mostly under 0.4 in a bulk load.
+const SKEW: f64 = 0.2;
+const SKEW_JITTERS: f64 = 2.0;
+/// With fewer shards than this, each has many of the hot keys, and they differ too little to tell.
+const FEW_SHARDS: usize = 16;
+
+/// A steward that cannot keep up reports only what it gets through, and a shard that it gives away
+/// cannot move again. So in choosing among takers, their new shards count this many times more.
+const DOUBT: f64 = 2.0;
+
 /// The CPU time of a move: a fixed part, and the reading of the table.
 const MOVE_SECONDS: f64 = 200e-6;
 const CPU_BYTES_PER_SECOND: f64 = 500e6;
@@ -43,8 +55,12 @@ const CPU_BYTES_PER_SECOND: f64 = 500e6;
 pub(super) struct Balancer {
     evidence: BTreeMap<Incarnation, f64>,
     turns_left: u32,
-    /// As it was when balancing started. A backlog that is being worked off makes every node busy.
+    /// As they were when balancing started. A backlog that is being worked off makes every node
+    /// busy, and the moves themselves change every node's load.
     par: f64,
+    jitter: f64,
+    /// Whether a hot set started it.
+    is_urgent: bool,
     /// The members that it has taken shards from.
     pub relieved: BTreeSet<Incarnation>,
 }
@@ -63,51 +79,75 @@ pub(super) fn tolerated(gauge: &Gauge) -> f64 {
     par(gauge) + margin(gauge) / 2.0
 }
 
-/// The pressure that chance alone could add to a node in one turn's reports.
-fn chance(node: &Node) -> f64 {
-    DEVIATIONS * node.pressure.slope * (node.variance / TURN.as_secs_f64()).sqrt()
+/// The pressure that chance alone could add to a node in one turn's reports, with that `jitter`.
+fn chance(node: &Node, gauge: &Gauge, jitter: f64) -> f64 {
+    let random = (node.variance / TURN.as_secs_f64()).sqrt();
+    DEVIATIONS * node.pressure.slope * random.max(jitter * gauge.node_load)
+}
+
+/// Whether a hot set explains a node's pressure.
+fn is_hot(node: &Node, gauge: &Gauge) -> bool {
+    let has_heat = || match node.shards.len() {
+        ..FEW_SHARDS => gauge.is_steady(),
+        _ => node.skew() > SKEW + SKEW_JITTERS * gauge.jitter,
+    };
+    work(node.newest_load / gauge.node_load) > EVEN && has_heat()
 }
 
 /// Whether taking `relief` of a CPU off the more pressed of two nodes is worth moving a shard. The
-/// relief comes at once, however long the table takes to load.
+/// relief comes at once, however long the table takes to load, and must repay that before the shard
+/// may move again.
 fn pays(piece: &Piece, relief: f64) -> bool {
     let bytes = if piece.owned { piece.bytes as f64 } else { 0.0 };
-    relief * LIFETIME_SECONDS > MOVE_SECONDS + bytes / CPU_BYTES_PER_SECOND
+    relief * DWELL.as_secs_f64() > MOVE_SECONDS + bytes / CPU_BYTES_PER_SECOND
 }
 
 impl Balancer {
-    pub fn plan(&mut self, board: &mut Board, gauge: &Gauge) {
-        if !gauge.loaded {
+    pub fn plan(&mut self, board: &mut Board, gauge: &Gauge, ration: &mut Ration) {
+        if !gauge.loaded || gauge.is_saturated() {
             (self.evidence, self.turns_left) = Default::default();
             return;
         }
         let weigh = |at: usize| {
             let node = &board.nodes[at];
-            let limit = par(gauge) + margin(gauge).max(EVEN - 1.0 + chance(node));
+            let limit =
+                par(gauge) + margin(gauge).max(EVEN - 1.0 + chance(node, gauge, gauge.jitter));
             let excess = node.pressure.at(node.newest_load) - limit;
             let before = self.evidence.get(&node.id).copied().unwrap_or(0.0);
-            let added = if excess >= OBVIOUS { EVIDENCE } else { excess.min(EVIDENCE_IN_TURN) };
+            let added = match excess > 0.0 && is_hot(node, gauge) {
+                true if excess >= OBVIOUS && gauge.is_steady() => EVIDENCE,
+                true => excess.min(EVIDENCE_IN_TURN),
+                false => excess.min(EVIDENCE_WITHOUT_HEAT),
+            };
             let evidence = (before + added).max(0.0);
             // A node that no move can relieve must not keep all the others moving.
             let is_stuck = || node.shards.iter().all(|it| target(board, at, it, gauge).is_none());
             (node.id, if evidence >= EVIDENCE && is_stuck() { EVIDENCE_IN_TURN } else { evidence })
         };
         self.evidence = board.serving().map(weigh).collect();
-        if self.evidence.values().any(|evidence| *evidence >= EVIDENCE) {
+        let is_proven =
+            |node: &&Node| self.evidence.get(&node.id).is_some_and(|it| *it >= EVIDENCE);
+        let proven = board.nodes.iter().filter(is_proven);
+        if let Some(is_urgent) = proven.map(|node| is_hot(node, gauge)).max() {
+            self.is_urgent = is_urgent;
             self.evidence.clear();
+            if self.turns_left == 0 {
+                self.jitter = gauge.jitter;
+            }
             (self.turns_left, self.par) = (EPISODE, par(gauge));
         }
         if self.turns_left > 0 {
             self.turns_left -= 1;
-            self.level(board, gauge);
+            self.level(board, gauge, ration);
         }
     }
 
     /// Always relieves the most pressed node next, so that a turn's allowance goes where it matters.
-    fn level(&mut self, board: &mut Board, gauge: &Gauge) {
+    fn level(&mut self, board: &mut Board, gauge: &Gauge, ration: &mut Ration) {
         self.relieved.retain(|id| board.view.map.members.contains_key(id));
-        let pressed =
-            |node: &Node| node.pressure_with(0.0) > self.par + (EVEN - 1.0).max(chance(node));
+        let pressed = |node: &Node| {
+            node.pressure_with(0.0) > self.par + (EVEN - 1.0).max(chance(node, gauge, self.jitter))
+        };
         let mut sources: Vec<(usize, Vec<Piece>)> = (board.serving())
             .filter(|at| pressed(&board.nodes[*at]))
             .map(|at| {
@@ -123,6 +163,9 @@ impl Balancer {
             let Some((from, pieces)) = most else { return };
             let piece = pieces.pop().expect("sources with no shards were dropped");
             if let Some(to) = target(board, *from, &piece, gauge) {
+                if !self.is_urgent && !ration.take(board.view.map.shards.len(), board.view.awake) {
+                    return;
+                }
                 board.place(&piece, *from, to, piece.owned);
                 self.relieved.insert(board.nodes[*from].id);
             }
@@ -134,14 +177,19 @@ impl Balancer {
 fn target(board: &Board, from: usize, piece: &Piece, gauge: &Gauge) -> Option<usize> {
     let source = &board.nodes[from];
     let (before, left) = (source.pressure_with(0.0), source.pressure_with(-piece.load()));
-    let is_slight = piece.load() < SLIGHT * gauge.shard_load;
-    if is_slight || !pays(piece, (before - left) * gauge.busy) || !board.movable(piece) {
+    if gauge.is_slight(piece) || !pays(piece, (before - left) * gauge.busy) || !board.movable(piece)
+    {
         return None;
     }
-    let takers = board.open().filter(|to| *to != from && board.nodes[*to].can_take(piece));
-    let (to, after) = (takers.map(|to| (to, board.nodes[to].pressure_with(piece.load()))))
-        .min_by(|a, b| a.1.total_cmp(&b.1))?;
-    // The taker may end up the more pressed if that is a clear gain, since it can shed small shards.
+    // A node that has just turned slow still has the pressure of a fast one.
+    let can_take = |node: &Node| node.can_take(piece) && !is_swamped(node, gauge);
+    let takers = board.open().filter(|to| *to != from && can_take(&board.nodes[*to]));
+    let after = |to: usize, doubt: f64| {
+        board.nodes[to].pressure_with(piece.load() + doubt * board.nodes[to].hearsay)
+    };
     let most = left.max(EVEN).max(before - margin(gauge));
-    (after <= most && pays(piece, (before - left.max(after)) * gauge.busy)).then_some(to)
+    // The taker may end up the more pressed if that is a clear gain, since it can shed small shards.
+    let gains = |after: f64| after <= most && pays(piece, (before - left.max(after)) * gauge.busy);
+    let offers = takers.filter(|to| gains(after(*to, 0.0))).map(|to| (to, after(to, DOUBT)));
+    offers.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(to, _)| to)
 }

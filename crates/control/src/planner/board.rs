@@ -7,14 +7,16 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, ShardId};
 use hotshard_map::{Advice, MemberState, Placement};
 
-use super::heat::{Heat, Rates, WRITE_COST};
+use super::TURN;
+use super::heat::{ARRIVING, Heat, Rates};
 use super::pressure::Pressure;
 use crate::leader::{Reports, View};
 use crate::state::{Holding, poolable};
 
-/// A shard stays with its steward for at least this long, unless that node leaves. It is a little
-/// over 10 s, since coordinators see a move at slightly different times.
-const DWELL: Duration = Duration::from_millis(10_100);
+/// A shard stays with its steward for at least this long, unless that node leaves. Operators are
+/// promised 10 s, which bounds the tables that are loaded whatever the traffic does, and coordinators
+/// see a move up to a turn apart. The planner assumes nothing else about how long heat lasts.
+pub(super) const DWELL: Duration = Duration::from_secs(10).saturating_add(TURN);
 /// The most bytes of index that one node is asked to load in a turn. The first table may be larger.
 const INTAKE: u64 = 32 << 20;
 
@@ -35,6 +37,11 @@ pub(super) struct Node {
     /// The variance of the load that one second would show if requests came at random.
     pub variance: f64,
     pub pressure: Pressure,
+    /// The share of its time in which it was busy, over the last few reports, and its load then.
+    pub busy: f64,
+    pub reported_load: f64,
+    /// The part of its load that is known only from the reports of earlier stewards.
+    pub hearsay: f64,
     /// Its shards that have no advice outstanding.
     pub shards: Vec<Piece>,
     intake: u64,
@@ -53,6 +60,18 @@ impl Node {
     /// Whether it can take a shard as it is.
     pub fn can_take(&self, piece: &Piece) -> bool {
         self.open && (!piece.owned || self.can_load(piece.bytes))
+    }
+
+    /// By what share of their mean its shards' requests differ, beyond chance. A hot set makes them
+    /// differ, while a stall or a backlog changes them all alike.
+    pub fn skew(&self) -> f64 {
+        let (mut sum, mut squares) = (0.0, 0.0);
+        for piece in &self.shards {
+            let load = f64::from(piece.rates.load(true));
+            sum += load;
+            squares += load * load - f64::from(piece.rates.variance(true)) / TURN.as_secs_f64();
+        }
+        (squares * self.shards.len() as f64 / (sum * sum).max(1.0) - 1.0).max(0.0).sqrt()
     }
 
     /// Its pressure with `extra` load, where the mean is one.
@@ -117,8 +136,10 @@ impl<'a> Board<'a> {
             node.holding.add(owned, bytes);
             node.load += piece.load();
             node.newest_load += f64::from(heat.newest.load(owned));
-            let squared = Rates { writes: heat.quick.writes * WRITE_COST, ..heat.quick };
-            node.variance += f64::from(squared.load(owned));
+            node.reported_load += if advised.is_some() { 0.0 } else { piece.load() };
+            let is_new = advised.is_some() || view.moves.within(id, ARRIVING, view.now);
+            node.hearsay += if is_new { piece.load() } else { 0.0 };
+            node.variance += f64::from(heat.quick.variance(owned));
             if advised.is_some() {
                 node.intake += if owned { bytes } else { 0 };
             } else if row.draft.is_none() || node.draining {
@@ -164,6 +185,7 @@ impl<'a> Board<'a> {
         let target = &mut self.nodes[to];
         target.holding.add(owned, piece.bytes);
         target.load += f64::from(piece.rates.load(owned));
+        target.hearsay += f64::from(piece.rates.load(owned));
         target.intake += if owned { piece.bytes } else { 0 };
         let placement = Placement { steward: target.id, owned };
         let epoch = self.view.map.shards[piece.id.index()].epoch;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hotshard_map::Counters;
 
-use super::board::Board;
+use super::board::{Board, DWELL};
 use crate::clock::Awake;
 
 /// While values pay, they get one part in so many of what the index could have.
@@ -14,8 +14,9 @@ const PARTS: u64 = 7;
 const ONE_IN: u64 = 10;
 /// Fewer lookups than this say too little.
 const SAMPLE: u64 = 1000;
-/// Values keep their part for this long, so that the gap at a shift does not take it.
-const HOLD: Duration = Duration::from_secs(10);
+/// Values keep their part for this long after they last paid. Each change of the division loads or
+/// drops tables as moves do, so it is made no more often.
+const HOLD: Duration = DWELL;
 
 #[derive(Debug, Default)]
 pub(super) struct Divider {

@@ -12,7 +12,7 @@ use crate::command::Loads;
 use crate::leader::{Reports, View};
 
 /// What ordering a write costs a steward, in lookups: it is logged twice and written back twice.
-pub(super) const WRITE_COST: f32 = 4.0;
+const WRITE_COST: f32 = 4.0;
 /// The weight of the newest reports in the load that moves follow.
 const QUICK: f32 = 0.6;
 /// Their weight in the heat that ownership follows.
@@ -20,7 +20,7 @@ const CALM: f32 = 0.25;
 /// A load that changes by this many standard deviations of chance is not smoothed.
 const JUMP: f32 = 4.0;
 /// For this long after a move, the new steward's report may cover only a part of its time.
-const ARRIVING: Duration = RENEWAL.saturating_mul(2);
+pub(super) const ARRIVING: Duration = RENEWAL.saturating_mul(2);
 
 /// Requests a second.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,6 +33,11 @@ impl Rates {
     /// What they cost the steward, in lookups a second. Those of a pooled shard pass it by.
     pub fn load(self, owned: bool) -> f32 {
         WRITE_COST * self.writes + if owned { self.lookups } else { 0.0 }
+    }
+
+    /// The variance of the load that one second would show if requests came at random.
+    pub fn variance(self, owned: bool) -> f32 {
+        Self { writes: self.writes * WRITE_COST, ..self }.load(owned)
     }
 }
 

@@ -8,6 +8,8 @@ mod moves;
 mod ownership;
 mod pressure;
 mod rank;
+mod ration;
+mod rescue;
 mod spread;
 mod trade;
 
@@ -21,13 +23,15 @@ use crate::Policy;
 use crate::clock::Awake;
 use crate::leader::{Reports, View};
 use balance::Balancer;
-use board::Board;
+use board::{Board, DWELL};
 use division::Divider;
 use heat::Heat;
 pub(crate) use moves::Moves;
 use ownership::Fitter;
 use pressure::Gauge;
 use rank::Ranker;
+use ration::Ration;
+use rescue::Rescuer;
 use spread::Filler;
 use trade::Trader;
 
@@ -49,7 +53,11 @@ pub(crate) struct Planner {
     filler: Filler,
     fitter: Fitter,
     ranker: Ranker,
+    rescuer: Rescuer,
     trader: Trader,
+    ration: Ration,
+    /// The buckets of all tables, and until when they count as growing.
+    buckets: (u64, Awake),
     outstanding: BTreeMap<ShardId, (Advice, Awake)>,
     next_turn: Awake,
     turns: u64,
@@ -86,6 +94,15 @@ impl Planner {
         by_steward
     }
 
+    fn tables_grow(&mut self, view: View) -> bool {
+        let buckets = view.map.shards.iter().map(|row| u64::from(row.tables.buckets)).sum();
+        let (before, until) = &mut self.buckets;
+        if (1..buckets).contains(&std::mem::replace(before, buckets)) {
+            *until = view.awake + DWELL;
+        }
+        view.awake < *until
+    }
+
     fn plan(&mut self, board: &mut Board) {
         let policy = board.view.state.policy;
         let by_pressure =
@@ -95,9 +112,12 @@ impl Planner {
             board.nodes.iter().any(|node| node.id == id && (node.serving || node.draining))
         });
         spread::drain(board, policy != Policy::Pooled);
+        if policy == Policy::Planner {
+            self.rescuer.plan(board, &self.gauge, &mut self.balancer.relieved);
+        }
         match policy {
             Policy::Planner if calm && !self.fitter.catching_up() => {
-                self.balancer.plan(board, &self.gauge)
+                self.balancer.plan(board, &self.gauge, &mut self.ration)
             }
             Policy::Rank if self.turns.is_multiple_of(RANK_TURNS) => self.ranker.plan(board),
             _ => {}
@@ -109,8 +129,9 @@ impl Planner {
             Policy::Rank => self.fitter.plan(board, true),
             Policy::Planner => {
                 self.fitter.plan(board, true);
-                ownership::rehome(board, by_pressure);
-                if calm && self.gauge.loaded {
+                let ration = self.tables_grow(board.view).then_some(&mut self.ration);
+                ownership::rehome(board, by_pressure, ration);
+                if calm && self.gauge.loaded && self.gauge.is_steady() {
                     self.trader.plan(board, &self.fitter, balance::tolerated(&self.gauge));
                 }
             }

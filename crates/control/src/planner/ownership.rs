@@ -6,6 +6,7 @@ use std::time::Duration;
 use hotshard_format::ids::Incarnation;
 
 use super::board::{Board, Piece};
+use super::ration::Ration;
 
 /// A pooled shard displaces an owned one only if it has this many times the requests for each byte.
 const ADVANTAGE: f32 = 2.0;
@@ -129,8 +130,9 @@ pub(super) fn displaced(hot: &Piece, owned: &[Piece], bytes: u64) -> Option<usiz
     None
 }
 
-/// Moves shards that their stewards have no room to own to nodes that have room to spare.
-pub(super) fn rehome(board: &mut Board, by_pressure: bool) {
+/// Moves shards that their stewards have no room to own to nodes that have room to spare. While
+/// tables grow, the takers will soon need that room themselves, so the caller gives a `ration`.
+pub(super) fn rehome(board: &mut Board, by_pressure: bool, mut ration: Option<&mut Ration>) {
     let spare: Vec<usize> =
         board.open().filter(|at| board.nodes[*at].holding.pooled == 0).collect();
     if spare.is_empty() {
@@ -148,6 +150,10 @@ pub(super) fn rehome(board: &mut Board, by_pressure: bool) {
                 node.can_load(piece.bytes) && !pressed
             });
             if let Some(to) = takers.min_by_key(|to| board.nodes[*to].holding.shards()) {
+                let (shards, now) = (board.view.map.shards.len(), board.view.awake);
+                if ration.as_mut().is_some_and(|ration| !ration.take(shards, now)) {
+                    return;
+                }
                 board.place(&piece, from, to, true);
             }
         }

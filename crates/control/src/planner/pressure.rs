@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use hotshard_format::ids::Incarnation;
 
-use super::board::Board;
+use super::board::{Board, Node, Piece};
 use crate::leader::Reports;
 
 /// The weight of the newest report in a node's recent cost and in its lasting one: they look back
@@ -22,6 +22,25 @@ const OUTLIER: f64 = 0.2;
 const CHANGE: f64 = 4.0;
 /// Below this mean share of busy time, it shows timers more than requests.
 const IDLE: f64 = 0.02;
+/// The weight of the newest report in a node's busy time.
+const BUSY_WEIGHT: f64 = 0.4;
+/// The weight of the newest reports in the jitter, as it rises and as it falls. One shift must not
+/// raise it much, nor one lull lower it.
+const JITTER_WEIGHTS: (f64, f64) = (0.1, 0.05);
+/// The turns of traffic after which there have been two whole reports to compare.
+const ONSET: u32 = 3;
+/// With less jitter than this, a node's load shows what is asked of it. Forty real nodes had 0.06 while
+/// they kept up, and 0.25 to 0.6 in a bulk load or an overload.
+const STEADY: f64 = 0.12;
+/// A bulk load can look steady for a while. It has not done so for this many turns.
+const SHAKEN: u32 = 50;
+/// Once the typical node is this busy, a move only chooses whose requests are refused.
+const SATURATED: f64 = 0.75;
+/// For normal noise, the median change between two samples is this many standard deviations.
+const MEDIAN_CHANGE: f64 = 0.95;
+/// A shard with less than this share of the mean shard's load stays. Such shards are all that can
+/// move when no node has room for another table, and dozens of them would relieve nothing.
+const SLIGHT: f64 = 0.25;
 
 /// A straight line from load to pressure. The mean pressure of the serving nodes is one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,8 +87,19 @@ pub(super) struct Gauge {
     pub busy: f64,
     /// Whether there is enough traffic for pressure to mean anything.
     pub loaded: bool,
-    /// The mean load of a shard.
-    pub shard_load: f64,
+    loaded_turns: u32,
+    /// For how many more turns the traffic is remembered to have been unsteady.
+    shaken: u32,
+    /// For each node, its busy time of late and its newest load over the mean.
+    recent: BTreeMap<Incarnation, (f64, f64)>,
+    /// The busy time that half of the nodes stay within.
+    pub typical_busy: f64,
+    /// The mean load of a node, and of a shard.
+    pub node_load: f64,
+    shard_load: f64,
+    /// By what share of the mean a node's load usually strays from one report to the next. Nodes that
+    /// are behind serve in fits and starts, and so do those of callers that wait for answers.
+    pub jitter: f64,
     /// By what share a node's speed usually strays from its lasting speed.
     pub wander: f64,
 }
@@ -90,9 +120,12 @@ impl Gauge {
         let mean_busy = mean(shares.iter().map(|(_, busy)| *busy));
         self.busy += (mean_busy - self.busy) * 0.3;
         self.loaded = mean_load >= 1.0 && mean_busy >= IDLE;
+        self.loaded_turns = if self.loaded { self.loaded_turns.saturating_add(1) } else { 0 };
         if !self.loaded {
             return;
         }
+        self.recent.retain(|id, _| view.map.members.contains_key(id));
+        self.follow(&shares, mean_newest);
         let samples = shares.iter().map(|(node, busy)| {
             (node.id, (busy.max(IDLE / 4.0) / work(node.newest_load / mean_newest)).ln())
         });
@@ -101,8 +134,10 @@ impl Gauge {
             self.costs.entry(id).or_default().learn(sample - usual, self.wander)
         });
 
+        self.node_load = mean_load;
         self.shard_load = mean_load / mean(serving().map(|node| node.holding.shards().into()));
-        self.wander = self.median_wander();
+        // The median, so that one node that really changes is not excused by its own change.
+        self.wander = median(self.costs.values().map(|cost| cost.wander));
         let cost = |id| self.costs.get(&id).map_or(1.0, |cost| cost.lasting.exp().clamp(0.25, 4.0));
         let mean_use = mean(serving().map(|node| cost(node.id) * work(node.load / mean_load)));
         for node in &mut board.nodes {
@@ -110,15 +145,58 @@ impl Gauge {
             node.newest_load *= mean_load / mean_newest;
             let half = cost(node.id) / mean_use * work(0.0);
             node.pressure = Pressure { base: half, slope: half / mean_load };
+            node.busy = self.recent.get(&node.id).map_or(0.0, |(busy, _)| *busy);
         }
     }
 
-    /// The median, so that one node that really changes is not excused by its own change.
-    fn median_wander(&self) -> f64 {
-        let mut all: Vec<f64> = self.costs.values().map(|cost| cost.wander).collect();
-        all.sort_by(f64::total_cmp);
-        all.get(all.len() / 2).copied().unwrap_or(0.0)
+    /// Takes in each serving node's newest busy time and load.
+    fn follow(&mut self, shares: &[(&Node, f64)], mean_load: f64) {
+        let mut changes = Vec::new();
+        for (node, newest) in shares {
+            let load = node.newest_load / mean_load;
+            let (busy, before) = self.recent.entry(node.id).or_insert((*newest, load));
+            *busy += (newest - *busy) * BUSY_WEIGHT;
+            changes.push(load - std::mem::replace(before, load));
+        }
+        self.typical_busy = median(shares.iter().map(|(node, _)| self.recent[&node.id].0));
+        // A shift onto a few nodes lowers all the others' shares alike.
+        let common = median(changes.iter().copied());
+        let sample = median(changes.iter().map(|it| (it - common).abs())) / MEDIAN_CHANGE;
+        let weight = if sample > self.jitter { JITTER_WEIGHTS.0 } else { JITTER_WEIGHTS.1 };
+        // Traffic that has only just begun has no past, and its first reports cover only a part of it.
+        self.jitter +=
+            (sample - self.jitter) * if self.loaded_turns <= ONSET { 1.0 } else { weight };
+        let is_shaken = self.loaded_turns > ONSET && self.jitter >= STEADY;
+        self.shaken = if is_shaken { SHAKEN } else { self.shaken.saturating_sub(1) };
     }
+
+    pub fn is_steady(&self) -> bool {
+        self.loaded_turns >= ONSET && self.jitter < STEADY
+    }
+
+    pub fn has_been_steady(&self) -> bool {
+        self.shaken == 0
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.typical_busy >= SATURATED
+    }
+
+    pub fn is_slight(&self, piece: &Piece) -> bool {
+        piece.load() < SLIGHT * self.shard_load
+    }
+
+    /// How busy a node would be with what it has been given since its reports, and `extra` load.
+    pub fn busy_with(&self, node: &Node, extra: f64) -> f64 {
+        node.busy + self.busy * node.pressure.slope * (node.load + extra - node.reported_load)
+    }
+}
+
+/// The lower one, if there are two.
+fn median(values: impl Iterator<Item = f64>) -> f64 {
+    let mut all: Vec<f64> = values.collect();
+    all.sort_by(f64::total_cmp);
+    all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
 }
 
 fn mean(values: impl Iterator<Item = f64>) -> f64 {
@@ -128,6 +206,6 @@ fn mean(values: impl Iterator<Item = f64>) -> f64 {
 
 /// A node's work, from its load over the mean. Half of the mean node's is taken to be its own
 /// clients' and fixed costs, which no move changes. An error here is made up for by the cost.
-fn work(load: f64) -> f64 {
+pub(super) fn work(load: f64) -> f64 {
     (1.0 + load) / 2.0
 }

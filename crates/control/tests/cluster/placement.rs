@@ -5,7 +5,8 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 
-use crate::model::traffic::{Hosts, HotSet};
+use crate::model::recording::Recording;
+use crate::model::traffic::{Hosts, HotSet, Spell};
 use crate::model::{Cluster, Node, Shape, ms};
 
 const TABLE: u64 = 2048 * 256;
@@ -30,6 +31,70 @@ fn even_load_moves_nothing() {
     }
 }
 
+fn forty() -> Shape {
+    Shape { nodes: 40, shards: 4096, segments_per_server: 2000, ..shape() }
+}
+
+fn assert_moves_little_in_a_minute(cluster: &mut Cluster) {
+    let before = cluster.status().moves;
+    cluster.run(ms(60_000));
+    let moves = cluster.status().moves - before;
+    assert!(moves * 20 < cluster.map().shards.len() as u64, "{moves} moves");
+}
+
+#[test]
+fn a_recorded_bulk_load_moves_few_shards() {
+    let mut cluster = loaded(&forty(), 1e6);
+    cluster.world.traffic.recording = Some(Recording::bulk_load());
+    assert_moves_little_in_a_minute(&mut cluster);
+}
+
+#[test]
+fn a_recorded_overload_moves_few_shards_even_with_hot_keys_everywhere() {
+    let mut cluster = loaded(&forty(), 1e6);
+    cluster.world.traffic.recording = Some(Recording::overload());
+    cluster.world.traffic.hot_set = HotSet::AUCTION;
+    cluster.shift(&Vec::from_iter(0..40));
+    assert_moves_little_in_a_minute(&mut cluster);
+}
+
+#[test]
+fn even_load_moves_few_shards_between_nodes_that_are_unequal_but_keep_up() {
+    let mut cluster = loaded(&shape(), 5e6);
+    cluster.nodes.iter_mut().step_by(2).for_each(|node| node.slowness = 1.5);
+    (0..4).for_each(|_| assert_moves_little_in_a_minute(&mut cluster));
+    assert!(cluster.imbalance() <= 1.15, "{}", cluster.imbalance());
+}
+
+#[test]
+fn a_node_that_is_slowed_to_a_fifth_is_relieved_within_two_seconds() {
+    for (shape, demand) in [(shape(), 0.15), (shape(), 0.6), (forty(), 0.3)] {
+        let mut cluster = loaded(&shape, 5e6);
+        (cluster.world.traffic.demand, cluster.world.traffic.hosts) = (demand, Hosts::SHARED);
+        cluster.run(ms(3000));
+        cluster.nodes[3].slowness = 5.0;
+        cluster.run(ms(2000));
+        let (status, id) = (cluster.status(), cluster.nodes[3].id.unwrap());
+        let node = status.node_list.iter().find(|node| node.incarnation == id).unwrap();
+        // Its own callers may need more than it has, and no move changes that.
+        assert!(node.busy < 0.6 || node.shards_owned <= 102 / 5, "at {demand}: {node:?}");
+        assert!(status.moves <= 102, "at {demand}: {} moves", status.moves);
+    }
+}
+
+#[test]
+fn hot_sets_are_followed_however_long_they_last() {
+    for spell in [3000, 30_000] {
+        let mut cluster = loaded(&shape(), 5e6);
+        for nth in 0..4 {
+            cluster.run(ms(spell - 500));
+            cluster.shift(&[2 * nth, 2 * nth + 1]);
+            cluster.run(ms(500));
+            assert!(cluster.imbalance() <= 1.2, "{} with spells of {spell}", cluster.imbalance());
+        }
+    }
+}
+
 #[test]
 fn a_clustered_hot_set_is_spread_within_half_a_second_and_no_shard_moves_twice() {
     let mut cluster = loaded(&shape(), 5e6);
@@ -49,13 +114,16 @@ fn a_clustered_hot_set_is_spread_within_half_a_second_and_no_shard_moves_twice()
 
 #[test]
 fn no_node_of_forty_is_given_too_much_while_its_new_shards_go_unreported() {
-    let shape = Shape { nodes: 40, shards: 4096, segments_per_server: 2000, ..shape() };
-    let mut cluster = loaded(&shape, 20e6);
-    cluster.world.traffic.hot_set = HotSet::SHARED_READS;
-    cluster.run(ms(5000));
-    for nth in 0..4 {
-        let spell = cluster.spell(&[2 * nth, 2 * nth + 1]);
-        assert!(spell.imbalance[0] > 4.0 && spell.imbalance[1] <= 1.1, "{spell:?}");
+    // A steward that cannot keep up understates its shards, so their takers are chosen less well.
+    for (reports_demand, most) in [(true, 1.1), (false, 1.25)] {
+        let mut cluster = loaded(&forty(), 20e6);
+        cluster.world.traffic.hot_set = HotSet::SHARED_READS;
+        cluster.world.traffic.reports_demand = reports_demand;
+        cluster.run(ms(5000));
+        for nth in 0..4 {
+            let spell = cluster.spell(&[2 * nth, 2 * nth + 1]);
+            assert!(spell.imbalance[0] > 4.0 && spell.imbalance[1] <= most, "{spell:?}");
+        }
     }
 }
 
@@ -162,15 +230,31 @@ fn a_slight_excess_on_nodes_with_time_to_spare_moves_nothing() {
     assert!((0..5).all(|_| cluster.spell(&all).moves == 0));
 }
 
+/// One hot set on two of ten nodes, which have four tables each.
+fn heavy_spell(mebibytes: u32, demand: f64, seed: u64) -> Spell {
+    let (buckets, segments_per_server) = (mebibytes << 12, u64::from(mebibytes) * 10);
+    let mut cluster =
+        loaded(&Shape { shards: 40, buckets, segments_per_server, seed, ..shape() }, 5e6);
+    cluster.world.traffic.demand = demand;
+    cluster.spell(&[0, 1])
+}
+
 #[test]
 fn a_large_table_moves_only_if_that_relieves_more_than_its_loading_takes() {
-    let [large, huge] = [300, 1500].map(|mebibytes| {
-        let (buckets, segments_per_server) = (mebibytes << 12, u64::from(mebibytes) * 10);
-        loaded(&Shape { shards: 40, buckets, segments_per_server, ..shape() }, 5e6).spell(&[0, 1])
-    });
+    let large = heavy_spell(300, 0.5, 1);
     assert!((1..=6).contains(&large.moves), "{large:?}");
     assert!(large.imbalance[1] < 0.85 * large.imbalance[0], "{large:?}");
-    assert_eq!(huge.moves, 0);
+    assert_eq!(heavy_spell(1500, 0.25, 1).moves, 0);
+}
+
+#[test]
+fn an_overloaded_node_is_relieved_however_large_its_tables_are() {
+    for (mebibytes, seed) in [300, 1500].into_iter().flat_map(|size| [1, 2, 3].map(|it| (size, it)))
+    {
+        let spell = heavy_spell(mebibytes, 0.55, seed);
+        assert!(spell.imbalance[0] * 0.55 > 0.9 && spell.imbalance[2] * 0.55 < 0.8, "{spell:?}");
+        assert!(spell.moves <= 6, "{spell:?}");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! and nodes that keep the map's contract but hold no data. Time is simulated.
 
 mod node;
+pub mod recording;
 mod records;
 pub mod traffic;
 

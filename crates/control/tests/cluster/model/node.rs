@@ -163,7 +163,7 @@ impl Node {
         }
         let mut messages = Vec::new();
         if beat {
-            messages.push(ToCoordinator::Report(id, Box::new(self.report(id, world))));
+            messages.push(ToCoordinator::Report(id, Box::new(self.report(id, now, world))));
         }
         if !self.wedged && !self.map.shards.is_empty() {
             let mut proposals = self.chores(id, now, world);
@@ -195,9 +195,18 @@ impl Node {
         }
     }
 
-    fn report(&mut self, id: Incarnation, world: &mut World) -> Report {
+    fn report(&mut self, id: Incarnation, now: Moment, world: &mut World) -> Report {
         self.drift = world.traffic.hosts.drift(self.drift, &mut world.random);
-        let report = world.traffic.report(id, &self.map, self.slowness_now(), &mut world.random);
+        let (traffic, random) = (&world.traffic, &mut world.random);
+        let report = match &traffic.recording {
+            Some(recording) => {
+                let turn = (now - Moment(0)).div_duration_f64(RENEWAL) as usize;
+                let (served, busy) = recording.at(self.nth, turn);
+                let share = traffic.demand_on(id, &self.map, self.slowness) / traffic.demand;
+                traffic.report_with(id, &self.map, (served, busy * share), random)
+            }
+            None => traffic.report(id, &self.map, self.slowness_now(), random),
+        };
         let lookups: u64 = report.shards.iter().map(|load| u64::from(load.lookups)).sum();
         self.steward.counters.lookups_owner += lookups;
         self.steward.counters.cache_hits += (lookups as f64 * world.traffic.cached) as u64;

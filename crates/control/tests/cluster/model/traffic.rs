@@ -10,6 +10,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand_distr::{Distribution, Exp, Normal, Poisson};
 
+use super::recording::Recording;
 use super::{Cluster, ms};
 
 const WRITES_PER_LOOKUP: f64 = 0.12;
@@ -77,7 +78,11 @@ pub struct Traffic {
     pub batching: f64,
     /// The standard deviation of a report's busy time, as a share of it.
     pub noise: f64,
+    /// Whether a node reports all that is asked of it. A real one reports what it gets through.
+    pub reports_demand: bool,
     pub hosts: Hosts,
+    /// In place of `hosts`, `noise` and the level of `demand`.
+    pub recording: Option<Recording>,
     pub hot_set: HotSet,
     /// The share of lookups that stewards answer from their caches.
     pub cached: f64,
@@ -90,7 +95,9 @@ impl Traffic {
             demand: 0.0,
             batching: 1.0,
             noise: 0.05,
+            reports_demand: false,
             hosts: Hosts::default(),
+            recording: None,
             hot_set: HotSet::STORM,
             cached: 0.0,
         }
@@ -118,12 +125,29 @@ impl Traffic {
         slowness: f64,
         random: &mut Xoshiro256PlusPlus,
     ) -> Report {
+        let demand = self.demand_on(id, map, slowness);
+        let noisy = demand.powf(self.batching).min(1.0)
+            * Normal::new(1.0, self.noise).unwrap().sample(random);
+        let busy = noisy + self.hosts.stalled(random);
+        let served = if self.reports_demand { 1.0 } else { 1.0 / demand.max(1.0) };
+        self.report_with(id, map, (served, busy), random)
+    }
+
+    /// The report of a node that has served this share of its requests, and was this busy.
+    pub fn report_with(
+        &self,
+        id: Incarnation,
+        map: &Map,
+        (served, busy): (f64, f64),
+        random: &mut Xoshiro256PlusPlus,
+    ) -> Report {
         let mut report = Report { micros: RENEWAL.as_micros() as u64, ..Report::default() };
         if self.demand == 0.0 {
             return report;
         }
         let mut count = |rate: f64| {
-            Poisson::new(rate * RENEWAL.as_secs_f64()).map_or(0, |each| each.sample(random) as u32)
+            Poisson::new(served * rate * RENEWAL.as_secs_f64())
+                .map_or(0, |each| each.sample(random) as u32)
         };
         for (shard, row) in map.all_shards() {
             let (rate, mine) = (self.rates[shard.index()], row.placement.steward == id);
@@ -135,10 +159,7 @@ impl Traffic {
             let writes = if mine { count(rate * WRITES_PER_LOOKUP) } else { 0 };
             report.shards.push(ShardLoad { shard, lookups, writes });
         }
-        let busy = self.demand_on(id, map, slowness).powf(self.batching).min(1.0);
-        let noisy = busy * Normal::new(1.0, self.noise).unwrap().sample(random);
-        let noisy = noisy + self.hosts.stalled(random);
-        report.busy_micros = (noisy.min(1.0) * report.micros as f64) as u64;
+        report.busy_micros = (busy.min(1.0) * report.micros as f64) as u64;
         report
     }
 }

@@ -1,0 +1,79 @@
+//! Relieves a node that stays far busier than the others, whatever the cause and the cost.
+//!
+//! The balancer cannot. A node at its limit reports only the load that it gets through, its speed is
+//! learnt slowly, and CPU time says too little of what its backlog costs the callers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hotshard_format::ids::Incarnation;
+use hotshard_format::time::REQUEST_LIMIT;
+
+use super::TURN;
+use super::board::{Board, Node};
+use super::pressure::Gauge;
+
+/// A node is swamped if it is twice as busy as the typical one, and busier by this share of its time.
+/// On a crowded host the busiest of 40 was up to 0.3 over the median for a second, under even load.
+const GAP: f64 = 0.35;
+/// So is one that has no time left, while the typical one has and the traffic is steady.
+const FULL: f64 = 0.9;
+/// One node is clearly less busy than another by this share of its time.
+const CLEARLY: f64 = 0.12;
+/// For how many turns that must hold. It outlasts a stall and its backlog, which a lease bounds, and
+/// leaves time for three rounds within 2 s.
+const LASTED: u32 = 8;
+/// The same when traffic comes in fits and starts. As it pauses, the nodes that are behind work off
+/// their backlog while the rest idle, which ends within the longest deadline.
+const OUTLASTS_BACKLOG: u32 = LASTED + (REQUEST_LIMIT.as_millis() / TURN.as_millis()) as u32;
+/// A round takes half of the node's load away. Reports show the effect this many turns later.
+const ROUND: u32 = 3;
+
+pub(super) fn is_swamped(node: &Node, gauge: &Gauge) -> bool {
+    let typical = gauge.typical_busy;
+    node.busy >= typical + typical.max(GAP)
+        || node.busy >= FULL && gauge.is_steady() && typical <= FULL - CLEARLY * 2.0
+}
+
+/// For each swamped node, the turns until its next round.
+#[derive(Debug, Default)]
+pub(super) struct Rescuer(BTreeMap<Incarnation, u32>);
+
+impl Rescuer {
+    pub fn plan(&mut self, board: &mut Board, gauge: &Gauge, relieved: &mut BTreeSet<Incarnation>) {
+        let before = std::mem::take(&mut self.0);
+        for from in 0..board.nodes.len() {
+            let (node, id) = (&board.nodes[from], board.nodes[from].id);
+            if !gauge.loaded || !is_swamped(node, gauge) {
+                continue;
+            }
+            let patience = if gauge.has_been_steady() { LASTED } else { OUTLASTS_BACKLOG };
+            let left = before.get(&id).unwrap_or(&patience) - 1;
+            self.0.insert(id, if left == 0 { ROUND } else { left });
+            if left == 0 && halve(board, from, gauge) {
+                relieved.insert(id);
+            }
+        }
+    }
+}
+
+/// Moves up to about half of a node's load, the hottest shards first, and says whether any moved.
+fn halve(board: &mut Board, from: usize, gauge: &Gauge) -> bool {
+    let whole = board.nodes[from].load;
+    // A taker must end up clearly better off than the giver is, or the trouble only moves.
+    let most = board.nodes[from].busy - CLEARLY;
+    let mut pieces = board.nodes[from].shards.clone();
+    pieces.retain(|piece| !gauge.is_slight(piece));
+    pieces.sort_by(|a, b| b.load().total_cmp(&a.load()));
+    for piece in pieces {
+        if !board.movable(&piece) || board.nodes[from].load - piece.load() / 2.0 < whole / 2.0 - 1.0
+        {
+            continue;
+        }
+        let takers = board.open().filter(|to| *to != from && board.nodes[*to].can_take(&piece));
+        let offers = takers.map(|to| (to, gauge.busy_with(&board.nodes[to], piece.load())));
+        if let Some((to, _)) = offers.filter(|it| it.1 <= most).min_by(|a, b| a.1.total_cmp(&b.1)) {
+            board.place(&piece, from, to, piece.owned);
+        }
+    }
+    board.nodes[from].load < whole
+}
