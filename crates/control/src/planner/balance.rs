@@ -10,7 +10,7 @@ use super::TURN;
 use super::board::{Board, DWELL, Node, Piece};
 use super::pressure::{Gauge, work};
 use super::ration::Ration;
-use super::rescue::is_swamped;
+use super::rescue::takers;
 
 /// Balancing starts when a node's pressure stays above the mean by a margin, and then goes on down to
 /// [`EVEN`]. The gap between the two is what keeps a settled placement still.
@@ -181,9 +181,7 @@ fn target(board: &Board, from: usize, piece: &Piece, gauge: &Gauge) -> Option<us
     {
         return None;
     }
-    // A node that has just turned slow still has the pressure of a fast one.
-    let can_take = |node: &Node| node.can_take(piece) && !is_swamped(node, gauge);
-    let takers = board.open().filter(|to| *to != from && can_take(&board.nodes[*to]));
+    let takers = takers(board, from, piece, gauge).into_iter();
     let after = |to: usize, doubt: f64| {
         board.nodes[to].pressure_with(piece.load() + doubt * board.nodes[to].hearsay)
     };

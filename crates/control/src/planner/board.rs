@@ -9,7 +9,7 @@ use hotshard_map::{Advice, MemberState, Placement};
 
 use super::TURN;
 use super::heat::{ARRIVING, Heat, Rates};
-use super::pressure::Pressure;
+use super::pressure::{Pressure, Strain};
 use crate::leader::{Reports, View};
 use crate::state::{Holding, poolable};
 
@@ -37,8 +37,8 @@ pub(super) struct Node {
     /// The variance of the load that one second would show if requests came at random.
     pub variance: f64,
     pub pressure: Pressure,
-    /// The share of its time in which it was busy, over the last few reports, and its load then.
-    pub busy: f64,
+    /// What its last few reports showed, and the load that it had then.
+    pub strain: Strain,
     pub reported_load: f64,
     /// The part of its load that is known only from the reports of earlier stewards.
     pub hearsay: f64,

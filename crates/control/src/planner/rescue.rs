@@ -1,4 +1,4 @@
-//! Relieves a node that stays far busier than the others, whatever the cause and the cost.
+//! Relieves a node that stays far busier or slower than the others, whatever the cause and the cost.
 //!
 //! The balancer cannot. A node at its limit reports only the load that it gets through, its speed is
 //! learnt slowly, and CPU time says too little of what its backlog costs the callers.
@@ -9,14 +9,19 @@ use hotshard_format::ids::Incarnation;
 use hotshard_format::time::REQUEST_LIMIT;
 
 use super::TURN;
-use super::board::{Board, Node};
-use super::pressure::Gauge;
+use super::board::{Board, Node, Piece};
+use super::pressure::{Gauge, Strain};
 
 /// A node is swamped if it is twice as busy as the typical one, and busier by this share of its time.
 /// On a crowded host the busiest of 40 was up to 0.3 over the median for a second, under even load.
 const GAP: f64 = 0.35;
 /// So is one that has no time left, while the typical one has and the traffic is steady.
 const FULL: f64 = 0.9;
+/// So is one that keeps requests waiting this many times as long as the typical one, and this many
+/// seconds, which is two fifths of an auction. Real nodes showed up to 3 times by chance, and 6 to 15
+/// times when they ran for only a fifth of the time.
+const SLOWER: f64 = 5.0;
+const LONG_WAIT: f64 = 0.004;
 /// One node is clearly less busy than another by this share of its time.
 const CLEARLY: f64 = 0.12;
 /// For how many turns that must hold. It outlasts a stall and its backlog, which a lease bounds, and
@@ -28,10 +33,23 @@ const OUTLASTS_BACKLOG: u32 = LASTED + (REQUEST_LIMIT.as_millis() / TURN.as_mill
 /// A round takes half of the node's load away. Reports show the effect this many turns later.
 const ROUND: u32 = 3;
 
-pub(super) fn is_swamped(node: &Node, gauge: &Gauge) -> bool {
-    let typical = gauge.typical_busy;
-    node.busy >= typical + typical.max(GAP)
-        || node.busy >= FULL && gauge.is_steady() && typical <= FULL - CLEARLY * 2.0
+fn is_swamped(node: &Node, gauge: &Gauge) -> bool {
+    let (Strain { busy, wait }, typical) = (node.strain, gauge.typical);
+    // A node with little to do sleeps between its laps, which is no wait for anyone.
+    let is_slow = wait >= (SLOWER * typical.wait).max(LONG_WAIT) && busy >= typical.busy / 2.0;
+    let is_full = busy >= FULL && gauge.is_steady() && typical.busy <= FULL - 2.0 * CLEARLY;
+    is_slow || is_full || is_far_busier(node, gauge)
+}
+
+fn is_far_busier(node: &Node, gauge: &Gauge) -> bool {
+    node.strain.busy >= gauge.typical.busy + gauge.typical.busy.max(GAP)
+}
+
+/// The nodes that could be given a shard of node `from`. One that has just turned slow still has the
+/// pressure of a fast one.
+pub(super) fn takers(board: &Board, from: usize, piece: &Piece, gauge: &Gauge) -> Vec<usize> {
+    let can_take = |node: &Node| node.can_take(piece) && !is_swamped(node, gauge);
+    board.open().filter(|to| *to != from && can_take(&board.nodes[*to])).collect()
 }
 
 /// For each swamped node, the turns until its next round.
@@ -43,7 +61,11 @@ impl Rescuer {
         let before = std::mem::take(&mut self.0);
         for from in 0..board.nodes.len() {
             let (node, id) = (&board.nodes[from], board.nodes[from].id);
-            if !gauge.loaded || !is_swamped(node, gauge) {
+            // Long waits are usual in a bulk load, and do harm only if they leave the others idle.
+            let counts = gauge.has_been_steady()
+                || before.get(&id).is_some_and(|left| *left <= LASTED)
+                || is_far_busier(node, gauge);
+            if !gauge.loaded || !counts || !is_swamped(node, gauge) {
                 continue;
             }
             let patience = if gauge.has_been_steady() { LASTED } else { OUTLASTS_BACKLOG };
@@ -60,7 +82,7 @@ impl Rescuer {
 fn halve(board: &mut Board, from: usize, gauge: &Gauge) -> bool {
     let whole = board.nodes[from].load;
     // A taker must end up clearly better off than the giver is, or the trouble only moves.
-    let most = board.nodes[from].busy - CLEARLY;
+    let most = board.nodes[from].strain.busy.max(gauge.typical.busy + GAP).min(1.0) - CLEARLY;
     let mut pieces = board.nodes[from].shards.clone();
     pieces.retain(|piece| !gauge.is_slight(piece));
     pieces.sort_by(|a, b| b.load().total_cmp(&a.load()));
@@ -69,7 +91,7 @@ fn halve(board: &mut Board, from: usize, gauge: &Gauge) -> bool {
         {
             continue;
         }
-        let takers = board.open().filter(|to| *to != from && board.nodes[*to].can_take(&piece));
+        let takers = takers(board, from, &piece, gauge).into_iter();
         let offers = takers.map(|to| (to, gauge.busy_with(&board.nodes[to], piece.load())));
         if let Some((to, _)) = offers.filter(|it| it.1 <= most).min_by(|a, b| a.1.total_cmp(&b.1)) {
             board.place(&piece, from, to, piece.owned);

@@ -68,16 +68,19 @@ fn even_load_moves_few_shards_between_nodes_that_are_unequal_but_keep_up() {
 
 #[test]
 fn a_node_that_is_slowed_to_a_fifth_is_relieved_within_two_seconds() {
-    for (shape, demand) in [(shape(), 0.15), (shape(), 0.6), (forty(), 0.3)] {
+    // The last is as real nodes were: 42% busy, and the slow one only 66%.
+    for (shape, demand, batching) in
+        [(shape(), 0.15, 1.0), (shape(), 0.6, 1.0), (forty(), 0.3, 1.0), (shape(), 0.045, 0.28)]
+    {
         let mut cluster = loaded(&shape, 5e6);
+        cluster.world.traffic.batching = batching;
         (cluster.world.traffic.demand, cluster.world.traffic.hosts) = (demand, Hosts::SHARED);
         cluster.run(ms(3000));
         cluster.nodes[3].slowness = 5.0;
         cluster.run(ms(2000));
         let (status, id) = (cluster.status(), cluster.nodes[3].id.unwrap());
         let node = status.node_list.iter().find(|node| node.incarnation == id).unwrap();
-        // Its own callers may need more than it has, and no move changes that.
-        assert!(node.busy < 0.6 || node.shards_owned <= 102 / 5, "at {demand}: {node:?}");
+        assert!(node.shards_owned <= 102 / 5, "at {demand}: {node:?}");
         assert!(status.moves <= 102, "at {demand}: {} moves", status.moves);
     }
 }

@@ -19,6 +19,8 @@ pub struct Reporter {
     lap: Moment,
     /// The longest lap in the time of each recent report, the present one first.
     laps: [Duration; 10],
+    /// The sum of the squares of the laps since the last report, in microseconds.
+    squares: u128,
 }
 
 impl Reporter {
@@ -26,6 +28,7 @@ impl Reporter {
         let seen = std::mem::replace(&mut self.lap, began);
         if seen != Moment::default() {
             self.laps[0] = self.laps[0].max(now - seen);
+            self.squares += (began - seen).as_micros().pow(2);
         }
     }
 
@@ -104,8 +107,10 @@ impl Node {
         let (ctx, reporter) = (&self.ctx, &mut self.reporter);
         let busy = reporter.busy - std::mem::replace(&mut reporter.busy_reported, reporter.busy);
         let direct = self.origin.direct.drain();
+        let micros = (ctx.now - std::mem::replace(&mut reporter.last, ctx.now)).as_micros();
         let mut report = Report {
-            micros: (ctx.now - std::mem::replace(&mut reporter.last, ctx.now)).as_micros() as u64,
+            micros: micros as u64,
+            wait_micros: (std::mem::take(&mut reporter.squares) / (2 * micros).max(1)) as u64,
             busy_micros: busy.as_micros() as u64,
             shards: direct
                 .map(|(shard, lookups)| ShardLoad { shard, lookups, writes: 0 })

@@ -17,6 +17,9 @@ const WRITES_PER_LOOKUP: f64 = 0.12;
 /// Not what the planner assumes, so that the model does not flatter it.
 const WRITE_COST: f64 = 6.0;
 const FIXED_SHARE: f64 = 0.4;
+/// Requests waited 1.3 ms for real nodes, and 12 ms for one that ran for a fifth of the time.
+const WAIT_MICROS: f64 = 1300.0;
+const WAIT_POWER: f64 = 1.4;
 
 /// The keys whose load stays on their stewards, and their share of all load.
 #[derive(Clone, Copy, Debug)]
@@ -130,7 +133,8 @@ impl Traffic {
             * Normal::new(1.0, self.noise).unwrap().sample(random);
         let busy = noisy + self.hosts.stalled(random);
         let served = if self.reports_demand { 1.0 } else { 1.0 / demand.max(1.0) };
-        self.report_with(id, map, (served, busy), random)
+        let wait_micros = (WAIT_MICROS * slowness.powf(WAIT_POWER)) as u64;
+        Report { wait_micros, ..self.report_with(id, map, (served, busy), random) }
     }
 
     /// The report of a node that has served this share of its requests, and was this busy.
