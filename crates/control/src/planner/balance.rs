@@ -43,6 +43,9 @@ const SKEW_JITTERS: f64 = 2.0;
 /// With fewer shards than this, each has many of the hot keys, and they differ too little to tell.
 const FEW_SHARDS: usize = 16;
 
+/// While all nodes are saturated, only a hot node with this many times the mean load is relieved. It
+/// may be the cause, since requests that wait for it keep their origins busy.
+const STANDS_OUT: f64 = 2.0;
 /// A steward that cannot keep up reports only what it gets through, and a shard that it gives away
 /// cannot move again. So in choosing among takers, their new shards count this many times more.
 const DOUBT: f64 = 2.0;
@@ -104,7 +107,7 @@ fn pays(piece: &Piece, relief: f64) -> bool {
 
 impl Balancer {
     pub fn plan(&mut self, board: &mut Board, gauge: &Gauge, ration: &mut Ration) {
-        if !gauge.loaded || gauge.is_saturated() {
+        if !gauge.loaded {
             (self.evidence, self.turns_left) = Default::default();
             return;
         }
@@ -114,7 +117,10 @@ impl Balancer {
                 par(gauge) + margin(gauge).max(EVEN - 1.0 + chance(node, gauge, gauge.jitter));
             let excess = node.pressure.at(node.newest_load) - limit;
             let before = self.evidence.get(&node.id).copied().unwrap_or(0.0);
+            let stands_out = node.newest_load
+                >= STANDS_OUT * (1.0 + DEVIATIONS * gauge.jitter) * gauge.node_load;
             let added = match excess > 0.0 && is_hot(node, gauge) {
+                is_hot if gauge.is_saturated() && !(is_hot && stands_out) => -EVIDENCE,
                 true if excess >= OBVIOUS && gauge.is_steady() => EVIDENCE,
                 true => excess.min(EVIDENCE_IN_TURN),
                 false => excess.min(EVIDENCE_WITHOUT_HEAT),

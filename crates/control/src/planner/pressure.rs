@@ -34,7 +34,7 @@ const ONSET: u32 = 3;
 const STEADY: f64 = 0.12;
 /// A bulk load can look steady for a while. It has not done so for this many turns.
 const SHAKEN: u32 = 50;
-/// Once the typical node is this busy, a move only chooses whose requests are refused.
+/// Once the typical node is this busy, a move mostly chooses whose requests are refused.
 const SATURATED: f64 = 0.75;
 /// For normal noise, the median change between two samples is this many standard deviations.
 const MEDIAN_CHANGE: f64 = 0.95;

@@ -59,6 +59,15 @@ fn a_recorded_overload_moves_few_shards_even_with_hot_keys_everywhere() {
 }
 
 #[test]
+fn a_clustered_hot_set_is_spread_even_while_every_node_is_busy() {
+    let mut cluster = loaded(&forty(), 20e6);
+    (cluster.world.traffic.demand, cluster.world.traffic.batching) = (0.3, 0.1);
+    cluster.run(ms(3000));
+    let spell = cluster.spell(&[0, 1]);
+    assert!(spell.imbalance[0] > 4.0 && spell.imbalance[1] < 2.0, "{spell:?}");
+}
+
+#[test]
 fn even_load_moves_few_shards_between_nodes_that_are_unequal_but_keep_up() {
     let mut cluster = loaded(&shape(), 5e6);
     cluster.nodes.iter_mut().step_by(2).for_each(|node| node.slowness = 1.5);
