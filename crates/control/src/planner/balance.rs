@@ -89,7 +89,7 @@ fn chance(node: &Node, gauge: &Gauge, jitter: f64) -> f64 {
 }
 
 /// Whether a hot set explains a node's pressure.
-fn is_hot(node: &Node, gauge: &Gauge) -> bool {
+pub(super) fn is_hot(node: &Node, gauge: &Gauge) -> bool {
     let has_heat = || match node.shards.len() {
         ..FEW_SHARDS => gauge.is_steady(),
         _ => node.skew() > SKEW + SKEW_JITTERS * gauge.jitter,
@@ -169,7 +169,7 @@ impl Balancer {
             let Some((from, pieces)) = most else { return };
             let piece = pieces.pop().expect("sources with no shards were dropped");
             if let Some(to) = target(board, *from, &piece, gauge) {
-                if !self.is_urgent && !ration.take(board.view.map.shards.len(), board.view.awake) {
+                if !self.is_urgent && !ration.take(board.view) {
                     return;
                 }
                 board.place(&piece, *from, to, piece.owned);

@@ -113,7 +113,8 @@ impl Planner {
         });
         spread::drain(board, policy != Policy::Pooled);
         if policy == Policy::Planner {
-            self.rescuer.plan(board, &self.gauge, &mut self.balancer.relieved);
+            let rescued = self.rescuer.plan(board, &self.gauge, &mut self.ration);
+            self.balancer.relieved.extend(rescued);
         }
         match policy {
             Policy::Planner if calm && !self.fitter.catching_up() => {

@@ -150,8 +150,7 @@ pub(super) fn rehome(board: &mut Board, by_pressure: bool, mut ration: Option<&m
                 node.can_load(piece.bytes) && !pressed
             });
             if let Some(to) = takers.min_by_key(|to| board.nodes[*to].holding.shards()) {
-                let (shards, now) = (board.view.map.shards.len(), board.view.awake);
-                if ration.as_mut().is_some_and(|ration| !ration.take(shards, now)) {
+                if ration.as_mut().is_some_and(|ration| !ration.take(board.view)) {
                     return;
                 }
                 board.place(&piece, from, to, true);

@@ -3,14 +3,16 @@
 //! The balancer cannot. A node at its limit reports only the load that it gets through, its speed is
 //! learnt slowly, and CPU time says too little of what its backlog costs the callers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hotshard_format::ids::Incarnation;
 use hotshard_format::time::REQUEST_LIMIT;
 
 use super::TURN;
+use super::balance::is_hot;
 use super::board::{Board, Node, Piece};
 use super::pressure::{Gauge, Strain};
+use super::ration::Ration;
 
 /// A node is swamped if it is twice as busy as the typical one, and busier by this share of its time.
 /// On a crowded host the busiest of 40 was up to 0.3 over the median for a second, under even load.
@@ -52,34 +54,50 @@ pub(super) fn takers(board: &Board, from: usize, piece: &Piece, gauge: &Gauge) -
     board.open().filter(|to| *to != from && can_take(&board.nodes[*to])).collect()
 }
 
-/// For each swamped node, the turns until its next round.
+/// A node that has been swamped without a break.
+#[derive(Clone, Copy, Debug)]
+struct Spell {
+    turns_to_round: u32,
+    began_steady: bool,
+}
+
 #[derive(Debug, Default)]
-pub(super) struct Rescuer(BTreeMap<Incarnation, u32>);
+pub(super) struct Rescuer(BTreeMap<Incarnation, Spell>);
 
 impl Rescuer {
-    pub fn plan(&mut self, board: &mut Board, gauge: &Gauge, relieved: &mut BTreeSet<Incarnation>) {
-        let before = std::mem::take(&mut self.0);
+    /// Returns the nodes that it has taken shards from.
+    pub fn plan(
+        &mut self,
+        board: &mut Board,
+        gauge: &Gauge,
+        ration: &mut Ration,
+    ) -> Vec<Incarnation> {
+        let (before, mut relieved) = (std::mem::take(&mut self.0), Vec::new());
+        let began_steady = gauge.has_been_steady();
+        let turns_to_round = if began_steady { LASTED } else { OUTLASTS_BACKLOG };
         for from in 0..board.nodes.len() {
             let (node, id) = (&board.nodes[from], board.nodes[from].id);
+            let spell = before.get(&id).copied().unwrap_or(Spell { turns_to_round, began_steady });
             // Long waits are usual in a bulk load, and do harm only if they leave the others idle.
-            let counts = gauge.has_been_steady()
-                || before.get(&id).is_some_and(|left| *left <= LASTED)
-                || is_far_busier(node, gauge);
+            let counts = spell.began_steady || is_far_busier(node, gauge);
             if !gauge.loaded || !counts || !is_swamped(node, gauge) {
                 continue;
             }
-            let patience = if gauge.has_been_steady() { LASTED } else { OUTLASTS_BACKLOG };
-            let left = before.get(&id).unwrap_or(&patience) - 1;
-            self.0.insert(id, if left == 0 { ROUND } else { left });
-            if left == 0 && halve(board, from, gauge) {
-                relieved.insert(id);
+            let is_due = spell.turns_to_round == 1;
+            let turns_to_round = if is_due { ROUND } else { spell.turns_to_round - 1 };
+            self.0.insert(id, Spell { turns_to_round, ..spell });
+            // Callers that wait for their answers make whichever node is slowest look swamped.
+            let is_urgent = spell.began_steady || is_hot(node, gauge);
+            if is_due && halve(board, from, gauge, (!is_urgent).then_some(&mut *ration)) {
+                relieved.push(id);
             }
         }
+        relieved
     }
 }
 
 /// Moves up to about half of a node's load, the hottest shards first, and says whether any moved.
-fn halve(board: &mut Board, from: usize, gauge: &Gauge) -> bool {
+fn halve(board: &mut Board, from: usize, gauge: &Gauge, mut ration: Option<&mut Ration>) -> bool {
     let whole = board.nodes[from].load;
     // A taker must end up clearly better off than the giver is, or the trouble only moves.
     let most = board.nodes[from].strain.busy.max(gauge.typical.busy + GAP).min(1.0) - CLEARLY;
@@ -94,6 +112,9 @@ fn halve(board: &mut Board, from: usize, gauge: &Gauge) -> bool {
         let takers = takers(board, from, &piece, gauge).into_iter();
         let offers = takers.map(|to| (to, gauge.busy_with(&board.nodes[to], piece.load())));
         if let Some((to, _)) = offers.filter(|it| it.1 <= most).min_by(|a, b| a.1.total_cmp(&b.1)) {
+            if ration.as_mut().is_some_and(|ration| !ration.take(board.view)) {
+                break;
+            }
             board.place(&piece, from, to, piece.owned);
         }
     }

@@ -47,6 +47,8 @@ fn a_recorded_bulk_load_moves_few_shards() {
     let mut cluster = loaded(&forty(), 1e6);
     cluster.world.traffic.recording = Some(Recording::bulk_load());
     assert_moves_little_in_a_minute(&mut cluster);
+    cluster.nodes[..4].iter_mut().for_each(|node| node.slowness = 5.0);
+    assert_moves_little_in_a_minute(&mut cluster);
 }
 
 #[test]
