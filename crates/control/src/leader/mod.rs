@@ -228,7 +228,7 @@ impl Leader {
             }
         }
         if staffing || !recovered.is_empty() {
-            hints.fit = view.group.fit().collect();
+            hints.fit = self.planner.takers(view);
         }
         if !recovered.is_empty() {
             hints.loads = self.planner.heat.for_dealing(&recovered, view.map);

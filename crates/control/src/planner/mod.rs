@@ -10,6 +10,7 @@ mod pressure;
 mod rank;
 mod ration;
 mod rescue;
+mod reserves;
 mod spread;
 mod trade;
 
@@ -32,6 +33,7 @@ use pressure::Gauge;
 use rank::Ranker;
 use ration::Ration;
 use rescue::Rescuer;
+use reserves::Reserves;
 use spread::Filler;
 use trade::Trader;
 
@@ -54,6 +56,7 @@ pub(crate) struct Planner {
     fitter: Fitter,
     ranker: Ranker,
     rescuer: Rescuer,
+    reserves: Reserves,
     trader: Trader,
     ration: Ration,
     /// The buckets of all tables, and until when they count as growing.
@@ -82,7 +85,11 @@ impl Planner {
         let advised = |id| self.outstanding.get(&id).map(|(advice, _)| advice.placement);
         let mut board = Board::new(view, &self.heat, reports, advised, allowance);
         self.divider.divide(&mut board, &reports.totals);
+        self.reserves.withhold(&mut board);
         self.gauge.measure(&mut board, reports);
+        if view.state.policy == Policy::Planner {
+            self.reserves.watch(&board, &self.gauge, reports);
+        }
         self.plan(&mut board);
         for (id, advice) in board.advice {
             self.outstanding.insert(id, (advice, view.awake));
@@ -92,6 +99,12 @@ impl Planner {
                 .push(advice);
         }
         by_steward
+    }
+
+    /// The members to deal shards to, and to give recoveries.
+    pub fn takers(&self, view: View) -> Vec<Incarnation> {
+        let reserves = self.reserves.list(view);
+        view.group.fit().filter(|id| !reserves.contains(id)).collect()
     }
 
     fn tables_grow(&mut self, view: View) -> bool {
@@ -113,8 +126,10 @@ impl Planner {
         });
         spread::drain(board, policy != Policy::Pooled);
         if policy == Policy::Planner {
-            let rescued = self.rescuer.plan(board, &self.gauge, &mut self.ration);
-            self.balancer.relieved.extend(rescued);
+            for (id, is_excused) in self.rescuer.plan(board, &self.gauge, &mut self.ration) {
+                self.balancer.relieved.insert(id);
+                self.reserves.slow.extend((!is_excused).then_some(id));
+            }
         }
         match policy {
             Policy::Planner if calm && !self.fitter.catching_up() => {

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::ids::Incarnation;
+use hotshard_map::Report;
 
 use super::board::{Board, Node, Piece};
 use crate::leader::Reports;
@@ -121,8 +122,7 @@ impl Gauge {
         self.costs.retain(|id, _| view.map.members.contains_key(id));
         let strain = |id| {
             let report = reports.last(id)?;
-            let busy = (report.busy_micros as f64 / report.micros.max(1) as f64).min(1.0);
-            Some(Strain { busy, wait: report.wait_micros as f64 / 1e6 })
+            Some(Strain { busy: busy_share(report), wait: report.wait_micros as f64 / 1e6 })
         };
         let serving = || board.nodes.iter().filter(|node| node.serving);
         let mean_load = mean(serving().map(|node| node.load));
@@ -215,7 +215,11 @@ fn median(values: impl Iterator<Item = f64>) -> f64 {
     all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
 }
 
-fn mean(values: impl Iterator<Item = f64>) -> f64 {
+pub(super) fn busy_share(report: &Report) -> f64 {
+    (report.busy_micros as f64 / report.micros.max(1) as f64).min(1.0)
+}
+
+pub(super) fn mean(values: impl Iterator<Item = f64>) -> f64 {
     let (sum, count) = values.fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
     sum / f64::max(count, 1.0)
 }

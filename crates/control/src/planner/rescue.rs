@@ -65,13 +65,13 @@ struct Spell {
 pub(super) struct Rescuer(BTreeMap<Incarnation, Spell>);
 
 impl Rescuer {
-    /// Returns the nodes that it has taken shards from.
+    /// Returns the nodes that it has taken shards from, each with whether the traffic may be to blame.
     pub fn plan(
         &mut self,
         board: &mut Board,
         gauge: &Gauge,
         ration: &mut Ration,
-    ) -> Vec<Incarnation> {
+    ) -> Vec<(Incarnation, bool)> {
         let (before, mut relieved) = (std::mem::take(&mut self.0), Vec::new());
         let began_steady = gauge.has_been_steady();
         let turns_to_round = if began_steady { LASTED } else { OUTLASTS_BACKLOG };
@@ -87,9 +87,10 @@ impl Rescuer {
             let turns_to_round = if is_due { ROUND } else { spell.turns_to_round - 1 };
             self.0.insert(id, Spell { turns_to_round, ..spell });
             // Callers that wait for their answers make whichever node is slowest look swamped.
-            let is_urgent = spell.began_steady || is_hot(node, gauge);
+            let is_hot = is_hot(node, gauge);
+            let is_urgent = spell.began_steady || is_hot;
             if is_due && halve(board, from, gauge, (!is_urgent).then_some(&mut *ration)) {
-                relieved.push(id);
+                relieved.push((id, is_hot || !spell.began_steady));
             }
         }
         relieved

@@ -1,6 +1,6 @@
 //! The planner, under modelled traffic.
 
-use hotshard_control::Policy;
+use hotshard_control::{Policy, Request};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
@@ -31,8 +31,78 @@ fn even_load_moves_nothing() {
     }
 }
 
-fn forty() -> Shape {
+/// Forty nodes with memory to spare, so that most are reserves.
+fn roomy() -> Shape {
     Shape { nodes: 40, shards: 4096, segments_per_server: 2000, ..shape() }
+}
+
+/// Forty nodes whose memory is all needed.
+fn forty() -> Shape {
+    Shape { index_budget: 141 * TABLE, ..roomy() }
+}
+
+/// The places of the nodes that have shards.
+fn stewards(cluster: &Cluster) -> Vec<usize> {
+    let has_shards = |id| cluster.map().shards.iter().any(|row| Some(row.placement.steward) == id);
+    (0..cluster.nodes.len()).filter(|nth| has_shards(cluster.nodes[*nth].id)).collect()
+}
+
+#[test]
+fn only_as_many_nodes_steward_as_the_frames_and_the_index_call_for() {
+    let shapes = [
+        (Shape { nodes: 12, ..roomy() }, 12),
+        (Shape { nodes: 20, ..roomy() }, 12),
+        (roomy(), 13),
+        (Shape { policy: Policy::Static, ..roomy() }, 13),
+        (Shape { index_budget: 300 * TABLE, ..roomy() }, 20),
+        (forty(), 40),
+    ];
+    for (shape, count) in shapes {
+        let mut cluster = loaded(&shape, 5e6);
+        cluster.world.traffic.demand = 0.1;
+        cluster.run(ms(12_000));
+        let status = cluster.status();
+        assert_eq!((stewards(&cluster).len(), status.moves, status.shards_pooled), (count, 0, 0));
+    }
+}
+
+#[test]
+fn a_reserve_stands_in_for_a_steward_that_dies_drains_or_is_slow() {
+    let faults: [fn(&mut Cluster, usize); 3] = [
+        |cluster, nth| cluster.nodes[nth].running = false,
+        |cluster, nth| {
+            let drain = Request::DrainNode(cluster.nodes[nth].id.unwrap());
+            let now = cluster.now;
+            cluster.control().request(drain, now).unwrap();
+        },
+        |cluster, nth| cluster.nodes[nth].slowness = 5.0,
+    ];
+    for fault in faults {
+        let mut cluster = loaded(&roomy(), 5e6);
+        cluster.world.traffic.demand = 0.15;
+        cluster.run(ms(2000));
+        let before = stewards(&cluster);
+        fault(&mut cluster, before[0]);
+        cluster.run(ms(2000));
+        let called: Vec<_> =
+            stewards(&cluster).into_iter().filter(|it| !before.contains(it)).collect();
+        assert_eq!(called.len(), 1);
+        cluster.run(ms(20_000));
+        let after = stewards(&cluster).into_iter().filter(|nth| *nth != before[0]);
+        assert_eq!(after.count(), 13);
+        assert!(cluster.status().moves <= 2 * 316, "{}", cluster.status().moves);
+    }
+}
+
+#[test]
+fn reserves_are_called_until_the_stewards_have_time_to_spare() {
+    let mut cluster = loaded(&roomy(), 5e6);
+    cluster.world.traffic.demand = 0.45;
+    cluster.run(ms(30_000));
+    let (count, status) = (stewards(&cluster).len(), cluster.status());
+    assert!((20..=30).contains(&count), "{count}");
+    cluster.run(ms(20_000));
+    assert_eq!((stewards(&cluster).len(), cluster.status().moves), (count, status.moves));
 }
 
 fn assert_moves_little_in_a_minute(cluster: &mut Cluster) {
