@@ -262,7 +262,9 @@ impl Outcome {
 pub enum Error {
     #[error("the request was not served in time and will never be applied; try again")]
     TryAgain,
-    #[error("the write's outcome could not be learnt in time; it takes effect at most once")]
+    #[error(
+        "the write's outcome could not be learnt in time; it has taken effect once or never will, and a read now tells which"
+    )]
     Unknown,
     #[error("the pool is full; nothing was changed")]
     OutOfMemory,

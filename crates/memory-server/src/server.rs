@@ -37,6 +37,9 @@ const OVERSHOOT_NANOS: u64 = 80_000;
 /// that has just sent one, beyond the few that would not fill a rest.
 const REST_FOR_CONNECTION: Duration = Duration::from_micros(7);
 const FEW_CONNECTIONS: usize = 16;
+/// With this few, callers are likely to wait for each reply, and the time to wake would be a good
+/// part of their wait. With more, it spins only while it is busy.
+const SPIN_CONNECTIONS: usize = 8;
 const JUST_NANOS: u64 = 10_000_000;
 const WARNING_GAP_NANOS: u64 = 10_000_000_000;
 
@@ -56,8 +59,8 @@ pub struct Server {
     ready: Vec<usize>,
     departures: BinaryHeap<Reverse<(u64, usize)>>,
     leaving: Leaving,
-    /// How long it leaves its sockets unread once it has served all that had come.
-    rest: Duration,
+    /// The connections that had just sent a frame at the last sweep.
+    active: usize,
     next_sweep: u64,
     next_warning: u64,
 }
@@ -89,7 +92,7 @@ impl Server {
             ready: Vec::new(),
             departures: BinaryHeap::new(),
             leaving: Leaving::default(),
-            rest: Duration::ZERO,
+            active: 0,
             next_sweep: 0,
             next_warning: 0,
         })
@@ -142,16 +145,23 @@ impl Server {
                 self.counters.busy_nanos.add(end - start);
                 rested &= !input;
                 duty.worked(start, end);
-                if input && duty.is_busy() && self.rest.is_zero() {
+                if input
+                    && (self.active <= SPIN_CONNECTIONS || duty.is_busy() && self.rest().is_zero())
+                {
                     spin.worked(end);
                 }
             } else if departure - start > OVERSHOOT_NANOS && !spin.again() {
                 if !mem::replace(&mut rested, true) && departure == u64::MAX {
-                    thread::sleep(self.rest);
+                    thread::sleep(self.rest());
                 }
                 sleep_until = self.next_sweep.min(departure - OVERSHOOT_NANOS);
             }
         }
+    }
+
+    /// How long to leave the sockets unread once all that had come is served.
+    fn rest(&self) -> Duration {
+        REST_FOR_CONNECTION * self.active.saturating_sub(FEW_CONNECTIONS).min(32) as u32
     }
 
     fn turn(&mut self, events: &[Ready], now: u64) {
@@ -286,8 +296,7 @@ impl Server {
         self.next_sweep = now + SWEEP_NANOS;
         let active =
             self.clients.iter().filter(|(_, client)| client.last_active + JUST_NANOS > now);
-        self.rest =
-            REST_FOR_CONNECTION * active.count().saturating_sub(FEW_CONNECTIONS).min(32) as u32;
+        self.active = active.count();
         let silent =
             |client: &Client| client.last_active + IDLE_NANOS < now && !client.is_holding();
         let suspects = self.clients.iter().filter(|(_, client)| silent(client));

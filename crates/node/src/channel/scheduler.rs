@@ -9,8 +9,8 @@
 //! | Prompt | A steward's answers to lookups; the reads that follow | At once; when the round's answers are in |
 //! | Patient | All that only writes and upkeep wait for | With the link's next frame, or when it has been quiet for the *patience* |
 //!
-//! So a lookup waits once, at its origin. A node is *paced* while its own rounds, or a peer's, follow
-//! each other as closely as the period allows. Otherwise its patience is zero, and all leaves at once.
+//! So a lookup waits once, at its origin. A node is *paced* while its own rounds of lookups, or a
+//! peer's, follow each other as closely as the period allows. Otherwise its patience is zero, and all leaves at once.
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ const QUEUE_GAIN: u32 = 3;
 /// A node's timers must run at least this often.
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
 /// The rests in a period. A sleep shorter than the least costs more than it saves.
-const RESTS: u32 = 6;
+const RESTS: u32 = 8;
 const LEAST_REST: Duration = Duration::from_micros(100);
 /// How long a peak of jobs, and the sign that a node is paced, are remembered at least.
 const MEMORY: Duration = Duration::from_millis(20);
@@ -57,6 +57,14 @@ impl Peak {
     fn callers(&self, now: Moment) -> usize {
         if now < self.trusted_from { usize::MAX } else { self.jobs[0].max(self.jobs[1]) }
     }
+}
+
+/// An origin's jobs, as far as they bear on its rounds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Jobs {
+    /// Those that wait for a round, and those that have started.
+    pub under_way: usize,
+    pub any_started: bool,
 }
 
 #[derive(Debug, Default)]
@@ -92,20 +100,26 @@ impl Scheduler {
         self.start_by = Some(self.start_by.map_or(start_by, |earlier| earlier.min(start_by)));
     }
 
-    /// When the next round may begin, with this many jobs under way.
-    pub fn round_due(&self, jobs: usize, now: Moment) -> Moment {
-        if self.start_by.is_some() && jobs >= self.peak.callers(now) {
+    /// Whether waiting could only leave the node idle: no reply is on its way, or no caller is left
+    /// to bring another job.
+    fn would_idle(&self, jobs: Jobs, now: Moment) -> bool {
+        self.fixed.is_zero() && !jobs.any_started || jobs.under_way >= self.peak.callers(now)
+    }
+
+    /// When the next round may begin.
+    pub fn round_due(&self, jobs: Jobs, now: Moment) -> Moment {
+        if self.start_by.is_some() && self.would_idle(jobs, now) {
             return now;
         }
         (self.last_round + self.period).min(self.start_by.unwrap_or(Moment::NEVER))
     }
 
     /// How many more jobs would begin a round before it is due.
-    pub fn jobs_wanted(&self, jobs: usize, now: Moment) -> usize {
-        if now >= self.last_round + self.period {
+    pub fn jobs_wanted(&self, jobs: Jobs, now: Moment) -> usize {
+        if now >= self.last_round + self.period || self.would_idle(jobs, now) {
             return 1;
         }
-        self.peak.callers(now).saturating_sub(jobs).max(1)
+        self.peak.callers(now) - jobs.under_way
     }
 
     /// The waiting jobs have had their chance to start.
@@ -113,15 +127,20 @@ impl Scheduler {
         self.start_by = None;
     }
 
+    /// Takes note that a round which began with these jobs has lookups in it. Writes are held back
+    /// only for their sake, since there are then frames to ride on.
+    pub fn round_has_lookups(&mut self, jobs: Jobs, now: Moment) {
+        if now - self.last_round < 2 * self.period && !self.would_idle(jobs, now) {
+            self.own_paced_until = now + MEMORY;
+        }
+    }
+
     /// Takes note of a round that uses this many links, while requests to the pool spend `queueing`
     /// more than the network's least round trip.
     ///
     /// Distance alone does not lengthen the period, since rounds overlap. Queues do: they are the
     /// sign that some receiver, or the network, is short of time for frames.
-    pub fn round_began(&mut self, jobs: usize, links: usize, queueing: Duration, now: Moment) {
-        if now - self.last_round < 2 * self.period && jobs < self.peak.callers(now) {
-            self.own_paced_until = now + MEMORY;
-        }
+    pub fn round_began(&mut self, links: usize, queueing: Duration, now: Moment) {
         self.links = (3 * self.links + 16 * links as u32).div_ceil(4);
         let least = PERIOD_FOR_LINK * self.links / 16;
         let own = least.max(QUEUE_GAIN * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
@@ -199,20 +218,27 @@ mod tests {
         Moment(1_000_000_000 + micros * 1000)
     }
 
-    /// Offers a job every 100 µs for 0.1 s. Each ends 150 µs after its round, or never if `stalled`.
-    /// Returns the rounds of the second half.
-    fn open_loop(scheduler: &mut Scheduler, within: Duration, stalled: bool) -> usize {
-        let (mut waiting, mut flying, mut rounds) = (0, (0, 0), 0);
-        for micros in (0..100_000).step_by(100) {
-            let now = at(micros);
-            flying.0 *= usize::from(stalled || micros < flying.1);
-            waiting += 1;
-            scheduler.job_arrived(waiting + flying.0, now, now + within);
-            if scheduler.round_due(waiting + flying.0, now) <= now {
+    fn started(under_way: usize) -> Jobs {
+        Jobs { under_way, any_started: true }
+    }
+
+    /// Offers a job every 100 µs for 0.1 s, of which each takes `micros` from its round on. Returns
+    /// the rounds of the second half.
+    fn open_loop(within: Duration, micros: u64) -> usize {
+        let (mut scheduler, mut waiting, mut ends, mut rounds) =
+            (Scheduler::default(), 0, vec![], 0);
+        for step in 0..1000 {
+            let now = at(step * 100);
+            ends.retain(|&end| end > now);
+            // Arrivals come in bursts of changing size, as they do by chance.
+            waiting += 1 + usize::from(step % 97 == 0) * step as usize / 50;
+            let jobs = Jobs { under_way: waiting + ends.len(), any_started: !ends.is_empty() };
+            scheduler.job_arrived(jobs.under_way, now, now + within);
+            if scheduler.round_due(jobs, now) <= now {
                 scheduler.jobs_started();
-                scheduler.round_began(waiting + flying.0, LINKS, Duration::ZERO, now);
-                flying = (flying.0 + std::mem::take(&mut waiting), micros + 150);
-                rounds += usize::from(micros >= 50_000);
+                scheduler.round_began(LINKS, Duration::ZERO, now);
+                ends.resize(jobs.under_way, at(step * 100 + micros));
+                (waiting, rounds) = (0, rounds + usize::from(step >= 500));
             }
         }
         rounds
@@ -220,15 +246,16 @@ mod tests {
 
     #[test]
     fn steady_arrivals_leave_once_a_period_even_while_none_ends() {
-        for stalled in [false, true] {
-            let rounds = open_loop(&mut Scheduler::default(), Duration::from_secs(1), stalled);
+        for micros in [1500, 1_000_000] {
+            let rounds = open_loop(Duration::from_secs(1), micros);
             assert!((45..=55).contains(&rounds), "{rounds}");
         }
     }
 
     #[test]
-    fn a_short_deadline_shortens_the_wait() {
-        assert!(open_loop(&mut Scheduler::default(), Duration::from_micros(1200), true) >= 125);
+    fn a_short_deadline_or_an_idle_node_shortens_the_wait() {
+        assert!(open_loop(Duration::from_micros(1200), 1_000_000) >= 125);
+        assert_eq!(open_loop(Duration::from_secs(1), 200), 250);
     }
 
     #[test]
@@ -238,12 +265,14 @@ mod tests {
             let now = at(micros);
             (1..=3).for_each(|jobs| scheduler.job_arrived(jobs, now, Moment::NEVER));
             if micros > 50_000 {
-                assert_eq!(scheduler.jobs_wanted(2, now), 1);
-                assert!(scheduler.round_due(2, now) > now && scheduler.round_due(3, now) == now);
+                assert_eq!(scheduler.jobs_wanted(started(2), now), 1);
+                assert!(scheduler.round_due(started(2), now) > now);
+                assert_eq!(scheduler.round_due(started(3), now), now);
                 assert!(scheduler.patience(now).is_zero());
             }
             scheduler.jobs_started();
-            scheduler.round_began(3, LINKS, Duration::ZERO, now);
+            scheduler.round_has_lookups(started(3), now);
+            scheduler.round_began(LINKS, Duration::ZERO, now);
         }
     }
 
@@ -260,8 +289,8 @@ mod tests {
     fn queues_lengthen_the_period_unless_it_is_set_by_hand() {
         for (fixed, expected) in [(Duration::ZERO, 3 * PERIOD), (PERIOD, PERIOD)] {
             let mut scheduler = Scheduler::new(fixed);
-            (0..40).for_each(|_| scheduler.round_began(1, LINKS, 3 * PERIOD / 2, at(0)));
-            assert_eq!(scheduler.round_due(0, at(1)), at(0) + expected);
+            (0..40).for_each(|_| scheduler.round_began(LINKS, 3 * PERIOD / 2, at(0)));
+            assert_eq!(scheduler.round_due(started(0), at(1)), at(0) + expected);
         }
     }
 }

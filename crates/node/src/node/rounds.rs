@@ -7,6 +7,7 @@ use hotshard_format::time::{Moment, Now};
 use super::{Node, TICK};
 use crate::Io;
 use crate::channel::peers::Outlook;
+use crate::context::Context;
 
 /// While a move, a barrier or a recovery waits, pool rounds are at most this far apart. Each takes
 /// several round trips in turn, and other nodes' writes wait for it.
@@ -98,8 +99,15 @@ impl Node {
     }
 
     fn start_round(&mut self) -> bool {
-        self.ctx.scheduler.jobs_started();
-        self.origin.start_round(&mut self.ctx, self.life.steward.is_behind())
+        let (ctx, jobs) = (&mut self.ctx, self.origin.jobs());
+        let asked = |ctx: &Context| ctx.counters.lookups_owner + ctx.counters.lookups_direct;
+        let before = asked(ctx);
+        ctx.scheduler.jobs_started();
+        let began = self.origin.start_round(ctx, self.life.steward.is_behind());
+        if asked(ctx) > before {
+            ctx.scheduler.round_has_lookups(jobs, ctx.now);
+        }
+        began
     }
 
     /// Reads follow the answers, so a round is taken to use a server for each peer, up to all on its side.
@@ -107,7 +115,7 @@ impl Node {
         let ctx = &mut self.ctx;
         let servers = ctx.pool.len() >> usize::from(ctx.map.side(0).is_some());
         let links = peers + servers.min(peers + 1);
-        ctx.scheduler.round_began(self.origin.jobs(), links, ctx.pool.queueing(), ctx.now);
+        ctx.scheduler.round_began(links, ctx.pool.queueing(), ctx.now);
         self.has_news = true;
     }
 

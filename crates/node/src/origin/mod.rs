@@ -31,6 +31,7 @@ use self::orphans::Orphans;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
 use self::write::Writing;
+use crate::channel::scheduler::Jobs;
 use crate::context::Context;
 use crate::pace::Every;
 use crate::slab_map::SlabMap;
@@ -103,9 +104,11 @@ impl Origin {
         self.admissions[0].has_started()
     }
 
-    /// The number of jobs that have not ended.
-    pub fn jobs(&self) -> usize {
-        self.jobs.len()
+    /// While batches are handed off, some are taken to be with a fetcher.
+    pub fn jobs(&self) -> Jobs {
+        let any_started =
+            self.hand_off.wanted || self.admissions.iter().any(Admission::has_started);
+        Jobs { under_way: self.jobs.len(), any_started }
     }
 
     /// Accepts a job, or ends it at once if it is too large, `open` is false or the node is overloaded.
