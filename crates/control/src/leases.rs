@@ -232,7 +232,8 @@ impl Leases {
     /// The members that so many coordinators have stopped hearing that they can hold no lease.
     pub fn lapsed(&self, awake: Awake) -> Vec<Incarnation> {
         let own = self.quiet(awake);
-        let lists: Vec<_> = self.recent(awake).map(|gossip| &gossip.quiet).chain([&own]).collect();
+        let lists: Vec<_> =
+            self.neighbours(awake).map(|gossip| &gossip.quiet).chain([&own]).collect();
         let hearing =
             |id| usize::from(self.voters) - lists.iter().filter(|it| it.contains(id)).count();
         self.holders.keys().filter(|id| hearing(*id) < self.majority()).copied().collect()

@@ -86,6 +86,8 @@ pub(crate) struct Standing {
 #[derive(Debug, Default)]
 struct Entry {
     reach: Option<(Awake, Reach)>,
+    /// The servers that it missed in the report before that one.
+    missed_before: Vec<ServerId>,
     is_incumbent: bool,
     /// Since when it has been out of the group without a break, and the present reason.
     out: Option<(Awake, Reason)>,
@@ -106,6 +108,8 @@ pub(crate) struct Group {
     entries: BTreeMap<Incarnation, Entry>,
     /// The servers that the group does without. `None` while there is no group.
     unused: Option<Servers>,
+    /// Those that the map has as down.
+    down: Servers,
     /// Until when nobody is left out, because there was no group and links are coming back.
     healing_until: Awake,
     /// Until when nobody is left out for missing a server. Another member has just regained it, so
@@ -122,10 +126,13 @@ pub(crate) struct Group {
 impl Group {
     pub fn told(&mut self, from: Incarnation, reach: Reach, now: Awake) {
         let Some(entry) = self.entries.get_mut(&from) else { return };
-        let missed = entry.reach.iter().flat_map(|(_, before)| &before.silent_servers);
-        let regained = missed.filter(|id| !reach.silent_servers.contains(id));
+        let missed = entry.reach.take().map(|(_, last)| last.silent_servers).unwrap_or_default();
+        // Every node drops its link to a server that goes down, and may miss it for one report.
+        let was_lost = |id: &&ServerId| !self.down.contains(id) || entry.missed_before.contains(id);
+        let regained =
+            missed.iter().filter(was_lost).filter(|id| !reach.silent_servers.contains(id));
         self.returning_until.extend(regained.map(|id| (*id, now + LASTING)));
-        entry.reach = Some((now, reach));
+        (entry.missed_before, entry.reach) = (missed, Some((now, reach)));
     }
 
     pub fn exists(&self) -> bool {
@@ -248,8 +255,8 @@ impl Group {
     fn select(&mut self, ids: &[Incarnation], state: &State, now: Awake) -> Vec<Option<Reason>> {
         let all = self.candidates(ids, state);
         let servers = &state.map.servers;
-        let down_now = servers.iter().filter(|(_, row)| !row.up).map(|(id, _)| *id).collect();
-        let Some((unused, largest)) = choice::choose(&all, &down_now, |down| damage(down, state))
+        self.down = servers.iter().filter(|(_, row)| !row.up).map(|(id, _)| *id).collect();
+        let Some((unused, largest)) = choice::choose(&all, &self.down, |down| damage(down, state))
         else {
             (self.unused, self.standing.service) = Default::default();
             self.healing_until = now + LASTING;
