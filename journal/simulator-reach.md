@@ -41,7 +41,16 @@ Reaching a state is weaker than catching the bug, so six old fixes were taken ou
 | 94faab7, the empty survey | Passes, as did five harsher ones and 500 full pools |
 | da14dc0, a scan and a recovered tail | Passes |
 
-The last two reach the state that their bugs began in, but do not guard their fixes.
+The last two scripts reach the state that their bugs began in, but do not guard their fixes. The harm needs
+more coincidences, and only an outcome can fail a run. So each bug also has a direct test, which passes with its fix:
+
+| Fix taken out | Its direct test | Without the fix |
+|---|---|---|
+| 94faab7 | `a_round_with_every_server_down_does_not_make_live_segments_look_dead`, on the coordinators' model | The leader takes 26 MB to be live, of 377 MB. The model's 83 other tests pass. |
+| da14dc0 | `a_reply_in_a_recovered_tail_does_not_settle_the_doubt_about_another_key`, on a node's origin | The page ends without a key that exists. The node's 49 other unit tests pass. |
+
+The first checks what the leader believes, and not the stall that followed from it. The second sets the scan's
+state by hand. The scripts stay, because they take whole clusters through those states.
 
 Each rule's test may try 2,000 seeds. The weakest failed in 4 of 300 runs (`HoldAfterCatchUp`), and the next in
 6 (`KeepLog`, `WithholdLease`). The ignored test `catch_rates` prints them all.

@@ -346,3 +346,30 @@ fn each_side_of_a_large_pool_has_a_copy_of_nearly_every_segment() {
     let (split, all) = (split.count(), map.all_segments().count());
     assert!(all > 500 && split * 100 >= all * 99, "{split} of {all}");
 }
+
+/// No walk can end, so the round is given up with its surveys missing. If those passed for complete,
+/// every segment would look dead, and the next round would take victims that it has no room to move.
+#[test]
+fn a_round_with_every_server_down_does_not_make_live_segments_look_dead() {
+    let mut given_up = 0;
+    for seed in 1..=10 {
+        let mut cluster = filled(&Shape { seed, ..Shape::default() }, 60);
+        cluster.world.records.put_rate = 200.0;
+        cluster.run(ms(10_000));
+        cluster.world.servers.iter_mut().for_each(|server| server.answers = false);
+        cluster.within(ms(3000), |c| c.map().servers.values().all(|server| !server.up));
+        let finished = cluster.status().rounds;
+        let was_running = cluster.map().globals.round.is_some();
+        cluster.within(ms(30_000), |c| c.map().globals.round.is_none());
+        cluster.run(ms(100));
+        given_up += u32::from(was_running && cluster.status().rounds == finished);
+
+        let live = cluster.world.records.stored() as u64 * u64::from(RECORD_BYTES);
+        let believed = cluster.status().live_bytes;
+        assert!(
+            believed.is_none_or(|it| it > live / 10 * 9),
+            "{believed:?} of {live}, seed {seed}"
+        );
+    }
+    assert!(given_up > 0, "no round outlasted the servers");
+}

@@ -78,6 +78,7 @@ fn a_scan_leaves_expiry_to_the_steward() {
     });
 }
 
+/// A stray reply seldom does harm here, so a unit test of the node's scan guards against that.
 #[test]
 fn a_scan_ignores_the_replies_in_a_recovered_tail() {
     let acts =
@@ -192,6 +193,7 @@ fn puts_do_not_take_the_room_that_a_new_server_brings_for_repair() {
     });
 }
 
+/// Wrong findings seldom do harm here, so a test of the coordinators' cleaning guards against them.
 #[test]
 fn a_survey_of_no_table_does_not_pass_for_complete() {
     assert_reaches(&["rounds with every server down"], 8, |seed| {

@@ -1,5 +1,7 @@
 //! Listing and counting keys: a walk gathers slots from the stewards, and then their records are read.
 
+#[cfg(test)]
+mod tests;
 mod walk;
 
 use std::time::Duration;
