@@ -29,6 +29,7 @@ The simulator draws arbitrary cuts, one-way ones too. Of its first 300 draws 18 
 - Coordinators compared groups by size, while each chose its own by size halved for each server given up. One that heard fewer nodes gave up a server, seemed better, and the lead went to and fro.
 - Two coordinators with old news of each other passed the lead back and forth in one instant. A new leader now waits 100 ms.
 - A member that is left out can go without a lease for long, and it judged expiry by clock offsets that were seconds old.
+- A member that was left out was evicted again whenever a report caught it sweeping a server that it did reach. Only writes stuck at a silent server now count.
 
 Then 40 real nodes, overloaded on a host with a load of 70 on 32 cores, had 15 evictions in one run and 11 in another, with no link cut.
 
@@ -42,5 +43,5 @@ leases had run out, and three of nodes that were taken to be cut from a peer. So
 ## What is left
 
 Once repair has emptied a server that was given up, a second one may be given up to let more nodes in. That can
-evict members although no link has changed. The simulator ends its watch there. It found one more failure in 4,000 draws: with 23 of 24 nodes
-left out, a server came back up just after the 2 s.
+evict members although no link has changed. The simulator ends its watch there. About one draw in 1,600 still fails. In the one that we read, a
+leader that had been cut off proposed an eviction as its links healed. The simulator lets such a leader go on and commits its strays, while a real one steps down within 500 ms.

@@ -56,8 +56,8 @@ pub struct Reach {
     pub silent_peers: Vec<Incarnation>,
     /// The longest that it has left its links unattended in about the last second.
     pub stall: Duration,
-    /// A server that is up has not answered all its writes and swaps. Barriers wait for those.
-    pub is_writing: bool,
+    /// The servers that are up and have not answered all its writes and swaps. Barriers wait for those.
+    pub writing_to: Vec<ServerId>,
 }
 
 /// From a coordinator.

@@ -113,7 +113,7 @@ impl MemberWatch {
             self.awaited.clear();
         }
         let overdue = |id, limit| {
-            let is_writing = view.group.reach(id).is_some_and(|reach| reach.is_writing);
+            let is_writing = view.group.reach(id).is_some_and(|reach| !reach.writing_to.is_empty());
             let first = self.awaited.iter().find(|(version, _)| *version > view.leases.settled(id));
             let limit = if is_writing { BACKLOGGED_AFTER } else { limit };
             first.is_some_and(|(_, since)| view.awake - *since > limit)
@@ -158,7 +158,8 @@ fn members(view: View) -> impl Iterator<Item = Incarnation> {
 /// Whether a member outside the group has a duty that only its eviction ends: shards, or a part in
 /// barriers that it cannot play. Its next life has none, so it stays until it fits in again.
 fn is_in_the_way(id: Incarnation, view: View) -> bool {
-    let is_stuck = |reach: &Reach| reach.is_writing && !reach.silent_servers.is_empty();
+    let is_stuck =
+        |reach: &Reach| reach.writing_to.iter().any(|id| reach.silent_servers.contains(id));
     view.state.holding(id).shards() > 0
         || !view.leases.hears(id, view.awake)
         || view.group.reach(id).is_some_and(is_stuck)

@@ -99,7 +99,7 @@ impl Node {
             silent_peers: silent_peers.collect(),
             silent_servers: ctx.pool.silent(ctx.now),
             stall: self.reporter.stall(),
-            is_writing: ctx.pool.is_writing(),
+            writing_to: ctx.pool.writing_to(),
         }
     }
 

@@ -191,7 +191,7 @@ impl Node {
             silent_servers: servers.map(|(id, _)| *id).collect(),
             silent_peers: peers.map(|(id, _)| *id).collect(),
             stall: self.stall,
-            is_writing: false,
+            writing_to: Vec::new(),
         }
     }
 

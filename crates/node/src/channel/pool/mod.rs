@@ -320,9 +320,10 @@ impl<T: Token> Pool<T> {
         up.filter_map(Server::changing_from).min().unwrap_or(map.version)
     }
 
-    /// Whether a write or swap may still run on a server that is up.
-    pub fn is_writing(&self) -> bool {
-        self.servers.iter().any(|server| server.up && server.changing_from().is_some())
+    /// The servers that are up and on which a write or swap may still run.
+    pub fn writing_to(&self) -> Vec<ServerId> {
+        let writing = self.servers.iter().filter(|one| one.up && one.changing_from().is_some());
+        writing.map(|server| server.id).collect()
     }
 
     /// Whether each server has either answered or had time to.
