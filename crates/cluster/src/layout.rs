@@ -91,15 +91,21 @@ impl Layout {
 
     /// A `hotshard` subcommand with the flags that lead it to this cluster.
     pub fn subcommand(&self, name: &str, manifest: &Manifest) -> Vec<String> {
+        self.line(name, true, manifest).0
+    }
+
+    fn line(&self, name: &str, with_coordinators: bool, manifest: &Manifest) -> Line {
         let mut line = Line(vec![self.spec.program.display().to_string(), name.to_owned()]);
-        line.flag("--coordinators", self.addresses(Role::Coordinator).join(","))
+        let coordinators = with_coordinators.then(|| self.addresses(Role::Coordinator).join(","));
+        line.optional("--coordinators", coordinators)
             .optional("--secret-file", manifest.secret_file.as_deref().map(Path::display));
-        line.0
+        line
     }
 
     fn standard_command(&self, process: &Process, manifest: &Manifest) -> Vec<String> {
         let spec = &self.spec;
-        let mut line = Line(self.subcommand(&process.role.to_string(), manifest));
+        let with_coordinators = process.role != Role::MemoryServer || spec.released_servers;
+        let mut line = self.line(&process.role.to_string(), with_coordinators, manifest);
         line.flag("--listen", process.address).optional("--metrics", process.metrics);
         match process.role {
             Role::MemoryServer => line.flag("--memory", spec.memory),
@@ -125,6 +131,19 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn only_a_released_memory_server_is_told_of_the_coordinators() {
+        for released_servers in [false, true] {
+            let spec = Spec { released_servers, ..Spec::new("/hotshard", "/dir") };
+            let layout = Layout { spec, first_port: 7000 };
+            let told = [Role::Node, Role::Coordinator, Role::MemoryServer].map(|role| {
+                let command = layout.process(role, 0, &Manifest::empty()).command;
+                command.iter().any(|word| word == "--coordinators")
+            });
+            assert_eq!(told, [true, true, released_servers]);
+        }
+    }
 
     #[test]
     fn a_large_cluster_has_distinct_ports_within_its_range() {

@@ -33,7 +33,7 @@ fn released_cluster(policy: &str) -> Local {
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("hotshard");
     symlink(last_release(), &program).unwrap();
-    let mut spec = Spec { shards: 64, ..Spec::new(program, dir.path()) };
+    let mut spec = Spec { shards: 64, released_servers: true, ..Spec::new(program, dir.path()) };
     spec.add_flags(Role::Coordinator, ["--policy", policy]);
     Local { cluster: Cluster::start(spec).unwrap_or_else(|error| panic!("{error}")), dir }
 }
