@@ -83,6 +83,7 @@ impl Region {
     /// each step, since other processes may be starting too.
     fn take_memory(&mut self) -> Result<(), Error> {
         let (limits, bytes) = (Limits::find(), self.bytes.len() as u64);
+        tracing::info!(bytes, "taking the region's memory; a large one takes some time");
         let mut taken = 0;
         for step in self.bytes.chunks_mut(TAKEN_AT_ONCE) {
             let spare = SPARE + (bytes - taken) / PAGE_TABLE_SHARE;

@@ -42,5 +42,6 @@ fn a_region_that_does_not_fit_is_refused() {
     eventually("it ends", || server.0.try_wait().unwrap().is_some());
     let complaint = std::io::read_to_string(server.0.stderr.take().unwrap()).unwrap();
     assert!(complaint.contains("does not fit") && complaint.contains("available"), "{complaint}");
+    assert_eq!(complaint.matches("taking the region's memory").count(), 1, "{complaint}");
     assert_eq!(server.0.wait().unwrap().code(), Some(1));
 }
