@@ -10,7 +10,8 @@
 //! | Patient | All that only writes and upkeep wait for | With the link's next frame, or when it has been quiet for the *patience* |
 //!
 //! So a lookup waits once, at its origin. A node is *paced* while its own rounds of lookups, or a
-//! peer's, follow each other as closely as the period allows. Otherwise its patience is zero, and all leaves at once.
+//! peer's, follow each other as closely as the period allows. Otherwise its patience is zero, and
+//! patient messages leave at once.
 
 use std::time::Duration;
 
