@@ -131,7 +131,8 @@ fn at_the_bound_new_ids_are_refused_and_old_ones_are_known() {
     assert!(refused > 0 && taken.len() > 1000, "{} taken, {refused} refused", taken.len());
     for &(id, sum) in taken.iter().step_by(13) {
         let again = add(id).wait().map(|outcome| outcome.number);
-        assert!(matches!(again, Err(Error::TooManyIds | Error::TryAgain)) || again == Ok(sum));
+        let is_refused = matches!(again, Err(Error::TooManyIds | Error::TryAgain));
+        assert!(is_refused || again == Ok(sum), "id {id} gave {sum}, and then {again:?}");
     }
     assert_eq!(number(&store, "cap"), taken.len() as i64);
     assert!(store.increment_once("other", 1, "id", Expiry::Never).wait().is_ok());
