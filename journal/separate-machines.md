@@ -6,9 +6,9 @@ Date: 2027-01-06
 machine. We ran them on 40 + 12 virtual machines to see whether they hold on a network. Pairs of times are p50 and p99, in ms.
 
 - The defaults need no setting here. They halve the p50 of `02224e8`'s defaults, and were as good as any hand-set period.
-- Against `02224e8` with `--gather-us 4000` they gain 15 to 30% in p50 and 15 to 18% in CPU time up to 4M. They are no
-  better at 8M, and **answer 14% fewer lookups in overload**, though they take more of the updates.
-- The gain over that setting comes from fewer stewards. Datagrams gained little that we could tell from noise.
+- Against `02224e8` with `--gather-us 4000` they gain 15 to 30% in p50 and 15 to 18% in CPU time up to 4M. They complete
+  no more at 8M, and **answer 14% fewer lookups in overload**, though they take more of the updates.
+- Fewer stewards bring all of that gain in p50 and half of that in CPU time. Datagrams gained little that we could tell from noise.
 - No answer was wrong, and no run came near the 2 ms limit.
 
 ## Machines and method
@@ -95,7 +95,7 @@ We tried no I/O threads and no more primaries. For `02224e8` we took 4,000 from 
 
 ## What the runs say
 
-- **Noise.** Like series differ by up to a fifth in p50, by up to twice in p99, and by under 3% in CPU time.
+- **Noise.** Up to 4M, like series differ by up to a fifth in p50, by up to twice in p99, and by under 3% in CPU time.
 - **Fewer stewards** cut peer frames by a quarter, the p50 by a quarter to a third, and CPU time by about 8%.
 - **Datagrams** carried 98% of peer frames. Without them the p50 at 4M was 27 and 30 against 25, and CPU time was 2% lower.
   The likely reason is that a tunnel's cost is by the packet, of either kind. Falling back to streams failed no request up to 4M.
@@ -110,7 +110,7 @@ We tried no I/O threads and no more primaries. For `02224e8` we took 4,000 from 
 - At 8M every build failed requests. In the three series that we looked into, nearly all failed auctions were on five to ten bidders,
   mostly different ones each time. We did not trace why.
 - In series 5 a live node was evicted at 8M because it stopped renewing. Its host had been taking one to two of its cores.
-  `02224e8` also evicted one, in series 15.
+  `02224e8` evicted one that held up a barrier while series 15 was loading.
 - On the faulty network a memory server was marked down for 0.5 s. `merge` refused the results, because no coordinator's
   clock had been read by all 40 generators. So order was checked there only to 100 ms, with `--clock-skew-ms`, against 5 ms in series 12.
 - We began on machines of two cores, where the round trip was 4 to 5 ms with a p99 of 30 to 40, and gave them up. `143d73b` had
