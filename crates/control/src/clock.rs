@@ -69,4 +69,9 @@ impl Streak {
         self.0 = holds.then(|| self.0.unwrap_or(now));
         self.0.is_some_and(|since| now - since >= span)
     }
+
+    /// Whether it was true when last noted.
+    pub fn holds(&self) -> bool {
+        self.0.is_some()
+    }
 }

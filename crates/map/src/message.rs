@@ -18,8 +18,9 @@ pub const SUSPECT: Duration = PING.saturating_mul(2);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCoordinator {
     Renew(Renewal),
-    /// Does nothing if a member has this nonce.
-    Join(Applicant),
+    /// Does nothing if a member has this nonce, or if one was removed after this version of the
+    /// sender's map. That may have been the applicant, whose request a cut link had held up.
+    Join(Applicant, MapVersion),
     Propose(Incarnation, Vec<Proposal>),
     Report(Incarnation, Box<Report>),
     Survey(Incarnation, Survey),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::encoding::append;
-use hotshard_format::ids::Incarnation;
+use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::time::{LEASE, Moment, RENEWAL, less_drift};
 use hotshard_map::{Applicant, Grant, Reach, Renewal, SUSPECT, ToCoordinator};
 use hotshard_wire::{Identity, frame};
@@ -130,10 +130,10 @@ impl Coordinators {
 
     /// Asks whoever leads to admit this node, unless that link seems to work only one way: the node
     /// would be evicted again.
-    pub fn apply(&mut self, applicant: &Applicant, now: Moment) {
+    pub fn apply(&mut self, applicant: &Applicant, have: MapVersion, now: Moment) {
         let answers = |one: &&mut Coordinator| one.leading && now - one.heard < SUSPECT;
         for leader in self.all.iter_mut().filter(answers) {
-            leader.say(&ToCoordinator::Join(applicant.clone()));
+            leader.say(&ToCoordinator::Join(applicant.clone(), have));
         }
     }
 

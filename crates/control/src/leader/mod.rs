@@ -27,7 +27,7 @@ use crate::feed::Feed;
 use crate::planner::Planner;
 use crate::{Output, Probe, Probed, State};
 use batcher::Batcher;
-use group::LASTING;
+use group::{LASTING, OUTDONE};
 use loss::Acceptance;
 use members::MemberWatch;
 pub(crate) use reports::Reports;
@@ -73,6 +73,8 @@ pub(crate) struct Leader {
     /// For how long it has been clear who is in the group, and that another should lead.
     settled: Streak,
     outdone: Streak,
+    /// For how long another has had a better standing, which is not yet a reason to hand over.
+    rivalled: Streak,
     next_hand_over: Awake,
 }
 
@@ -92,6 +94,7 @@ impl Leader {
             next_form: view.awake,
             settled: Streak::default(),
             outdone: Streak::default(),
+            rivalled: Streak::default(),
             // Two coordinators that each have old news of the other must not pass the lead to and fro.
             next_hand_over: view.awake + RENEWAL,
         }
@@ -105,10 +108,13 @@ impl Leader {
     pub fn received(&mut self, message: ToCoordinator, view: View) {
         let state = &view.state;
         match message {
-            ToCoordinator::Join(applicant)
+            ToCoordinator::Join(applicant, have)
                 if applicant.address.len() <= MAX_ADDRESS
+                    && have >= view.map.globals.last_eviction
                     && !state.has_joined(&applicant)
-                    && view.leases.is_in_touch(view.awake) =>
+                    && view.leases.is_in_touch(view.awake)
+                    // The next leader may not hear the applicant, and would have to evict it.
+                    && !self.may_lose_lead(view) =>
             {
                 self.batcher.push(Step::Join(applicant));
             }
@@ -172,12 +178,19 @@ impl Leader {
     }
 
     fn offer_lead(&mut self, view: View, out: &mut Vec<Output>) {
+        self.may_lose_lead(view);
         let successors = view.group.successors();
         if !successors.is_empty() && view.awake >= self.next_hand_over {
             warn!(?successors, "another coordinator reaches more nodes");
             self.next_hand_over = view.awake + HAND_OVER;
             out.push(Output::HandOver(successors.to_vec()));
         }
+    }
+
+    /// Notes whether there is a rival, and says whether a hand-over to it may be about to happen.
+    fn may_lose_lead(&mut self, view: View) -> bool {
+        let has_rival = view.group.has_rival();
+        !self.rivalled.lasted(has_rival, OUTDONE + HAND_OVER, view.awake) && has_rival
     }
 
     /// What requests may be waiting for is decided at once, the rest about once a tick.

@@ -106,6 +106,39 @@ fn a_node_that_misses_only_the_leader_keeps_its_lease_until_it_is_evicted() {
 }
 
 #[test]
+fn a_late_request_to_join_does_not_bring_back_a_life_that_has_ended() {
+    let mut cluster = Cluster::new(&Shape::default());
+    let node = &cluster.nodes[0];
+    let late = ToCoordinator::Join(node.applicant.clone().unwrap(), node.map.version);
+    cluster.run(ms(3000));
+    cluster.nodes[0].running = false;
+    await_eviction(&mut cluster, 0, 2000);
+    cluster.nodes[0].running = true;
+    cluster.within(ms(3000), |c| c.status().healthy && c.status().nodes == 4);
+
+    let now = cluster.now;
+    cluster.control().received(LinkId(0), late, now);
+    cluster.run(ms(3000));
+    assert_eq!((cluster.status().nodes, cluster.status().evictions), (4, 1));
+}
+
+#[test]
+fn a_leader_that_is_about_to_hand_over_admits_nobody_unless_that_fails() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.run(ms(2000));
+    cluster.hand_overs_fail = true;
+    cluster.nodes[..2].iter_mut().for_each(|node| node.cut_from = vec![0]);
+    // The cut is suspected by then, but the lead is not yet offered.
+    cluster.run(ms(450));
+    assert_eq!(cluster.hand_overs, 0);
+    cluster.nodes.push(Node::new(4, u64::MAX));
+    cluster.within(ms(300), |c| c.hand_overs > 0);
+    cluster.run(ms(400));
+    assert_eq!(cluster.nodes[4].id, None);
+    cluster.within(ms(500), |c| c.nodes[4].id.is_some());
+}
+
+#[test]
 fn a_restarted_coordinator_grants_nothing_until_it_has_caught_up() {
     let mut cluster = Cluster::formed(&Shape::default());
     cluster.coordinators[2] = cluster.start(2);

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use hotshard_format::ids::{BatchNumber, Incarnation};
+use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion};
 use hotshard_format::time::RENEWAL;
 use hotshard_link::{clock, start_handshake};
 use hotshard_map::{Applicant, Grant, Map, Proposal, Renewal, ToCoordinator, ToNode};
@@ -72,7 +72,8 @@ impl Node {
         let applicant =
             Applicant { nonce, address: format!("node:{nonce}"), index_budget: 1 << 30 };
         node.leader.send(&node.renewal())?;
-        node.repeat(&ToCoordinator::Join(applicant), |map| {
+        // It has only one life, so no map is too old to ask with.
+        node.repeat(&ToCoordinator::Join(applicant, MapVersion(u64::MAX)), |map| {
             map.members.iter().find(|(_, it)| it.applicant.nonce == nonce).map(|(id, _)| *id)
         })
         .map(|member| Self { member: Some(member), ..node })

@@ -59,7 +59,7 @@ impl Node {
                 let (address, index_budget) =
                     (ctx.config.address.clone(), ctx.config.index_budget());
                 let applicant = Applicant { nonce: self.nonce, address, index_budget };
-                self.coordinators.apply(&applicant, ctx.now);
+                self.coordinators.apply(&applicant, ctx.map.version, ctx.now);
             }
             return renewal;
         }

@@ -32,7 +32,7 @@ const SWAMPED: Duration = Duration::from_secs(5);
 pub(crate) const LASTING: Duration = REDIAL.saturating_add(CONFIRM);
 /// How long another coordinator must have a better standing to be offered the lead. All hear of a
 /// change within two renewals.
-const OUTDONE: Duration = RENEWAL.saturating_mul(2);
+pub(crate) const OUTDONE: Duration = RENEWAL.saturating_mul(2);
 
 // All links that were cut together are suspected before anyone is left out for the first of them.
 const _: () = assert!(CONFIRM.as_millis() > PING.as_millis() + RENEWAL.as_millis());
@@ -180,6 +180,11 @@ impl Group {
 
     pub fn standing(&self) -> Standing {
         self.standing
+    }
+
+    /// Whether another coordinator has a better standing, for however short a time.
+    pub fn has_rival(&self) -> bool {
+        self.outdone.holds()
     }
 
     /// The coordinators that should lead instead of this one, the best first.

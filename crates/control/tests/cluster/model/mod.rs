@@ -102,6 +102,9 @@ pub struct Cluster {
     uncommitted: VecDeque<Command>,
     /// Nothing is committed while this is set.
     pub disks_stall: bool,
+    /// How often a leader has offered the lead, and whether it is then left with it.
+    pub hand_overs: u32,
+    pub hand_overs_fail: bool,
     config: Config,
     /// Whether to encode each message to a node, and count that as the sender's time.
     pub encode: bool,
@@ -146,6 +149,8 @@ impl Cluster {
             log: Vec::new(),
             uncommitted: VecDeque::new(),
             disks_stall: false,
+            hand_overs: 0,
+            hand_overs_fail: false,
             config,
             encode: false,
             frames: 0,
@@ -263,7 +268,12 @@ impl Cluster {
                     other.timed(|control| control.gossip(gossip.clone(), now));
                 }
             }
-            Output::HandOver(successors) => self.elect(successors[0] as usize),
+            Output::HandOver(successors) => {
+                self.hand_overs += 1;
+                if !self.hand_overs_fail {
+                    self.elect(successors[0] as usize);
+                }
+            }
             Output::Probe(probe) => {
                 let mut hosts = (1..).zip(&self.world.servers);
                 let found = hosts.find(|(_, s)| s.address == probe.address && s.answers);

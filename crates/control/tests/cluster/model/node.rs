@@ -152,7 +152,7 @@ impl Node {
                 .iter()
                 .filter(|_| beat)
                 .cloned()
-                .map(ToCoordinator::Join)
+                .map(|applicant| ToCoordinator::Join(applicant, self.map.version))
                 .collect();
         };
         self.heard.resize(world.servers.len(), now);
