@@ -18,6 +18,8 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [ids](ids.md) | 2027-01-06 | Where the ids of spends and increments are kept. |
 | [scan-cursors](scan-cursors.md) | 2027-01-06 | How a cursor fits 53 bits, and how a scan passes over empty shards. |
 | [table-growth](table-growth.md) | 2027-01-05 | How tables grow under traffic. |
+| [strict-writes](strict-writes.md) | 2027-01-06 | How a write is made final by the time it ends. |
+| [large-reads](large-reads.md) | 2027-01-06 | How large reads are kept within a bound of memory. |
 
 ## Speed
 
@@ -32,6 +34,12 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [operation-gaps](operation-gaps.md) | 2027-01-05 | Why some operations were much slower than others. |
 | [scale](scale.md) | 2027-01-05 | What many machines on a slow network showed. |
 | [valkey](valkey.md) | 2027-01-05 | How the comparison with Valkey Cluster was made fair. |
+| [roofline](roofline.md) | 2027-01-06 | What a lookup must cost with 40 bidders, and what it does cost. |
+| [paced-rounds](paced-rounds.md) | 2027-01-06 | How a node chooses when to send. |
+| [datagrams](datagrams.md) | 2027-01-06 | Why short messages between nodes go over UDP. |
+| [fetchers](fetchers.md) | 2027-01-06 | How a node uses more than one thread. |
+| [two-sides](two-sides.md) | 2027-01-06 | Why a node reads from half of the memory servers. |
+| [separate-machines](separate-machines.md) | 2027-01-06 | Those changes, measured on 52 machines. |
 
 ## Placement and failure
 
