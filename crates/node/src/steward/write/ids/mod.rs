@@ -125,6 +125,11 @@ impl Histories {
         self.bytes
     }
 
+    /// Drops what is known of a key's ids.
+    pub fn forget(&mut self, key: &[u8], ids: &mut Ids) {
+        self.take(key, ids);
+    }
+
     /// Takes a key's history out, to be given back with [`Self::put`].
     #[inline]
     fn take(&mut self, key: &[u8], ids: &mut Ids) -> Option<Box<History>> {

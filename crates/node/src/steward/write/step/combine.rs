@@ -71,11 +71,15 @@ impl WriteStep<'_> {
             _ => (State::default(), self.shard.vacancy(self.of.tag())),
         };
         self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));
+        let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
+        if lost {
+            // The ids went with the record. Logging what is left of them would make the key absent.
+            self.shard.histories.forget(&key, self.ids);
+        }
         let (parts, closed) = ((&mut self.shard.histories, &mut *self.ids), self.log.open_number());
         let (gate, changed) =
             Gate::open(self.ctx, (self.shard.id, &key), &mut state.ids, parts, closed);
         state.changed |= changed;
-        let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
         let mut group = Group { key: &key, state, gate, has_place, lost };
         let (replies, limit) = self.apply_queued(&mut group);
         let Group { state, gate, .. } = group;
