@@ -74,3 +74,21 @@ preemptions, which still catches the mistake.
 
 Four more mistakes were each caught: a relaxed store of the lease's end, dozing without a look at the
 queue, reading `stopped` before the lock, and clearing `filled` after it.
+
+## 100,000 seeds
+
+`cargo run --profile sim -p hotshard-sim -- 0 -n 100000` was split over 40 virtual machines of 8 cores. At cffa202 it ran
+613,085,586 operations in 37 to 75 s a machine, or 273 thread-minutes. **2 seeds failed**, both on `Progress`. No answer
+was wrong. The same range just before that commit had 4 failures. Three more came from shorter runs before that.
+
+| Seed | Theme | What happened | Outcome |
+|---|---|---|---|
+| 67230, 87188 | `reckless` | A wrong answer. A key lost both copies of its record while its ids were moving to a chunk. The next write finished the move, which counted as a change, so it saw an absent key and not `DATALOSS`. | Fixed in cffa202: the ids are dropped with the record. |
+| 883 | `cuts` | A member that was left out was evicted after the 2 s. | Passes since 6b0a51a. |
+| 100758 | `cuts` | A request to join sat in a cut link for 6.6 s, and then admitted a life that had already ended. | Fixed in 73a4adc: a request names its map's version, and is ignored if a member was removed since. |
+| 76669 | `cuts` | A leader that was handing over admitted a node that only it heard, and the next leader had to evict it. The simulator committed that proposal later than Raft could, but 100758 then showed the same without a late commit. | Fixed in 73a4adc: a leader admits nobody for 700 ms once another has a better standing. Waiting only from the offer of the lead was not enough. |
+| 14242 | `away` | Three of four servers of a full pool are away together, and one comes back empty. 30 s after the faults, a table or segment is still short of a copy. There is no headroom, nodes ask for segments in vain, and every round with victims is abandoned. | **Open.** Why no room is freed is not known. |
+| 86886 | `cuts` | Most links among 24 nodes are cut, and some to each coordinator. The lead changes 1.8 and 2.02 s after the cut, and the last eviction is decided at 3.4 s. The limit is 2 s. | **Open.** The coordinators' standings seem to shift as members are evicted and rejoin. |
+
+The two fixes for joining have direct tests on the coordinators' model, which fail without them. The test for the lost key
+names its two seeds, so a later change can move it off its bug unnoticed. It should become a script.
