@@ -13,7 +13,7 @@ use hotshard_wire::Identity;
 
 use crate::jobs::Jobs;
 use crate::links::{Links, WAKER};
-use crate::shared::Shared;
+use crate::shared::{Shared, Sleep};
 
 /// The status is published at most this often.
 const STATUS_GAP: Duration = Duration::from_millis(5);
@@ -86,8 +86,10 @@ impl Engine {
 
     fn try_step(&mut self, until: Moment) -> io::Result<bool> {
         let entered = Moment(clock::boot_nanos());
-        let sleeps = self.idle && entered < until && !self.spin.again() && self.shared.doze();
-        let until = if sleeps { until.min(self.wake()) } else { Moment(0) };
+        let sleep = Sleep { requests: self.node.jobs_wanted(), until: until.min(self.wake()) };
+        let may_sleep = self.node.is_paced() || self.idle && !self.spin.again();
+        let sleeps = entered < sleep.until && may_sleep && self.shared.doze(sleep);
+        let until = if sleeps { sleep.until } else { Moment(0) };
         self.poller.wait(until.0, &mut self.events)?;
         let orders = self.shared.take(&mut self.outputs.jobs.arrived);
         if orders.stop {

@@ -7,10 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use hotshard_format::time::Now;
+use hotshard_format::time::{Moment, Now};
 use hotshard_format::write::Error;
+use hotshard_link::clock::boot_nanos;
 use hotshard_map::Placement;
-use hotshard_node::{Copies, Lookups, Phase, Status};
+use hotshard_node::{Copies, Lookups, Phase, Status, start_by};
 use parking_lot::{Condvar, Mutex};
 
 use crate::jobs::Request;
@@ -41,9 +42,25 @@ struct Apart<T>(T);
 #[derive(Default)]
 struct Queue {
     requests: VecDeque<Request>,
+    /// The latest time at which all of them may be started.
+    start_by: Option<Moment>,
     orders: Orders,
-    /// The engine will not look at the queue until it is woken.
-    asleep: bool,
+    /// The engine will not look at the queue until it is woken, or its own time comes.
+    asleep: Option<Sleep>,
+}
+
+/// What is worth waking the engine for.
+#[derive(Clone, Copy)]
+pub(crate) struct Sleep {
+    /// This many requests, or one that must start before this time.
+    pub requests: usize,
+    pub until: Moment,
+}
+
+impl Queue {
+    fn is_worth(&self, sleep: Sleep) -> bool {
+        self.requests.len() >= sleep.requests || self.start_by.is_some_and(|by| by < sleep.until)
+    }
 }
 
 /// What the engine is asked to do besides jobs.
@@ -81,15 +98,20 @@ impl Shared {
         lookups.unanswered() == 0
     }
 
-    /// Hands requests to the engine, and wakes it only if it sleeps.
+    /// Hands requests to the engine. It is not woken for those that its next round will take.
     pub fn submit(&self, mut requests: impl Iterator<Item = Request>) {
+        let now = Moment(boot_nanos());
         let mut queue = self.queue.0.lock();
         let stopped = self.is_stopped();
         let room = if stopped { 0 } else { MAX_QUEUED - queue.requests.len() };
-        queue.requests.extend(requests.by_ref().take(room));
-        let asleep = mem::take(&mut queue.asleep);
+        let mut deadline = Moment::NEVER;
+        let taken = requests.by_ref().take(room);
+        queue.requests.extend(taken.inspect(|request| deadline = deadline.min(request.deadline)));
+        queue.start_by = queue.start_by.into_iter().chain([start_by(now, deadline)]).min();
+        let wakes = queue.asleep.is_some_and(|sleep| queue.is_worth(sleep));
+        queue.asleep.take_if(|_| wakes);
         drop(queue);
-        if asleep {
+        if wakes {
             self.wake();
         }
         // Clients retry `TryAgain` by themselves, and a stopped node would have them do so for ever.
@@ -109,16 +131,16 @@ impl Shared {
     /// For the engine: takes the requests, in exchange for an empty queue, and the orders.
     pub fn take(&self, empty: &mut VecDeque<Request>) -> Orders {
         let mut queue = self.queue.0.lock();
-        queue.asleep = false;
+        (queue.asleep, queue.start_by) = (None, None);
         mem::swap(&mut queue.requests, empty);
         mem::take(&mut queue.orders)
     }
 
-    /// For the engine: asks to be woken by the next request, or returns false if one waits.
-    pub fn doze(&self) -> bool {
+    /// For the engine: asks to be woken, or returns false if there is reason to stay awake.
+    pub fn doze(&self, sleep: Sleep) -> bool {
         let mut queue = self.queue.0.lock();
-        queue.asleep = queue.requests.is_empty();
-        queue.asleep
+        queue.asleep = Some(sleep).filter(|&sleep| !queue.is_worth(sleep));
+        queue.asleep.is_some()
     }
 
     /// For the engine, as it ends: refuses all later requests and moves the queued ones to `out`.

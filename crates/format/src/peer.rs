@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zerocopy::little_endian::U64;
+use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 pub use crate::cursor::Cursor;
@@ -30,6 +30,8 @@ pub struct Head {
     pub urgent: u8,
     /// 1 if the sender wants a pair lease, counted from `clock`.
     pub wants_lease: u8,
+    /// The time between the sender's rounds in microseconds, while it paces them; else zero.
+    pub period: U16,
 }
 
 /// A request to a steward, its reply, or a note about copies or a move.

@@ -37,14 +37,14 @@ pub struct Tuning {
     /// The pace at which tables are loaded and written, in place of the default. The cleaner goes
     /// faster when it must.
     pub bulk_bytes_per_second: Option<u64>,
-    /// The least time between two sends on a link, up to [`Self::MOST_GATHER`]. It lowers latency
-    /// on a network that carries few packets a second.
+    /// The time between two rounds of requests, up to [`Self::MOST_GATHER`]. With zero, the default,
+    /// the node works it out from its links and their queues.
     pub gather: Duration,
 }
 
 impl Tuning {
-    /// A node's timers must run at least this often.
-    pub const MOST_GATHER: Duration = Duration::from_millis(5);
+    /// The longest [`gather`](Self::gather).
+    pub const MOST_GATHER: Duration = crate::scheduler::LONGEST_PERIOD;
 }
 
 /// Where a node is in its life.

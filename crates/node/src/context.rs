@@ -9,16 +9,16 @@ use hotshard_map::{Counters, Map, Proposal, Shard, Span, Survey};
 use hotshard_wire::prefetch::prefetch_whole;
 
 use crate::Config;
-use crate::density::Density;
 use crate::peers::Peers;
 use crate::pool::{Pool, Reader, Unreadable};
+use crate::scheduler::Scheduler;
 
 pub struct Context {
     pub config: Config,
     /// Read after the input that is being handled arrived.
     pub now: Moment,
-    /// When the lap before this one began, or 5 ms ago if that is later. Background work catches
-    /// up from there, so it keeps its pace however long laps are.
+    /// When the pool round before this one began, or 5 ms ago if that is later. Background work catches
+    /// up from there, so it keeps its pace however far apart they are.
     pub last_lap: Moment,
     /// The time by which expiry is judged.
     pub wall: UnixMillis,
@@ -33,7 +33,7 @@ pub struct Context {
     pub proposals: Vec<Proposal>,
     pub surveys: Vec<Survey>,
     pub counters: Counters,
-    pub density: Density,
+    pub scheduler: Scheduler,
     /// The earliest time that any part asked for in this poll.
     pub wake: Moment,
 }
@@ -41,6 +41,7 @@ pub struct Context {
 impl Context {
     pub fn new(config: Config) -> Self {
         Self {
+            scheduler: Scheduler::new(config.tuning.gather),
             config,
             now: Moment::default(),
             last_lap: Moment::default(),
@@ -55,7 +56,6 @@ impl Context {
             proposals: Vec::new(),
             surveys: Vec::new(),
             counters: Counters::default(),
-            density: Density::default(),
             wake: Moment::NEVER,
         }
     }

@@ -129,6 +129,15 @@ impl Peers {
         }
     }
 
+    /// The same, for a reply that only a write waits for.
+    #[inline]
+    pub fn send_patiently(&mut self, peer: Peer, message: &Message<'_>) {
+        if let Some(session) = self.session(peer) {
+            session.has_traffic = true;
+            session.send_patiently(message);
+        }
+    }
+
     /// Queues an invalidation for the next frame to whoever sits in `seat`.
     ///
     /// The receipt runs out with the pair lease held now: any later renewal follows the
@@ -143,10 +152,10 @@ impl Peers {
         let departed = Receipt { peer: Peer::default(), number: 0, until: self.departed_lease };
         let Some(Some(session)) = self.by_seat.get_mut(seat.index()) else { return [departed; 2] };
         let (peer, number, until) = (session.peer, session.open_number(), session.lease_given);
-        session.push(&Message::Invalidate(of), Moment::NEVER);
-        let due = if alone { now } else { session.ride(now) };
-        session.urge(due);
+        session.send_patiently(&Message::Invalidate(of));
+        session.urge();
         if alone && session.open_number() == number {
+            session.due = now;
             session.end_plain();
         }
         [Receipt { peer, number, until }, departed]
@@ -212,7 +221,7 @@ impl Peers {
         for session in self.by_seat.iter_mut().flatten() {
             let used = session.reads_directly(now) || uses_copies_of(session.peer.seat);
             if used && now - session.last_sent >= PAIR_LEASE / 4 {
-                session.urge(now);
+                session.urge();
             }
         }
     }
@@ -220,7 +229,7 @@ impl Peers {
     /// Appends to `frames` what this node has for itself.
     pub fn flush_own(&mut self, terms: Terms, frames: &mut Vec<u8>) {
         if let Some(session) = self.session(self.me)
-            && (session.due <= terms.now || session.for_copies)
+            && session.due(Duration::ZERO) <= terms.now
         {
             session.flush(terms, |bytes| frames.extend_from_slice(bytes));
         }
@@ -252,35 +261,37 @@ impl Peers {
         }
     }
 
-    /// One more than the highest seat.
-    pub fn seats(&self) -> usize {
-        self.by_seat.len()
+    /// Sends every frame that is due to another member.
+    pub fn send_due(&mut self, terms: Terms, counters: &mut Counters, io: &mut impl Io) -> Outlook {
+        let mut outlook = Outlook { due: Moment::NEVER, awaits_answers: false };
+        // Members begin at different seats, so that their rounds do not all reach one first.
+        let (before, after) = self.by_seat.split_at_mut(self.me.seat.index());
+        for session in after.iter_mut().chain(before).flatten() {
+            let Some(link) = session.dial.open() else { continue };
+            if session.due(terms.patience) <= terms.now {
+                let for_copies = session.for_copies && !session.has_traffic;
+                session.flush(terms, |bytes| {
+                    counters.peer_frames += 1;
+                    counters.coherence_frames += u64::from(for_copies);
+                    io.send(link, bytes);
+                });
+            }
+            outlook.due = outlook.due.min(session.due(terms.patience));
+            outlook.awaits_answers |= session.awaits_answers();
+        }
+        outlook
     }
 
-    /// Sends to the member in a seat if a frame is due, and says whether one was.
-    pub fn send_frames(
-        &mut self,
-        seat: usize,
-        terms: Terms,
-        counters: &mut Counters,
-        io: &mut impl Io,
-    ) -> bool {
-        let session = self.by_seat[seat].as_mut().filter(|session| session.due <= terms.now);
-        let Some((link, session)) = session.and_then(|one| Some((one.dial.open()?, one))) else {
-            return false;
-        };
-        let for_copies = session.for_copies && !session.has_traffic;
-        session.flush(terms, |bytes| {
-            counters.peer_frames += 1;
-            counters.coherence_frames += u64::from(for_copies);
-            io.send(link, bytes);
-        });
-        true
+    /// Whether this node has messages for itself.
+    pub fn has_own_messages(&self) -> bool {
+        self.get(self.me).is_some_and(|own| own.due(Duration::ZERO) <= own.last_sent)
     }
+}
 
+/// What the sessions wait for.
+#[derive(Clone, Copy)]
+pub struct Outlook {
     /// When the next frame is due.
-    pub fn wake(&self) -> Moment {
-        let linked = self.all().filter(|one| one.dial.open().is_some() || one.peer == self.me);
-        linked.map(|session| session.due).min().unwrap_or(Moment::NEVER)
-    }
+    pub due: Moment,
+    pub awaits_answers: bool,
 }

@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, Seat};
+use hotshard_format::Fingerprint;
+use hotshard_format::ids::{Incarnation, RequestId, Seat};
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, PAIR_LEASE, less_drift};
@@ -14,7 +15,6 @@ use hotshard_wire::frame;
 use zerocopy::IntoBytes;
 
 use crate::dial::Dial;
-use crate::rides::Rides;
 
 /// Pair leases are asked for until this long after the last use of one.
 pub const KEEP_LEASED: Duration = Duration::from_millis(500);
@@ -44,12 +44,15 @@ struct Kept {
 }
 
 /// What a node offers and asks in the heads of its frames.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Terms {
     pub now: Moment,
     /// The end of the node's own lease, or zero if it gives no pair leases.
     pub lease: Moment,
     pub wants_lease: bool,
+    /// See [`crate::scheduler::Scheduler`].
+    pub period: Duration,
+    pub patience: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -68,12 +71,15 @@ pub struct Session {
     received: u64,
     /// When a frame must leave, with messages or without.
     pub due: Moment,
+    /// The next frame has a patient message in it, or a confirmation that a write waits for.
+    patient: bool,
+    /// The number of the last frame with lookups in it.
+    asked: u64,
     /// The next frame has a request or a reply in it.
     pub has_traffic: bool,
     /// The next frame serves copies.
     pub for_copies: bool,
     urgent: bool,
-    rides: Rides,
     /// The peer's newest request for a pair lease that is not met yet.
     lease_asked: Moment,
     /// The end, on our clock, of the pair lease that we gave.
@@ -122,19 +128,42 @@ impl Session {
         self.open_number() - u64::from(self.open.is_empty())
     }
 
-    /// Adds a request or a reply.
+    /// Adds a request or a reply that is to leave at once.
     #[inline(always)]
     pub fn send(&mut self, message: &Message<'_>) {
-        self.has_traffic = true;
-        self.push(message, Moment::default());
+        (self.has_traffic, self.due) = (true, Moment::default());
+        self.push(message);
     }
 
-    /// Adds a message that must leave by `due`.
+    /// Sends a lookup, which the peer answers before it confirms the frame.
     #[inline(always)]
-    pub fn push(&mut self, message: &Message<'_>, due: Moment) {
+    pub fn ask(&mut self, request: RequestId, of: Fingerprint) {
+        self.asked = self.open_number();
+        self.send(&Message::Lookup(request, of));
+    }
+
+    #[inline]
+    pub fn awaits_answers(&self) -> bool {
+        self.confirmed < self.asked
+    }
+
+    /// Adds a message that can wait for the link's next frame.
+    #[inline(always)]
+    pub fn send_patiently(&mut self, message: &Message<'_>) {
+        self.patient = true;
+        self.push(message);
+    }
+
+    /// When the next frame must leave.
+    #[inline]
+    pub fn due(&self, patience: Duration) -> Moment {
+        if self.patient { self.due.min(self.last_sent + patience) } else { self.due }
+    }
+
+    #[inline(always)]
+    fn push(&mut self, message: &Message<'_>) {
         self.begin();
         message.encode(&mut self.open);
-        self.due = self.due.min(due);
         if self.open.len() >= FRAME_BYTES {
             self.end_plain();
         }
@@ -148,14 +177,9 @@ impl Session {
         }
     }
 
-    /// When a note that a write waits for must leave: on a busy link it waits for a frame to ride on.
-    pub fn ride(&mut self, now: Moment) -> Moment {
-        self.rides.due(now, self.last_sent)
-    }
-
-    /// Makes the next frame leave by `due`, and asks for a prompt one back.
-    pub fn urge(&mut self, due: Moment) {
-        (self.urgent, self.for_copies, self.due) = (true, true, self.due.min(due));
+    /// Asks for a frame back without the usual wait for a confirmation.
+    pub fn urge(&mut self) {
+        (self.urgent, self.for_copies, self.patient) = (true, true, true);
     }
 
     /// Ends the open frame with a head that has no news of leases.
@@ -181,6 +205,7 @@ impl Session {
             confirmed: self.received.into(),
             clock: terms.now.0.into(),
             wants_lease: (terms.wants_lease || self.reads_directly(terms.now)).into(),
+            period: (terms.period.as_micros() as u16).into(),
             urgent: std::mem::take(&mut self.urgent).into(),
             ..Head::default()
         };
@@ -204,10 +229,9 @@ impl Session {
             frame::end(&mut bytes, 0);
             send(&bytes);
         }
-        self.rides.sent(terms.now, self.has_traffic);
         self.carried = self.kept.len();
         (self.due, self.last_sent) = (Moment::NEVER, terms.now);
-        (self.has_traffic, self.for_copies) = (false, false);
+        (self.has_traffic, self.for_copies, self.patient) = (false, false, false);
     }
 
     /// Starts over on a new connection.
@@ -240,7 +264,7 @@ impl Session {
             self.received = number;
         }
         if head.urgent != 0 {
-            (self.for_copies, self.due) = (true, self.ride(now).min(self.due));
+            (self.for_copies, self.patient) = (true, true);
         }
         let clock = Moment(head.clock.get());
         if head.wants_lease != 0 {
@@ -285,8 +309,6 @@ impl Session {
 
 #[cfg(test)]
 mod tests {
-    use hotshard_format::ids::RequestId;
-
     use super::*;
 
     #[test]
@@ -296,7 +318,7 @@ mod tests {
         while session.open_number() < 3 {
             session.send(&Message::Refused(RequestId(0)));
         }
-        session.flush(Terms { now: at(0), lease: at(0), wants_lease: false }, |_| {});
+        session.flush(Terms::default(), |_| {});
         assert!(!session.is_swamped(at(40)) && !session.is_swamped(at(150)));
         session.receive(&Head::default(), at(150));
         assert!(session.is_swamped(at(150)));

@@ -1,5 +1,7 @@
 //! Hands each message from a peer to the part that it is for.
 
+use std::time::Duration;
+
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::record::{Content, Record};
 use hotshard_format::time::Moment;
@@ -16,6 +18,7 @@ impl Node {
         if !self.ctx.peers.session(peer)?.receive(head, self.ctx.now)? {
             return Some(());
         }
+        self.ctx.scheduler.heard(Duration::from_micros(head.period.get().into()), self.ctx.now);
         while !messages.is_empty() {
             // The frame now counts as acted on, so skipping a part could skip an invalidation.
             let (message, rest) = Message::decode(messages).expect("a member sends whole messages");
@@ -57,8 +60,7 @@ impl Node {
                 if let (lookups @ 1.., Some(session)) =
                     (self.sharer.drop_copy(of), ctx.peers.session(peer))
                 {
-                    let due = session.ride(ctx.now);
-                    session.push(&Message::Used(of, lookups), due);
+                    session.send_patiently(&Message::Used(of, lookups));
                 }
             }
             Message::Value { request, key, kind, value, expires, grant: Some(of) } => {

@@ -3,8 +3,8 @@
 mod from_coordinator;
 mod from_peer;
 mod from_pool;
-mod lap;
 mod report;
+mod rounds;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,11 +59,9 @@ pub struct Node {
     departure: Departure,
     reporter: Reporter,
     tick: Every,
-    /// The next link to send on, or zero between laps.
-    lap: usize,
+    /// When the last pool round began, and whether anything has come in since.
     lap_began: Moment,
-    /// When a move was last hurried.
-    hurried: Moment,
+    has_news: bool,
     own_frames: Vec<u8>,
     /// The slots in the frame that is being read.
     found: Vec<(RequestId, Slot)>,
@@ -85,9 +83,8 @@ impl Node {
             departure: Departure::default(),
             reporter: Reporter::default(),
             tick: Every::default(),
-            lap: 0,
             lap_began: Moment::default(),
-            hurried: Moment::default(),
+            has_news: true,
             own_frames: Vec::new(),
             found: Vec::new(),
         }
@@ -98,10 +95,16 @@ impl Node {
         (self.ctx.now, self.ctx.wall) = (now.moment.max(self.ctx.now), self.sharer.wall(now));
     }
 
+    #[inline]
+    fn input_at(&mut self, now: Now) {
+        self.set_time(now);
+        self.has_news = true;
+    }
+
     /// Takes a job, which will end through [`Io::complete`] by its deadline, and within 2 s. A
     /// write with much less than [`hotshard_format::time::LEAST_WRITE_TIME`] is refused.
     pub fn submit(&mut self, ticket: Ticket, job: Job, deadline: Moment, now: Now) {
-        self.set_time(now);
+        self.input_at(now);
         self.origin.submit(&mut self.ctx, ticket, job, deadline, self.departure.takes_jobs());
     }
 
@@ -113,7 +116,7 @@ impl Node {
 
     /// Takes a link that a peer dialled, or with `None` asks for it to be closed.
     pub fn accepted(&mut self, remote: Identity, now: Now) -> Option<LinkId> {
-        self.set_time(now);
+        self.input_at(now);
         let peer = self.member(remote).filter(|peer| peer.incarnation > self.ctx.me)?;
         let link = self.links.fresh();
         self.peer_linked(peer, link);
@@ -122,7 +125,7 @@ impl Node {
 
     /// Takes a link that this node dialled, once its handshake is done.
     pub fn connected(&mut self, link: LinkId, remote: Identity, now: Now) {
-        self.set_time(now);
+        self.input_at(now);
         let (ctx, links) = (&mut self.ctx, &mut self.links);
         if let Some(at) = ctx.pool.find(link) {
             return ctx.pool.opened(at, link, remote, &ctx.map, ctx.now, links);
@@ -153,7 +156,7 @@ impl Node {
 
     /// Takes one frame's body. Leases are only safe if `now` was read after the frame arrived.
     pub fn received(&mut self, link: LinkId, body: &[u8], now: Now) {
-        self.set_time(now);
+        self.input_at(now);
         let understood = if let Some(at) = self.ctx.pool.find(link) {
             self.pool_frame(at, body)
         } else if let Some(peer) = self.ctx.peers.find(link) {
@@ -174,7 +177,7 @@ impl Node {
 
     /// Takes note that a link is closed, or could not be opened.
     pub fn closed(&mut self, link: LinkId, now: Now) {
-        self.set_time(now);
+        self.input_at(now);
         let (ctx, links) = (&mut self.ctx, &mut self.links);
         if let Some(at) = ctx.pool.find(link) {
             ctx.pool.close(at, ctx.now, links);
@@ -185,58 +188,6 @@ impl Node {
         } else if let Some(which) = self.coordinators.find(link) {
             self.coordinators.close(which, ctx.now, links);
         }
-    }
-
-    /// Runs the timers and gives out all output. Returns when to call it again at the latest.
-    pub fn poll(&mut self, now: Now, io: &mut impl Io) -> Moment {
-        self.set_time(now);
-        self.origin.poll(&mut self.ctx, self.life.steward.behind);
-        let held = self.lap_held_until();
-        if self.lap == 0 && held.is_none() {
-            self.begin_lap(io);
-        } else {
-            self.life.steward.serve(&mut self.ctx);
-            // With many links, all of them full, a lap can outlast the lease.
-            if self.ctx.now - self.lap_began > TICK {
-                self.keep_in_touch(io);
-            }
-        }
-        self.origin.done.drain(..).for_each(|(ticket, done)| io.complete(ticket, done));
-        let hurry = self.hurry_moves(io);
-        if let Some(until) = held {
-            return if self.origin.can_start() { self.ctx.now } else { until.min(hurry) };
-        }
-        let whole_lap = self.lap == 0;
-        self.send_some(io);
-        let ctx = &self.ctx;
-        if !whole_lap || self.lap != 0 || self.life.steward.has_work() || self.origin.can_start() {
-            return ctx.now;
-        }
-        ctx.wake.min(hurry).min(self.origin.wake()).min(ctx.pool.wake()).min(ctx.peers.wake())
-    }
-
-    /// Does all that is not worth doing more often than a link gets a turn.
-    fn begin_lap(&mut self, io: &mut impl Io) {
-        let ctx = &mut self.ctx;
-        ctx.wake = ctx.now + TICK;
-        let began = std::mem::replace(&mut self.lap_began, ctx.now);
-        ctx.last_lap = began.max(Moment(ctx.now.0.saturating_sub(TICK.as_nanos() as u64 / 2)));
-        ctx.pool.watch(&ctx.map, ctx.now, &mut ctx.counters, &mut self.links);
-        self.fail_broken();
-        if self.tick.due(self.ctx.now, TICK / 2) {
-            self.tick();
-        }
-        if self.ctx.is_member() {
-            self.deliver_own();
-            self.life.steward.poll(&mut self.ctx);
-            self.deliver_own();
-            self.life.recoverer.poll(&mut self.ctx);
-        }
-        self.links.flush(io);
-        let (local, ctx) = (self.identity(), &mut self.ctx);
-        ctx.pool.maintain(&ctx.map, ctx.now, local, &mut self.links, io);
-        ctx.peers.maintain(&ctx.map, ctx.now, local, &mut self.links, io);
-        self.keep_in_touch(io);
     }
 
     fn keep_in_touch(&mut self, io: &mut impl Io) {
@@ -260,7 +211,6 @@ impl Node {
             ctx.peers.renew(ctx.now, |seat| used && self.sharer.holds_copies_of(seat));
         }
         ctx.peers.watch(ctx.now);
-        ctx.density.sample(ctx.now, &ctx.counters);
         self.sharer.age(ctx.now, steward.copy_budget);
         self.life.sweeper.poll(ctx);
     }
@@ -273,6 +223,8 @@ impl Node {
             now: self.ctx.now,
             lease: if withheld { Moment::default() } else { self.ctx.lease },
             wants_lease: open && self.sharer.has_copies(),
+            period: self.ctx.scheduler.own_period(self.ctx.now),
+            patience: self.ctx.scheduler.patience(self.ctx.now),
         }
     }
 
@@ -296,8 +248,8 @@ impl Node {
         (self.life, self.nonce) = (Life::default(), next_nonce(self.nonce));
     }
 
-    /// Accounts for the time of turns, less that in socket calls. A node fills its spare time with
-    /// smaller frames, so with those calls it would seem busy at any load.
+    /// Accounts for the time of turns, less that in socket calls. Those do not shrink when a
+    /// shard moves away.
     pub fn add_busy(&mut self, time: Duration) {
         self.reporter.busy += time;
         self.ctx.counters.busy_micros = self.reporter.busy.as_micros() as u64;

@@ -57,6 +57,8 @@ pub struct Admission {
     young: [usize; 2],
     period: u64,
     aging: Every,
+    /// The last chance to start. Jobs that came since are gathering, and not held up.
+    tried: Moment,
     started: usize,
     total: usize,
     /// Jobs that wait for a start, with the time of their arrival.
@@ -84,7 +86,8 @@ impl Admission {
     }
 
     fn delay(&self, now: Moment) -> Duration {
-        self.waiting.front().map_or(Duration::ZERO, |&(_, since)| now - since)
+        let left_over = self.waiting.front().filter(|&&(_, since)| since <= self.tried);
+        left_over.map_or(Duration::ZERO, |&(_, since)| now - since)
     }
 
     /// Whether it has jobs under way and no long queue. Once it has one, its jobs are late anyway,
@@ -95,6 +98,7 @@ impl Admission {
 
     /// The next job to start, if there is room for it.
     pub fn next(&mut self, now: Moment) -> Option<u64> {
+        self.tried = now;
         if self.aging.due(now, AGE) {
             (self.young, self.period) = ([0, self.young[0]], self.period + 1);
         }

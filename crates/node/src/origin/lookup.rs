@@ -62,7 +62,7 @@ pub fn ask(
         if shared.joins(of, (asked.steward, session.open_number()), request) {
             ctx.counters.lookups_shared += 1;
         } else {
-            session.send(&Message::Lookup(request, of));
+            session.ask(request, of);
             ctx.counters.lookups_owner += 1;
         }
     }

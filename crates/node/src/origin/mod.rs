@@ -93,8 +93,9 @@ impl Origin {
         self.jobs.is_empty()
     }
 
-    pub fn can_start(&self) -> bool {
-        self.admissions.iter().any(Admission::can_start)
+    /// The number of jobs that have not ended.
+    pub fn jobs(&self) -> usize {
+        self.jobs.len()
     }
 
     /// Accepts a job, or ends it at once if it is too large, `open` is false or the node is overloaded.
@@ -134,6 +135,7 @@ impl Origin {
                 let running = Running { ticket, arrived: ctx.now, deadline, pass, work };
                 self.jobs.insert(self.last_job, running);
                 self.next_deadline = self.next_deadline.min(deadline);
+                ctx.scheduler.job_arrived(self.jobs.len(), ctx.now, deadline);
             }
             None => {
                 self.done.push((ticket, failed(ctx, work, oversized.unwrap_or(Error::TryAgain))))
@@ -141,11 +143,19 @@ impl Origin {
         }
     }
 
-    /// `behind` says that this node's steward left writes or relocations undone in the last poll.
-    pub fn poll(&mut self, ctx: &mut Context, behind: bool) {
+    /// Does what does not wait for a round.
+    pub fn poll(&mut self, ctx: &mut Context) {
         if ctx.now >= self.next_deadline {
             self.expire(ctx);
         }
+        self.start_large_reads(ctx);
+        self.poll_orphans(ctx);
+    }
+
+    /// Starts the jobs that there is room for, and sends again what was turned away. Says whether
+    /// there was any. `behind` says that this node's steward has left writes or relocations undone.
+    pub fn start_round(&mut self, ctx: &mut Context, behind: bool) -> bool {
+        let mut any = false;
         // Waiting here costs nothing, while a steward would have to keep trying each write.
         let [others, stores] = &mut self.admissions;
         others.hold_back(ctx.pool.is_congested(ctx.now), false, ctx.now);
@@ -155,10 +165,11 @@ impl Origin {
             while left > 0
                 && let Some(id) = self.admissions[class].next(ctx.now)
             {
-                left = left.saturating_sub(self.start(ctx, id));
+                (left, any) = (left.saturating_sub(self.start(ctx, id)), true);
             }
         }
         if !self.soon.is_empty() && ctx.now >= self.soon_at {
+            any = true;
             std::mem::take(&mut self.soon).into_iter().for_each(|request| self.send(ctx, request));
         }
         if !self.parked.is_empty()
@@ -170,13 +181,20 @@ impl Origin {
                 .into_iter()
                 .for_each(|request| self.send(ctx, request));
         }
-        self.start_large_reads(ctx);
-        self.poll_orphans(ctx);
+        any
     }
 
     /// When `poll` has something to do even if nothing comes in.
     pub fn wake(&self) -> Moment {
-        self.next_deadline.min(if self.soon.is_empty() { Moment::NEVER } else { self.soon_at })
+        self.next_deadline
+    }
+
+    /// When a round would have something to do even if nothing comes in.
+    pub fn wants_round(&self) -> Moment {
+        if self.admissions.iter().any(Admission::can_start) {
+            return Moment::default();
+        }
+        if self.soon.is_empty() { Moment::NEVER } else { self.soon_at }
     }
 
     /// Sends parked requests at the next poll, since what they wait for may have happened.

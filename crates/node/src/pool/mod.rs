@@ -26,6 +26,9 @@ const SILENT: Duration = Duration::from_millis(200);
 /// A link whose oldest frame has waited this long is dialled again.
 const BROKEN: Duration = Duration::from_millis(1000);
 
+/// Copying this many bytes costs several times what their frame does.
+const LADEN: usize = 128 << 10;
+
 /// While a server is slow, its reads are looked over this often.
 const HEDGE_EVERY: Duration = Duration::from_millis(2);
 /// Hedged reads may be one part in this many of what the pool sends, and may run this many bytes ahead.
@@ -328,29 +331,36 @@ impl Pool {
         self.servers.len()
     }
 
-    /// When the link last sent, if it has gathered only a few verbs that no lookup waits for.
-    pub fn may_wait_since(&self, at: usize) -> Option<Moment> {
-        let server = &self.servers[at];
-        (!server.hurried && (1..32 << 10).contains(&server.out.len())).then_some(server.last_sent)
+    /// Whether a lookup waits for verbs that have not left.
+    pub fn holds_up_lookups(&self) -> bool {
+        self.servers.iter().any(|server| server.hurried)
     }
 
-    /// Sends the verbs gathered for one server, and says whether there were any.
-    pub fn send_frames(
-        &mut self,
-        at: usize,
-        now: Moment,
-        counters: &mut Counters,
-        io: &mut impl Io,
-    ) -> bool {
-        let server = &mut self.servers[at];
-        let Some(link) = server.dial.open().filter(|_| !server.out.is_empty()) else {
-            return false;
-        };
-        counters.pool_frames += server.depart(now);
+    /// Whether a link has gathered so much that waiting for more would save nothing.
+    pub fn is_laden(&self) -> bool {
+        self.servers.iter().any(|server| server.out.len() >= LADEN)
+    }
+
+    /// By how much round trips lately exceed the shortest, on average over the servers that answer.
+    pub fn queueing(&self) -> Duration {
+        let healthy = self.servers.iter().filter(|server| server.is_healthy());
+        let (sum, count) = healthy
+            .fold((Duration::ZERO, 0), |(sum, count), server| (sum + server.queueing(), count + 1));
+        sum / count.max(1)
+    }
+
+    /// Sends the verbs gathered for each server.
+    pub fn send_all(&mut self, now: Moment, counters: &mut Counters, io: &mut impl Io) {
         counters.pool_verbs += std::mem::take(&mut self.verbs);
-        io.send(link, &server.out);
-        server.out.clear();
-        true
+        let first = self.seat.index() % self.servers.len().max(1);
+        let (before, after) = self.servers.split_at_mut(first);
+        for server in after.iter_mut().chain(before) {
+            if let Some(link) = server.dial.open().filter(|_| !server.out.is_empty()) {
+                counters.pool_frames += server.depart(now);
+                io.send(link, &server.out);
+                server.out.clear();
+            }
+        }
     }
 
     /// When to watch again.

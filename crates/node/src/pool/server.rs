@@ -66,6 +66,8 @@ pub struct Server {
     /// The replies that have not come.
     replies: Window<25>,
     round_trip: Duration,
+    /// On this connection.
+    least_round_trip: Option<Duration>,
     spare: Vec<Purposes>,
 }
 
@@ -138,6 +140,7 @@ impl Server {
     pub fn answered(&mut self, now: Moment) -> Option<Purposes> {
         let sent = self.sent.pop_front()?;
         self.round_trip = (self.round_trip * 15 + (now - sent.at)) / 16;
+        self.least_round_trip = self.least_round_trip.into_iter().chain([now - sent.at]).min();
         // The server closed any older connection before it answered on this one.
         self.abandoned_from = None;
         self.outstanding -= sent.purposes.len();
@@ -146,6 +149,10 @@ impl Server {
         self.slow = false;
         self.dial.works();
         Some(sent.purposes)
+    }
+
+    pub fn queueing(&self) -> Duration {
+        self.round_trip.saturating_sub(self.least_round_trip.unwrap_or_default())
     }
 
     pub fn recycle(&mut self, purposes: Purposes) {
@@ -182,7 +189,7 @@ impl Server {
     pub fn abandon(&mut self) -> impl Iterator<Item = Purpose> {
         (self.ready, self.slow, self.outstanding, self.open_reply) = (false, false, 0, 0);
         (self.abandoned_from, self.open_changes_from) = (self.changing_from(), None);
-        self.replies = Window::default();
+        (self.replies, self.least_round_trip, self.hurried) = (Window::default(), None, false);
         self.out.clear();
         let sent = self.sent.drain(..).flat_map(|sent| sent.purposes);
         sent.chain(self.open.drain(..)).map(|(purpose, _)| purpose)

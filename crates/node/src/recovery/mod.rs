@@ -37,6 +37,10 @@ pub struct Recoverer {
 }
 
 impl Recoverer {
+    pub fn is_busy(&self) -> bool {
+        !self.tasks.is_empty()
+    }
+
     pub fn poll(&mut self, ctx: &mut Context) {
         let is_own = |row: &Recovery| !row.done && row.recoverer == Some(ctx.me);
         let own: Vec<_> = ctx

@@ -13,7 +13,7 @@ use crate::pool::{Reader, Unreadable};
 
 impl Steward {
     /// Answers the lookups that came in since the last poll.
-    pub(super) fn answer_all(&mut self, ctx: &mut Context) {
+    pub fn answer_all(&mut self, ctx: &mut Context) {
         let mut lookups = std::mem::take(&mut self.lookups);
         for stride in lookups.chunks(STRIDE) {
             self.growth.looked_up = ctx.now;

@@ -84,14 +84,7 @@ impl Asker {
             Ok(outcome) => Message::Written(self.request, Cow::Owned(outcome)),
             Err(error) => Message::Failed(self.request, error),
         };
-        let Some(session) = ctx.peers.session(self.peer) else { return };
-        // Writes have more time than lookups, and a frame of its own would cost the origin too.
-        if ctx.density.is_dense() && self.peer.incarnation != ctx.me {
-            let due = session.ride(ctx.now);
-            session.push(&message, due);
-        } else {
-            session.send(&message);
-        }
+        ctx.peers.send_patiently(self.peer, &message);
     }
 
     fn turn_away(self, ctx: &mut Context, why: Unreadable) {
@@ -164,9 +157,9 @@ impl Steward {
         !self.shards.ids.is_empty()
     }
 
-    /// Whether requests have come in since the last poll.
-    pub fn has_work(&self) -> bool {
-        !self.lookups.is_empty() || !self.lanes.ready.is_empty()
+    /// Whether lookups have come in since the last were answered.
+    pub fn has_lookups(&self) -> bool {
+        !self.lookups.is_empty()
     }
 
     /// Whether every write that it took has been replied to, and the reply confirmed.

@@ -61,13 +61,6 @@ impl Steward {
         Some(now - since)
     }
 
-    /// The part of a poll that reshapes wait for.
-    pub fn hurry_reshapes(&mut self, ctx: &mut Context) {
-        self.log.append(ctx);
-        self.log.poll(ctx, self.has_shards());
-        self.poll_reshapes(ctx);
-    }
-
     pub(super) fn freeze(&mut self, ctx: &mut Context, shard: ShardId, placement: Placement) {
         let Some(held) = self.shards.get_mut(shard) else { return };
         if freeze(ctx, held, placement) && held.advised.take().is_none() {

@@ -1,0 +1,137 @@
+//! One poll of a node: each part does what the [scheduler](crate::scheduler) says is due.
+
+use std::time::Duration;
+
+use hotshard_format::time::{Moment, Now};
+
+use super::{Node, TICK};
+use crate::Io;
+use crate::peers::Outlook;
+
+/// While a move, a barrier or a recovery waits, pool rounds are at most this far apart. Each takes
+/// several round trips in turn, and other nodes' writes wait for it.
+const HURRIED: Duration = Duration::from_micros(250);
+
+impl Node {
+    /// Runs the timers and gives out all output. Returns when to call it again at the latest.
+    pub fn poll(&mut self, now: Now, io: &mut impl Io) -> Moment {
+        self.set_time(now);
+        self.origin.poll(&mut self.ctx);
+        let began = self.round_due() <= self.ctx.now && self.start_round();
+        self.deliver_own();
+        self.life.steward.answer_all(&mut self.ctx);
+        if self.life.steward.behind {
+            self.life.steward.serve(&mut self.ctx);
+        }
+        self.deliver_own();
+        let frames = self.ctx.counters.peer_frames;
+        let mut peers = self.send_to_peers(io);
+        if began {
+            self.count_round((self.ctx.counters.peer_frames - frames) as usize);
+        }
+        if self.pool_round_due(peers) <= self.ctx.now {
+            self.pool_round(io);
+            peers = self.send_to_peers(io);
+        }
+        self.origin.done.drain(..).for_each(|(ticket, done)| io.complete(ticket, done));
+        self.next_poll(peers)
+    }
+
+    /// How many more jobs would make a poll worth while before the time that the last one returned.
+    /// So would any job whose [`start_by`](crate::start_by) is before that time.
+    pub fn jobs_wanted(&self) -> usize {
+        self.ctx.scheduler.jobs_wanted(self.origin.jobs(), self.ctx.now)
+    }
+
+    /// Whether messages are being held for fuller frames. A driver then gains nothing by spinning.
+    pub fn is_paced(&self) -> bool {
+        !self.ctx.scheduler.patience(self.ctx.now).is_zero()
+    }
+
+    fn next_poll(&mut self, peers: Outlook) -> Moment {
+        if self.life.steward.behind
+            || self.life.steward.has_lookups()
+            || self.ctx.peers.has_own_messages()
+        {
+            return self.ctx.now;
+        }
+        // The driver may be holding jobs back for the next round.
+        let round = self.round_due();
+        let round = if round > self.ctx.now { round } else { self.origin.wants_round() };
+        round.min(self.origin.wake()).min(peers.due).min(self.pool_round_due(peers))
+    }
+
+    fn round_due(&self) -> Moment {
+        self.ctx.scheduler.round_due(self.origin.jobs(), self.ctx.now)
+    }
+
+    fn start_round(&mut self) -> bool {
+        self.ctx.scheduler.jobs_started();
+        self.origin.start_round(&mut self.ctx, self.life.steward.behind)
+    }
+
+    /// Reads follow the answers, so a round is taken to use a server for each peer, up to all.
+    fn count_round(&mut self, peers: usize) {
+        let ctx = &mut self.ctx;
+        let links = peers + ctx.pool.len().min(peers + 1);
+        ctx.scheduler.round_began(self.origin.jobs(), links, ctx.pool.queueing(), ctx.now);
+        self.has_news = true;
+    }
+
+    fn send_to_peers(&mut self, io: &mut impl Io) -> Outlook {
+        let terms = self.terms();
+        self.ctx.peers.send_due(terms, &mut self.ctx.counters, io)
+    }
+
+    fn pool_round_due(&mut self, peers: Outlook) -> Moment {
+        let most = self.longest_wait();
+        let ctx = &mut self.ctx;
+        if ctx.pool.is_laden() {
+            return ctx.now;
+        }
+        let wanted = if self.has_news { ctx.now } else { ctx.wake.min(ctx.pool.wake()) };
+        let patient = wanted.max(ctx.scheduler.pool_round_due(most, ctx.now));
+        match ctx.pool.holds_up_lookups() {
+            true => patient.min(ctx.scheduler.reads_due(peers.awaits_answers, ctx.now)),
+            false => patient,
+        }
+    }
+
+    /// The longest that work for the pool may gather. A move that drags on costs few frames.
+    fn longest_wait(&self) -> Duration {
+        let ctx = &self.ctx;
+        if self.life.recoverer.is_busy()
+            || self.life.told_settled < ctx.map.globals.awaited
+                && ctx.map.globals.settled < ctx.map.globals.awaited
+        {
+            return HURRIED;
+        }
+        let waited = self.life.steward.advice_waited(ctx.now);
+        waited.map_or(Duration::MAX, |waited| HURRIED.max(waited / 4))
+    }
+
+    /// Does all that is not worth doing more often than the pool is sent to, and sends to it.
+    fn pool_round(&mut self, io: &mut impl Io) {
+        let ctx = &mut self.ctx;
+        (ctx.wake, self.lap_began) = (ctx.now + TICK, ctx.now);
+        let before = ctx.scheduler.pool_round_began(ctx.now);
+        ctx.last_lap = before.max(Moment(ctx.now.0.saturating_sub(TICK.as_nanos() as u64 / 2)));
+        ctx.pool.watch(&ctx.map, ctx.now, &mut ctx.counters, &mut self.links);
+        self.fail_broken();
+        if self.tick.due(self.ctx.now, TICK / 2) {
+            self.tick();
+        }
+        if self.ctx.is_member() {
+            self.life.steward.poll(&mut self.ctx);
+            self.life.recoverer.poll(&mut self.ctx);
+        }
+        self.has_news = self.ctx.peers.has_own_messages() || self.life.steward.behind;
+        self.deliver_own();
+        self.links.flush(io);
+        let (local, ctx) = (self.identity(), &mut self.ctx);
+        ctx.pool.maintain(&ctx.map, ctx.now, local, &mut self.links, io);
+        ctx.pool.send_all(ctx.now, &mut ctx.counters, io);
+        ctx.peers.maintain(&ctx.map, ctx.now, local, &mut self.links, io);
+        self.keep_in_touch(io);
+    }
+}

@@ -1,0 +1,246 @@
+//! Decides when a node sends. Nothing else in the node does.
+//!
+//! A frame costs as much as a dozen lookups, to its sender and its receiver, so a busy node sends few.
+//! Each message is one of three kinds:
+//!
+//! | Kind | Messages | Leaves |
+//! |---|---|---|
+//! | Gathered | Callers' requests | In *rounds*, a *period* apart |
+//! | Prompt | A steward's answers to lookups; the reads that follow | At once; when the round's answers are in |
+//! | Patient | All that only writes and upkeep wait for | With the link's next frame, or when it has been quiet for the *patience* |
+//!
+//! So a lookup waits once, at its origin. A node is *paced* while its own rounds, or a peer's, follow
+//! each other as closely as the period allows. Otherwise its patience is zero, and all leaves at once.
+
+use std::time::Duration;
+
+use hotshard_format::time::Moment;
+
+/// The period for each link that a round uses. An exchange of frames takes about 10 µs of the two
+/// ends' time together, so frames take about a quarter of a core for each node at any cluster size.
+const PERIOD_FOR_LINK: Duration = Duration::from_micros(40);
+/// A node's timers must run at least this often.
+pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
+/// How long a peak of jobs, and the sign that a node is paced, are remembered at least.
+const MEMORY: Duration = Duration::from_millis(20);
+
+/// The most jobs that were lately under way at once.
+///
+/// Callers that wait for each result before the next request never pass their number. Once all of
+/// them have a job here, no more can come, and gathering would only leave the node idle.
+#[derive(Debug, Default)]
+struct Peak {
+    /// In this span of `MEMORY`, and in the one before.
+    jobs: [usize; 2],
+    since: Moment,
+    /// A peak that still rises is not the number of callers.
+    trusted_from: Moment,
+}
+
+impl Peak {
+    fn note(&mut self, jobs: usize, now: Moment) {
+        if jobs > self.jobs[0].max(self.jobs[1]) {
+            self.trusted_from = now + MEMORY;
+        }
+        if now - self.since >= MEMORY {
+            (self.jobs, self.since) = ([0, self.jobs[0]], now);
+        }
+        self.jobs[0] = self.jobs[0].max(jobs);
+    }
+
+    fn callers(&self, now: Moment) -> usize {
+        if now < self.trusted_from { usize::MAX } else { self.jobs[0].max(self.jobs[1]) }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Scheduler {
+    /// A period that was set by hand, or zero.
+    fixed: Duration,
+    period: Duration,
+    /// The links that recent rounds used, in sixteenths.
+    links: u32,
+    last_round: Moment,
+    /// No waiting job can spare more time than this.
+    start_by: Option<Moment>,
+    peak: Peak,
+    own_paced_until: Moment,
+    /// The period of the last paced peer that was heard, and until when it counts.
+    heard: (Duration, Moment),
+    last_pool_round: Moment,
+    /// Since when reads for lookups have waited for a pool round.
+    reads_since: Option<Moment>,
+}
+
+impl Scheduler {
+    pub fn new(fixed: Duration) -> Self {
+        Self { fixed: fixed.min(LONGEST_PERIOD), ..Self::default() }
+    }
+
+    /// Takes note of a job, which is one of `jobs` under way. It gathers for at most a quarter of
+    /// its time.
+    #[inline]
+    pub fn job_arrived(&mut self, jobs: usize, now: Moment, deadline: Moment) {
+        self.peak.note(jobs, now);
+        let start_by = start_by(now, deadline);
+        self.start_by = Some(self.start_by.map_or(start_by, |earlier| earlier.min(start_by)));
+    }
+
+    /// When the next round may begin, with this many jobs under way.
+    pub fn round_due(&self, jobs: usize, now: Moment) -> Moment {
+        if self.start_by.is_some() && jobs >= self.peak.callers(now) {
+            return now;
+        }
+        (self.last_round + self.period).min(self.start_by.unwrap_or(Moment::NEVER))
+    }
+
+    /// How many more jobs would begin a round before it is due.
+    pub fn jobs_wanted(&self, jobs: usize, now: Moment) -> usize {
+        if now >= self.last_round + self.period {
+            return 1;
+        }
+        self.peak.callers(now).saturating_sub(jobs).max(1)
+    }
+
+    /// The waiting jobs have had their chance to start.
+    pub fn jobs_started(&mut self) {
+        self.start_by = None;
+    }
+
+    /// Takes note of a round that uses this many links, while requests to the pool spend `queueing`
+    /// more than the network's least round trip.
+    ///
+    /// Distance alone does not lengthen the period, since rounds overlap. Queues do: they are the
+    /// sign that some receiver, or the network, is short of time for frames.
+    pub fn round_began(&mut self, jobs: usize, links: usize, queueing: Duration, now: Moment) {
+        if now - self.last_round < 2 * self.period && jobs < self.peak.callers(now) {
+            self.own_paced_until = now + MEMORY;
+        }
+        self.links = (3 * self.links + 16 * links as u32).div_ceil(4);
+        let own = (PERIOD_FOR_LINK * self.links / 16).max(queueing).min(LONGEST_PERIOD);
+        (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
+    }
+
+    /// The period to tell peers: this node's own if its rounds are paced, or else zero.
+    pub fn own_period(&self, now: Moment) -> Duration {
+        if now < self.own_paced_until { self.period } else { Duration::ZERO }
+    }
+
+    /// Takes note of the period in a peer's frame.
+    #[inline]
+    pub fn heard(&mut self, period: Duration, now: Moment) {
+        if !period.is_zero() {
+            self.heard = (period.min(LONGEST_PERIOD), now + MEMORY);
+        }
+    }
+
+    /// How long a link must have been quiet for patient messages to get a frame of their own. It is
+    /// over a period, so that on a link in use they never do.
+    pub fn patience(&self, now: Moment) -> Duration {
+        let heard = if now < self.heard.1 { self.heard.0 } else { Duration::ZERO };
+        (self.own_period(now).max(heard) * 3 / 2).min(LONGEST_PERIOD)
+    }
+
+    /// When the reads that lookups wait for must leave: once no steward owes an answer, and after a
+    /// period at the latest.
+    pub fn reads_due(&mut self, awaits_answers: bool, now: Moment) -> Moment {
+        let since = *self.reads_since.get_or_insert(now);
+        if awaits_answers { since + self.period } else { now }
+    }
+
+    /// When the steward may next work on its writes and send to the pool. That waits no longer than
+    /// `most`.
+    pub fn pool_round_due(&self, most: Duration, now: Moment) -> Moment {
+        self.last_pool_round + self.patience(now).min(most)
+    }
+
+    /// Returns when the one before began.
+    pub fn pool_round_began(&mut self, now: Moment) -> Moment {
+        self.reads_since = None;
+        std::mem::replace(&mut self.last_pool_round, now)
+    }
+}
+
+/// The latest start for a job that arrives now.
+#[inline]
+pub fn start_by(now: Moment, deadline: Moment) -> Moment {
+    Moment(now.0 + deadline.0.saturating_sub(now.0) / 4)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINKS: usize = 25;
+    const PERIOD: Duration = Duration::from_millis(1);
+
+    fn at(micros: u64) -> Moment {
+        Moment(1_000_000_000 + micros * 1000)
+    }
+
+    /// Offers a job every 100 µs for 0.1 s. Each ends 150 µs after its round, or never if `stalled`.
+    /// Returns the rounds of the second half.
+    fn open_loop(scheduler: &mut Scheduler, within: Duration, stalled: bool) -> usize {
+        let (mut waiting, mut flying, mut rounds) = (0, (0, 0), 0);
+        for micros in (0..100_000).step_by(100) {
+            let now = at(micros);
+            flying.0 *= usize::from(stalled || micros < flying.1);
+            waiting += 1;
+            scheduler.job_arrived(waiting + flying.0, now, now + within);
+            if scheduler.round_due(waiting + flying.0, now) <= now {
+                scheduler.jobs_started();
+                scheduler.round_began(waiting + flying.0, LINKS, Duration::ZERO, now);
+                flying = (flying.0 + std::mem::take(&mut waiting), micros + 150);
+                rounds += usize::from(micros >= 50_000);
+            }
+        }
+        rounds
+    }
+
+    #[test]
+    fn steady_arrivals_leave_once_a_period_even_while_none_ends() {
+        for stalled in [false, true] {
+            let rounds = open_loop(&mut Scheduler::default(), Duration::from_secs(1), stalled);
+            assert!((45..=55).contains(&rounds), "{rounds}");
+        }
+    }
+
+    #[test]
+    fn a_short_deadline_shortens_the_wait() {
+        assert!(open_loop(&mut Scheduler::default(), Duration::from_micros(1200), true) >= 125);
+    }
+
+    #[test]
+    fn callers_that_all_wait_are_not_kept_waiting() {
+        let mut scheduler = Scheduler::default();
+        for micros in (0..100_000).step_by(50) {
+            let now = at(micros);
+            (1..=3).for_each(|jobs| scheduler.job_arrived(jobs, now, Moment::NEVER));
+            if micros > 50_000 {
+                assert_eq!(scheduler.jobs_wanted(2, now), 1);
+                assert!(scheduler.round_due(2, now) > now && scheduler.round_due(3, now) == now);
+                assert!(scheduler.patience(now).is_zero());
+            }
+            scheduler.jobs_started();
+            scheduler.round_began(3, LINKS, Duration::ZERO, now);
+        }
+    }
+
+    #[test]
+    fn a_steward_is_patient_only_while_it_hears_of_paced_rounds() {
+        let mut scheduler = Scheduler::default();
+        scheduler.heard(PERIOD, at(0));
+        scheduler.heard(Duration::ZERO, at(10));
+        assert!(scheduler.patience(at(20)) > PERIOD);
+        assert!(scheduler.patience(at(0) + MEMORY).is_zero());
+    }
+
+    #[test]
+    fn queues_lengthen_the_period_unless_it_is_set_by_hand() {
+        for (fixed, expected) in [(Duration::ZERO, 3 * PERIOD), (PERIOD, PERIOD)] {
+            let mut scheduler = Scheduler::new(fixed);
+            scheduler.round_began(1, LINKS, 3 * PERIOD, at(0));
+            assert_eq!(scheduler.round_due(0, at(1)), at(0) + expected);
+        }
+    }
+}
