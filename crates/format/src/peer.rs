@@ -18,7 +18,7 @@ use crate::write::{Error, Outcome, Write};
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 pub struct Head {
-    /// The frame's number, from 1. Zero for a frame with no messages that needs no confirmation.
+    /// The frame's number, from 1. In a [bare](Head::BARE) frame, that of the last frame before it.
     pub number: U64,
     /// The sender has acted on all frames up to this number.
     pub confirmed: U64,
@@ -26,12 +26,27 @@ pub struct Head {
     pub clock: U64,
     /// The end of the receiver's pair lease, on the receiver's clock; or zero.
     pub lease_until: U64,
-    /// 1 if the sender is waiting for the next frame in the other direction.
-    pub urgent: u8,
-    /// 1 if the sender wants a pair lease, counted from `clock`.
-    pub wants_lease: u8,
     /// The time between the sender's rounds in microseconds, while it paces them; else zero.
     pub period: U16,
+    pub flags: u8,
+}
+
+impl Head {
+    /// The frame has no messages, and needs no confirmation. Any bytes after the head are padding.
+    pub const BARE: u8 = 1;
+    /// The sender is waiting for the next frame in the other direction.
+    pub const URGENT: u8 = 2;
+    /// The sender wants a pair lease, counted from `clock`.
+    pub const WANTS_LEASE: u8 = 4;
+    /// A datagram has reached the sender since its last frame.
+    pub const GOT_DATAGRAM: u8 = 8;
+    /// The sender may have missed a datagram, and wants what it has not confirmed on the stream.
+    pub const MISSED: u8 = 16;
+
+    #[inline]
+    pub fn has(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
 }
 
 /// A request to a steward, its reply, or a note about copies or a move.

@@ -61,6 +61,8 @@ pub enum Rule {
     WithholdLease,
     /// An origin says that a write's outcome is unknown only at the write's deadline.
     UnknownAtDeadline,
+    /// A pair lease counts only once every frame that was sent before it has been acted on.
+    LeaseInOrder,
 }
 
 /// Whether `rule` is in force.

@@ -3,6 +3,8 @@
 
 pub mod clock;
 mod connection;
+#[cfg(feature = "datagrams")]
+mod datagrams;
 mod heap;
 mod inbox;
 mod listen;
@@ -13,6 +15,8 @@ mod slice;
 mod spin;
 
 pub use connection::{Connection, Input, LinkError};
+#[cfg(feature = "datagrams")]
+pub use datagrams::{Datagrams, RouteId};
 pub use heap::prefault_heap;
 pub use listen::{Exposed, ListenError, check_exposure, listen};
 pub use names::resolve;

@@ -11,7 +11,7 @@ use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
 
 use crate::dial::Links;
-use crate::session::{CONFIRM, Peer, Session, Terms};
+use crate::session::{CONFIRM, Peer, Session, Terms, Way};
 use crate::{Io, LinkId};
 
 /// A peer that is silent for this long is reported, and gets no more requests.
@@ -82,13 +82,13 @@ impl Peers {
         if incarnation == self.me.incarnation {
             return Some(moment);
         }
-        self.get(self.named(incarnation)?)?.least_clock(moment)
+        self.get(self.named(incarnation)?)?.leases.least_clock(moment)
     }
 
     #[inline]
     pub fn allows_direct_read(&mut self, steward: Incarnation, now: Moment) -> bool {
         let session = self.named(steward).and_then(|peer| self.session(peer));
-        session.is_some_and(|session| session.allows_direct_read(now))
+        session.is_some_and(|session| session.leases.allows_direct_read(now))
     }
 
     pub fn watch(&mut self, now: Moment) {
@@ -133,7 +133,6 @@ impl Peers {
     #[inline]
     pub fn send_patiently(&mut self, peer: Peer, message: &Message<'_>) {
         if let Some(session) = self.session(peer) {
-            session.has_traffic = true;
             session.send_patiently(message);
         }
     }
@@ -142,22 +141,15 @@ impl Peers {
     ///
     /// The receipt runs out with the pair lease held now: any later renewal follows the
     /// invalidation. An evicted sharer confirms nothing, but its pair lease may still be running.
-    pub fn invalidate(
-        &mut self,
-        seat: Seat,
-        of: Fingerprint,
-        now: Moment,
-        alone: bool,
-    ) -> [Receipt; 2] {
+    pub fn invalidate(&mut self, seat: Seat, of: Fingerprint, alone: bool) -> [Receipt; 2] {
         let departed = Receipt { peer: Peer::default(), number: 0, until: self.departed_lease };
         let Some(Some(session)) = self.by_seat.get_mut(seat.index()) else { return [departed; 2] };
-        let (peer, number, until) = (session.peer, session.open_number(), session.lease_given);
         session.send_patiently(&Message::Invalidate(of));
         session.urge();
-        if alone && session.open_number() == number {
-            session.due = now;
-            session.end_plain();
+        if alone {
+            session.send_alone();
         }
+        let (peer, number, until) = (session.peer, session.last_number(), session.leases.given);
         [Receipt { peer, number, until }, departed]
     }
 
@@ -180,7 +172,7 @@ impl Peers {
 
     /// The end of the last pair lease that this life gave.
     pub fn leases_given(&self) -> Moment {
-        self.all().map(|session| session.lease_given).fold(self.departed_lease, Moment::max)
+        self.all().map(|session| session.leases.given).fold(self.departed_lease, Moment::max)
     }
 
     pub fn silent(&self, now: Moment) -> Vec<Incarnation> {
@@ -195,7 +187,7 @@ impl Peers {
             let evicted = |one: &mut Session| !map.members.contains_key(&one.peer.incarnation);
             if let Some(mut session) = seat.take_if(evicted) {
                 session.dial.close(now, links);
-                self.departed_lease = self.departed_lease.max(session.lease_given);
+                self.departed_lease = self.departed_lease.max(session.leases.given);
                 self.seats.remove(&session.peer.incarnation);
                 gone.push(session.peer);
             }
@@ -219,7 +211,7 @@ impl Peers {
     /// Asks for each pair lease that is in use and that no recent frame has asked for.
     pub fn renew(&mut self, now: Moment, uses_copies_of: impl Fn(Seat) -> bool) {
         for session in self.by_seat.iter_mut().flatten() {
-            let used = session.reads_directly(now) || uses_copies_of(session.peer.seat);
+            let used = session.leases.reads_directly(now) || uses_copies_of(session.peer.seat);
             if used && now - session.last_sent >= PAIR_LEASE / 4 {
                 session.urge();
             }
@@ -231,7 +223,7 @@ impl Peers {
         if let Some(session) = self.session(self.me)
             && session.due(Duration::ZERO) <= terms.now
         {
-            session.flush(terms, |bytes| frames.extend_from_slice(bytes));
+            session.flush(terms, |_, bytes| frames.extend_from_slice(bytes));
         }
     }
 
@@ -255,8 +247,7 @@ impl Peers {
             } else if session.silence(now) >= BROKEN {
                 session.dial.close(now, links);
             } else if dials && now - session.last_ping >= PING {
-                (session.last_ping, session.due) = (now, now);
-                session.begin();
+                session.ping(now);
             }
         }
     }
@@ -269,16 +260,21 @@ impl Peers {
         for session in after.iter_mut().chain(before).flatten() {
             let Some(link) = session.dial.open() else { continue };
             if session.due(terms.patience) <= terms.now {
-                let for_copies = session.for_copies && !session.has_traffic;
-                session.flush(terms, |bytes| {
+                let for_copies = session.is_for_copies();
+                session.flush(terms, |way, bytes| {
                     counters.peer_frames += 1;
                     counters.coherence_frames += u64::from(for_copies);
-                    io.send(link, bytes);
+                    counters.peer_datagrams += u64::from(way == Way::Datagram);
+                    match way {
+                        Way::Stream => io.send(link, bytes),
+                        Way::Datagram => io.send_datagram(link, bytes),
+                    }
                 });
             }
             outlook.due = outlook.due.min(session.due(terms.patience));
             outlook.awaits_answers |= session.awaits_answers();
         }
+        io.flush_datagrams();
         outlook
     }
 

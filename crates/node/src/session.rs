@@ -1,7 +1,13 @@
-//! The ordered, reliable stream of messages between two incarnations, and their pair leases.
+//! The ordered, reliable flow of messages between two incarnations.
 //!
-//! A frame is kept until it is confirmed and is sent again after a reconnection, so a broken link
-//! loses nothing and repeats nothing. A session ends only when one side is evicted.
+//! Frames are numbered, and each is kept until it is confirmed. A short one may leave as a datagram.
+//! The link's stream always carries *every* kept frame that it has not carried yet, so it has no
+//! gaps, and one write to it mends any loss. A frame that comes out of order is dropped. So neither
+//! a lost datagram nor a broken link loses or repeats a message. A session ends only when one side is
+//! evicted.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,14 +16,14 @@ use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, RequestId, Seat};
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, PAIR_LEASE, less_drift};
+use hotshard_format::time::Moment;
 use hotshard_wire::frame;
 use zerocopy::IntoBytes;
 
+use crate::datagram_path::{BURST, DatagramPath, WINDOW};
 use crate::dial::Dial;
+use crate::pair_lease::PairLeases;
 
-/// Pair leases are asked for until this long after the last use of one.
-pub const KEEP_LEASED: Duration = Duration::from_millis(500);
 /// How long an ordinary confirmation may wait for a frame to ride on.
 pub const CONFIRM: Duration = Duration::from_millis(20);
 /// A frame is ended once it is this long.
@@ -36,11 +42,20 @@ pub struct Peer {
     pub incarnation: Incarnation,
 }
 
+/// The two ways that a frame can travel. On the stream it has its length before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    Stream,
+    Datagram,
+}
+
 #[derive(Debug)]
 struct Kept {
     bytes: Vec<u8>,
-    /// When it was first due to leave.
+    /// When it first left.
     at: Moment,
+    /// It has lookups in it, so its confirmation comes at once.
+    asks: bool,
 }
 
 /// What a node offers and asks in the heads of its frames.
@@ -59,71 +74,59 @@ pub struct Terms {
 pub struct Session {
     pub peer: Peer,
     pub dial: Dial,
-    /// The frame being filled; empty if it has no message.
+    pub leases: PairLeases,
+    /// The frame being filled; empty if it has no message. Past `full` bytes, it is ended.
     open: Vec<u8>,
+    full: usize,
     /// Ended frames that are not confirmed. The first has the number `confirmed + 1`.
     kept: VecDeque<Kept>,
     kept_bytes: usize,
-    /// How many of `kept` the present connection has carried.
-    carried: usize,
+    /// How many of `kept` have left either way, and how many the present stream has carried.
+    sent: usize,
+    streamed: usize,
     spare: Vec<Vec<u8>>,
     pub confirmed: u64,
     received: u64,
-    /// When a frame must leave, with messages or without.
-    pub due: Moment,
-    /// The next frame has a patient message in it, or a confirmation that a write waits for.
-    patient: bool,
     /// The number of the last frame with lookups in it.
     asked: u64,
-    /// The next frame has a request or a reply in it.
-    pub has_traffic: bool,
-    /// The next frame serves copies.
-    pub for_copies: bool,
-    urgent: bool,
-    /// The peer's newest request for a pair lease that is not met yet.
-    lease_asked: Moment,
-    /// The end, on our clock, of the pair lease that we gave.
-    pub lease_given: Moment,
-    /// The end of the pair lease that we hold, and until when direct reads want it renewed.
-    lease_held: Moment,
-    direct_until: Moment,
-    /// A reading of the peer's clock, and our own clock some time after it was taken.
-    reading: Option<(Moment, Moment)>,
+    path: DatagramPath,
+    /// When a frame must leave, with messages or without; and when a datagram counts as lost.
+    due: Moment,
+    lost_at: Moment,
+    next: Next,
     pub last_sent: Moment,
     pub last_ping: Moment,
     pub last_heard: Moment,
 }
 
+/// What is known of the next frame.
+#[derive(Debug, Default)]
+struct Next {
+    flags: u8,
+    /// It has a patient message in it, or a confirmation that a write waits for.
+    patient: bool,
+    on_stream: bool,
+    /// It confirms a frame that the peer has streamed, and so will not send again.
+    confirms_stream: bool,
+    /// It has a request or a reply in it; it serves copies.
+    has_traffic: bool,
+    for_copies: bool,
+}
+
 impl Session {
     pub fn new(peer: Peer, now: Moment) -> Self {
-        Self { peer, due: Moment::NEVER, last_heard: now, ..Self::default() }
+        let (due, lost_at) = (Moment::NEVER, Moment::NEVER);
+        Self { peer, full: FRAME_BYTES, due, lost_at, last_heard: now, ..Self::default() }
     }
 
-    /// The least that the peer's clock will show when ours shows `moment`, which is not in the past.
-    #[inline]
-    pub fn least_clock(&self, moment: Moment) -> Option<Moment> {
-        self.reading.map(|(theirs, ours)| theirs + less_drift(moment - ours))
-    }
-
-    /// Whether the tables of the peer's pooled shards may be read directly. The pair lease is its
-    /// word that no write of theirs that has ended is still on its way there.
-    #[inline]
-    pub fn allows_direct_read(&mut self, now: Moment) -> bool {
-        self.direct_until = now + KEEP_LEASED;
-        now < self.lease_held
-    }
-
-    pub fn reads_directly(&self, now: Moment) -> bool {
-        now < self.direct_until
-    }
-
-    /// The number of the frame that the next message goes into.
+    /// The number of the frame that the next message is likely to go into, or else of the one before.
     #[inline]
     pub fn open_number(&self) -> u64 {
         self.confirmed + self.kept.len() as u64 + 1
     }
 
     /// The number of the frame with the last message so far.
+    #[inline]
     pub fn last_number(&self) -> u64 {
         self.open_number() - u64::from(self.open.is_empty())
     }
@@ -131,15 +134,15 @@ impl Session {
     /// Adds a request or a reply that is to leave at once.
     #[inline(always)]
     pub fn send(&mut self, message: &Message<'_>) {
-        (self.has_traffic, self.due) = (true, Moment::default());
+        (self.next.has_traffic, self.due) = (true, Moment::default());
         self.push(message);
     }
 
-    /// Sends a lookup, which the peer answers before it confirms the frame.
+    /// Sends a lookup, which the peer answers as it confirms the frame.
     #[inline(always)]
     pub fn ask(&mut self, request: RequestId, of: Fingerprint) {
-        self.asked = self.open_number();
         self.send(&Message::Lookup(request, of));
+        self.asked = self.last_number();
     }
 
     #[inline]
@@ -150,131 +153,247 @@ impl Session {
     /// Adds a message that can wait for the link's next frame.
     #[inline(always)]
     pub fn send_patiently(&mut self, message: &Message<'_>) {
-        self.patient = true;
+        self.next.patient = true;
+        self.next.has_traffic |= !matches!(message, Message::Invalidate(_) | Message::Used(..));
         self.push(message);
+    }
+
+    /// Asks for a frame back without the usual wait for a confirmation.
+    pub fn urge(&mut self) {
+        self.next.flags |= Head::URGENT;
+        (self.next.for_copies, self.next.patient) = (true, true);
+    }
+
+    /// Ends the open frame, and sends it at once.
+    pub fn send_alone(&mut self) {
+        if !self.open.is_empty() {
+            self.end_plain();
+        }
+        self.due = Moment::default();
+    }
+
+    /// Sends a frame on the stream that the peer must confirm, which shows whether the link works.
+    pub fn ping(&mut self, now: Moment) {
+        (self.last_ping, self.due, self.next.on_stream) = (now, now, true);
+        self.begin();
     }
 
     /// When the next frame must leave.
     #[inline]
     pub fn due(&self, patience: Duration) -> Moment {
-        if self.patient { self.due.min(self.last_sent + patience) } else { self.due }
+        let due = self.due.min(self.lost_at);
+        if self.next.patient { due.min(self.last_sent + patience) } else { due }
+    }
+
+    /// Whether the next frame is only for the sake of copies.
+    pub fn is_for_copies(&self) -> bool {
+        self.next.for_copies && !self.next.has_traffic
     }
 
     #[inline(always)]
     fn push(&mut self, message: &Message<'_>) {
         self.begin();
+        let start = self.open.len();
         message.encode(&mut self.open);
-        if self.open.len() >= FRAME_BYTES {
-            self.end_plain();
+        if self.open.len() > self.full {
+            self.overflow(start);
         }
     }
 
-    /// Makes sure that there is an open frame, which the peer will have to confirm.
     #[inline]
-    pub fn begin(&mut self) {
+    fn begin(&mut self) {
         if self.open.is_empty() {
             self.open.resize(BODY_AT, 0);
         }
     }
 
-    /// Asks for a frame back without the usual wait for a confirmation.
-    pub fn urge(&mut self) {
-        (self.urgent, self.for_copies, self.patient) = (true, true, true);
+    /// The message from `start` on has filled the open frame. It begins the next one if both can then
+    /// be datagrams.
+    #[cold]
+    fn overflow(&mut self, start: usize) {
+        let fits = BODY_AT + self.open.len() - start <= self.full;
+        if self.full == FRAME_BYTES {
+            self.end_plain();
+        } else if fits && self.kept.len() - self.sent + 1 < BURST {
+            let message = self.open.split_off(start);
+            self.end_plain();
+            self.begin();
+            self.open.extend(message);
+        } else {
+            self.full = FRAME_BYTES;
+        }
     }
 
     /// Ends the open frame with a head that has no news of leases.
-    pub fn end_plain(&mut self) {
-        self.end(Head { confirmed: self.received.into(), ..Head::default() }, Moment::NEVER);
+    fn end_plain(&mut self) {
+        self.end(Head { confirmed: self.received.into(), ..Head::default() });
     }
 
-    fn end(&mut self, head: Head, at: Moment) {
-        let head = Head { number: self.open_number().into(), ..head };
+    fn end(&mut self, head: Head) {
+        let number = self.open_number();
         let mut bytes = std::mem::replace(&mut self.open, self.spare.pop().unwrap_or_default());
-        bytes[frame::PREFIX..BODY_AT].copy_from_slice(head.as_bytes());
-        frame::end(&mut bytes, 0);
+        Self::write_head(Head { number: number.into(), ..head }, &mut bytes);
         self.kept_bytes += bytes.len();
-        self.kept.push_back(Kept { bytes, at });
+        self.kept.push_back(Kept { bytes, at: Moment::NEVER, asks: self.asked == number });
     }
 
-    /// Gives `send` every frame that the connection has not carried, the open one included.
+    /// Gives `send` every frame that has not left, the open one included, and any that were lost.
     ///
     /// A pair lease is given only here, in the last frame, and so follows every invalidation that
     /// was queued before it.
-    pub fn flush(&mut self, terms: Terms, mut send: impl FnMut(&[u8])) {
-        let mut head = Head {
+    pub fn flush(&mut self, terms: Terms, mut send: impl FnMut(Way, &[u8])) {
+        let mut next = std::mem::take(&mut self.next);
+        if terms.now >= self.lost_at {
+            // It may be the confirmation that was lost, with the answers.
+            (next.on_stream, next.flags) = (true, next.flags | Head::MISSED);
+            self.path.timed_out();
+        }
+        let head = self.head(terms, next.flags);
+        let mut bare = [0; BODY_AT];
+        let bare = if self.open.is_empty() {
+            next.on_stream |= next.confirms_stream;
+            self.bare_frame(head, &mut bare);
+            Some(&bare[..])
+        } else {
+            self.end(head);
+            None
+        };
+        self.kept.range_mut(self.sent..).for_each(|kept| kept.at = kept.at.min(terms.now));
+        if !next.on_stream && self.fits_datagrams() {
+            let frames = self.kept.range(self.sent..).map(|kept| &kept.bytes[..]).chain(bare);
+            frames.for_each(|frame| send(Way::Datagram, &frame[frame::PREFIX..]));
+        } else {
+            self.stream(bare, &mut send);
+        }
+        if let Some(length) = self.path.probe_due(terms.now) {
+            let mut probe = vec![0; frame::PREFIX + length];
+            Self::write_head(Head { flags: Head::BARE, ..Head::default() }, &mut probe);
+            send(Way::Datagram, &probe[frame::PREFIX..]);
+        }
+        (self.sent, self.due, self.last_sent) = (self.kept.len(), Moment::NEVER, terms.now);
+        self.full = self.path.room().map_or(FRAME_BYTES, |room| frame::PREFIX + room);
+        self.watch_for_loss();
+    }
+
+    fn head(&mut self, terms: Terms, mut flags: u8) -> Head {
+        if terms.wants_lease || self.leases.reads_directly(terms.now) {
+            flags |= Head::WANTS_LEASE;
+        }
+        if std::mem::take(&mut self.path.got_one) {
+            flags |= Head::GOT_DATAGRAM;
+        }
+        Head {
+            number: 0.into(),
             confirmed: self.received.into(),
             clock: terms.now.0.into(),
-            wants_lease: (terms.wants_lease || self.reads_directly(terms.now)).into(),
+            lease_until: self.leases.give(terms.now, terms.lease).0.into(),
             period: (terms.period.as_micros() as u16).into(),
-            urgent: std::mem::take(&mut self.urgent).into(),
-            ..Head::default()
-        };
-        let left = if upheld(Rule::PairLeaseCap) { terms.lease - terms.now } else { PAIR_LEASE };
-        let (asked, length) = (std::mem::take(&mut self.lease_asked), left.min(PAIR_LEASE));
-        if asked != Moment::default() && !length.is_zero() {
-            self.lease_given = self.lease_given.max(terms.now + length);
-            head.lease_until = (asked + less_drift(length)).0.into();
+            flags,
         }
-        let bare = self.open.is_empty();
-        if !bare {
-            self.end(head, terms.now);
-        }
-        for kept in self.kept.range_mut(self.carried..) {
-            kept.at = kept.at.min(terms.now);
-            send(&kept.bytes);
-        }
-        if bare {
-            let mut bytes = [0; BODY_AT];
-            bytes[frame::PREFIX..].copy_from_slice(head.as_bytes());
-            frame::end(&mut bytes, 0);
-            send(&bytes);
-        }
-        self.carried = self.kept.len();
-        (self.due, self.last_sent) = (Moment::NEVER, terms.now);
-        (self.has_traffic, self.for_copies, self.patient) = (false, false, false);
     }
 
-    /// Starts over on a new connection.
+    fn bare_frame(&self, head: Head, out: &mut [u8]) {
+        let (number, flags) = (self.last_number().into(), head.flags | Head::BARE);
+        Self::write_head(Head { number, flags, ..head }, out);
+    }
+
+    fn write_head(head: Head, out: &mut [u8]) {
+        out[frame::PREFIX..BODY_AT].copy_from_slice(head.as_bytes());
+        frame::end(out, 0);
+    }
+
+    fn fits_datagrams(&self) -> bool {
+        let Some(room) = self.path.room() else { return false };
+        let mut unsent = self.kept.range(self.sent..);
+        self.kept_bytes <= WINDOW
+            && unsent.len() <= BURST
+            && unsent.all(|kept| kept.bytes.len() <= frame::PREFIX + room)
+    }
+
+    /// Sends what the stream has not carried, in one piece unless it is too much to copy.
+    fn stream(&mut self, bare: Option<&[u8]>, send: &mut impl FnMut(Way, &[u8])) {
+        let frames = self.kept.range(self.streamed..).map(|kept| &kept.bytes[..]).chain(bare);
+        if frames.clone().count() > 1 && frames.clone().map(<[u8]>::len).sum::<usize>() <= WINDOW {
+            send(Way::Stream, &Vec::from_iter(frames).concat());
+        } else {
+            frames.for_each(|frame| send(Way::Stream, frame));
+        }
+        self.streamed = self.kept.len();
+    }
+
+    fn watch_for_loss(&mut self) {
+        let expected = |kept: &Kept| if kept.asks { kept.at } else { kept.at + CONFIRM };
+        let first = self.kept.range(self.streamed..self.sent).map(expected).min();
+        self.lost_at = first.map_or(Moment::NEVER, |at| at + self.path.timeout());
+    }
+
+    /// Starts over on a new link.
     pub fn reconnected(&mut self, now: Moment) {
-        (self.carried, self.due, self.last_heard) = (0, now, now);
+        (self.streamed, self.due, self.last_heard) = (0, now, now);
+        (self.path, self.lost_at) = (DatagramPath::default(), Moment::NEVER);
     }
 
-    /// Takes in a frame's head. Says whether the frame is new, or `None` if it is out of order.
-    pub fn receive(&mut self, head: &Head, now: Moment) -> Option<bool> {
-        let (number, confirmed) = (head.number.get(), head.confirmed.get());
-        if number > self.received + 1 || confirmed >= self.open_number() {
+    /// Lets the present link have datagrams with bodies up to this long.
+    pub fn allow_datagrams(&mut self, longest: usize) {
+        self.path = DatagramPath::new(if longest >= 2 * BODY_AT { longest.min(WINDOW) } else { 0 });
+    }
+
+    /// Takes in a frame's head. Says whether to act on the frame, or `None` if it cannot be right.
+    pub fn receive(&mut self, head: &Head, way: Way, now: Moment) -> Option<bool> {
+        let (number, confirmed, bare) =
+            (head.number.get(), head.confirmed.get(), head.has(Head::BARE));
+        let is_early = number > self.received + u64::from(!bare);
+        if is_early && way == Way::Stream || confirmed > self.confirmed + self.sent as u64 {
             return None;
         }
-        self.last_heard = now;
-        self.dial.works();
-        while self.confirmed < confirmed {
-            let mut bytes = self.kept.pop_front()?.bytes;
-            self.kept_bytes -= bytes.len();
-            (self.confirmed, self.carried) = (self.confirmed + 1, self.carried.saturating_sub(1));
-            if self.spare.len() < 8 && bytes.capacity() <= 2 * FRAME_BYTES {
-                bytes.clear();
-                self.spare.push(bytes);
+        // Datagrams must not make a link seem alive whose stream has stalled.
+        if way == Way::Stream || self.streamed == 0 || confirmed > self.confirmed {
+            self.last_heard = now;
+            self.dial.works();
+        }
+        self.take_confirmation(confirmed, now);
+        self.path.got_one |= way == Way::Datagram;
+        if head.has(Head::GOT_DATAGRAM) {
+            self.path.reached_peer();
+        }
+        if head.has(Head::MISSED) && self.streamed < self.sent {
+            (self.next.on_stream, self.due) = (true, now);
+        }
+        if is_early {
+            (self.next.flags, self.due) = (self.next.flags | Head::MISSED, now);
+            if !bare || upheld(Rule::LeaseInOrder) {
+                return Some(false);
             }
         }
-        if number != 0 {
+        if !bare {
             self.due = self.due.min(now + CONFIRM);
+            self.next.confirms_stream |= way == Way::Stream;
             if number <= self.received {
                 return Some(false);
             }
             self.received = number;
         }
-        if head.urgent != 0 {
-            (self.for_copies, self.patient) = (true, true);
+        if head.has(Head::URGENT) {
+            (self.next.for_copies, self.next.patient) = (true, true);
         }
-        let clock = Moment(head.clock.get());
-        if head.wants_lease != 0 {
-            self.lease_asked = self.lease_asked.max(clock);
-        }
-        if clock > self.least_clock(now).unwrap_or_default() {
-            self.reading = Some((clock, now));
-        }
-        self.lease_held = self.lease_held.max(Moment(head.lease_until.get()));
+        self.leases.receive(head, now);
         Some(true)
+    }
+
+    fn take_confirmation(&mut self, confirmed: u64, now: Moment) {
+        while self.confirmed < confirmed {
+            let Kept { mut bytes, at, asks } = self.kept.pop_front().expect("the frame was sent");
+            (self.confirmed, self.kept_bytes) = (self.confirmed + 1, self.kept_bytes - bytes.len());
+            (self.sent, self.streamed) = (self.sent - 1, self.streamed.saturating_sub(1));
+            if asks {
+                self.path.timed(now - at);
+            }
+            if self.spare.len() < 8 && bytes.capacity() <= 2 * FRAME_BYTES {
+                bytes.clear();
+                self.spare.push(bytes);
+            }
+        }
+        self.watch_for_loss();
     }
 
     /// Whether the peer answers, but has fallen far behind in reading what it is sent.
@@ -304,25 +423,5 @@ impl Session {
     #[inline]
     pub fn silence(&self, now: Moment) -> Duration {
         self.kept.front().map_or(Duration::ZERO, |kept| now - kept.at.max(self.last_heard))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_peer_is_swamped_only_while_it_answers_with_much_unread() {
-        let at = |millis: u64| Moment(millis * 1_000_000);
-        let mut session = Session::new(Peer::default(), at(0));
-        while session.open_number() < 3 {
-            session.send(&Message::Refused(RequestId(0)));
-        }
-        session.flush(Terms::default(), |_| {});
-        assert!(!session.is_swamped(at(40)) && !session.is_swamped(at(150)));
-        session.receive(&Head::default(), at(150));
-        assert!(session.is_swamped(at(150)));
-        session.receive(&Head { confirmed: 2.into(), ..Head::default() }, at(150));
-        assert!(!session.is_swamped(at(150)));
     }
 }

@@ -47,6 +47,10 @@ impl Io for Outputs {
         }
     }
 
+    fn send_datagram(&mut self, _: LinkId, _: &[u8]) {
+        unreachable!("no simulated link has datagrams");
+    }
+
     fn complete(&mut self, ticket: Ticket, done: Done) {
         self.0.push_back(Output::Complete(ticket, done));
     }

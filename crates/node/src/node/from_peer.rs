@@ -9,17 +9,17 @@ use hotshard_wire::frame;
 use zerocopy::FromBytes;
 
 use super::Node;
-use crate::session::Peer;
+use crate::session::{Peer, Way};
 use crate::steward::Asker;
 
 impl Node {
-    pub(super) fn peer_frame(&mut self, peer: Peer, body: &[u8]) -> Option<()> {
+    pub(super) fn peer_frame(&mut self, peer: Peer, way: Way, body: &[u8]) -> Option<()> {
         let (head, mut messages) = Head::ref_from_prefix(body).ok()?;
-        if !self.ctx.peers.session(peer)?.receive(head, self.ctx.now)? {
+        if !self.ctx.peers.session(peer)?.receive(head, way, self.ctx.now)? {
             return Some(());
         }
         self.ctx.scheduler.heard(Duration::from_micros(head.period.get().into()), self.ctx.now);
-        while !messages.is_empty() {
+        while !messages.is_empty() && !head.has(Head::BARE) {
             // The frame now counts as acted on, so skipping a part could skip an invalidation.
             let (message, rest) = Message::decode(messages).expect("a member sends whole messages");
             self.message(peer, message);
@@ -87,7 +87,7 @@ impl Node {
         let mut rest = &frames[..];
         while let Some((length, tail)) = rest.split_first_chunk::<{ frame::PREFIX }>() {
             let (body, tail) = tail.split_at(u32::from_le_bytes(*length) as usize);
-            self.peer_frame(me, body).expect("a node's frames to itself are in order");
+            self.peer_frame(me, Way::Stream, body).expect("a node's frames to itself are in order");
             rest = tail;
         }
         frames.clear();

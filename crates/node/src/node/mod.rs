@@ -24,8 +24,9 @@ use crate::departure::{Departure, Stage};
 use crate::dial::Links;
 use crate::origin::Origin;
 use crate::pace::Every;
+use crate::pair_lease::KEEP_LEASED;
 use crate::recovery::Recoverer;
-use crate::session::{KEEP_LEASED, Peer, Terms};
+use crate::session::{Peer, Terms, Way};
 use crate::steward::Steward;
 use crate::sweep::Sweeper;
 use crate::{Config, Copies, Io, Job, LinkId, Phase, Status, Ticket};
@@ -160,7 +161,7 @@ impl Node {
         let understood = if let Some(at) = self.ctx.pool.find(link) {
             self.pool_frame(at, body)
         } else if let Some(peer) = self.ctx.peers.find(link) {
-            self.peer_frame(peer, body)
+            self.peer_frame(peer, Way::Stream, body)
         } else if let Some(which) = self.coordinators.find(link) {
             self.coordinator_frame(which, body)
         } else {
@@ -172,6 +173,24 @@ impl Node {
         }
         if self.ctx.pool.fenced {
             self.end_life();
+        }
+    }
+
+    /// Lets a link to a peer have datagrams with bodies up to this long.
+    pub fn allow_datagrams(&mut self, link: LinkId, longest: usize) {
+        let peers = &mut self.ctx.peers;
+        if let Some(session) = peers.find(link).and_then(|peer| peers.session(peer)) {
+            session.allow_datagrams(longest);
+        }
+    }
+
+    /// The same as [`Self::received`], for a datagram that is known to be from the link's other end.
+    pub fn received_datagram(&mut self, link: LinkId, body: &[u8], now: Now) {
+        self.input_at(now);
+        if let Some(peer) = self.ctx.peers.find(link)
+            && self.peer_frame(peer, Way::Datagram, body).is_none()
+        {
+            self.closed(link, now);
         }
     }
 

@@ -84,7 +84,7 @@ impl Cached {
         let alone = ctx.config.tuning.unbatched_invalidations;
         for seat in self.sharers.drain(..) {
             ctx.counters.invalidations += 1;
-            let receipts = ctx.peers.invalidate(seat, of, ctx.now, alone);
+            let receipts = ctx.peers.invalidate(seat, of, alone);
             self.recalls
                 .extend(receipts.iter().filter(|one| ctx.peers.awaits_sharer(one, ctx.now)));
         }

@@ -1,0 +1,177 @@
+use proptest::prelude::*;
+use zerocopy::FromBytes;
+
+use super::*;
+
+fn at(millis: u64) -> Moment {
+    Moment(1_000_000_000 + millis * 1_000_000)
+}
+
+#[test]
+fn a_peer_is_swamped_only_while_it_answers_with_much_unread() {
+    let mut session = Session::new(Peer::default(), at(0));
+    while session.open_number() < 3 {
+        session.send(&Message::Refused(RequestId(0)));
+    }
+    session.flush(Terms { now: at(0), ..Terms::default() }, |_, _| {});
+    assert!(!session.is_swamped(at(40)) && !session.is_swamped(at(150)));
+    session.receive(&Head::default(), Way::Stream, at(150));
+    assert!(session.is_swamped(at(150)));
+    session.receive(&Head { confirmed: 2.into(), ..Head::default() }, Way::Stream, at(150));
+    assert!(!session.is_swamped(at(150)));
+}
+
+/// What fits an MTU of 1,500.
+const LONGEST: usize = 1420;
+
+/// One end, with what is on its way to it.
+struct End {
+    session: Session,
+    stream: VecDeque<Vec<u8>>,
+    datagrams: Vec<Vec<u8>>,
+    sent: u64,
+    got: Vec<u64>,
+}
+
+struct Pair {
+    ends: [End; 2],
+    millis: u64,
+}
+
+impl Pair {
+    /// Two ends that have found that datagrams get through.
+    fn new() -> Self {
+        let end = |_| {
+            let mut session = Session::new(Peer::default(), at(0));
+            session.allow_datagrams(LONGEST);
+            End { session, stream: VecDeque::new(), datagrams: vec![], sent: 0, got: vec![] }
+        };
+        let mut pair = Self { ends: [0, 1].map(end), millis: 0 };
+        for from in [0, 1, 0] {
+            pair.ends[from].session.ping(at(0));
+            pair.flush(from);
+            pair.deliver_all(1 - from);
+        }
+        pair
+    }
+
+    fn say(&mut self, from: usize, bytes: usize) {
+        let end = &mut self.ends[from];
+        let (request, key, limit) = (RequestId(end.sent), &vec![0; bytes], Moment::NEVER);
+        let write = std::borrow::Cow::Owned(hotshard_format::write::Write::Inspect);
+        end.session.send(&Message::Write { request, limit, key, write });
+        end.sent += 1;
+    }
+
+    fn flush(&mut self, from: usize) {
+        let now = at(self.millis);
+        let [sender, receiver] = self.ends.get_disjoint_mut([from, 1 - from]).unwrap();
+        if sender.session.due(Duration::ZERO) > now {
+            return;
+        }
+        let terms = Terms { now, lease: Moment::NEVER, wants_lease: true, ..Terms::default() };
+        sender.session.flush(terms, |way, mut bytes| {
+            if way == Way::Datagram {
+                assert!(bytes.len() <= LONGEST);
+                return receiver.datagrams.push(bytes.to_vec());
+            }
+            while let Some(body) = frame::take(&mut bytes, frame::MAX_BODY).unwrap() {
+                receiver.stream.push_back(body.to_vec());
+            }
+        });
+    }
+
+    fn deliver(&mut self, to: usize, way: Way, body: &[u8]) {
+        let (end, (head, mut rest)) = (&mut self.ends[to], Head::ref_from_prefix(body).unwrap());
+        let acts = end.session.receive(head, way, at(self.millis)).expect("the frame is right");
+        while acts && !head.has(Head::BARE) && !rest.is_empty() {
+            let Some((Message::Write { request, .. }, more)) = Message::decode(rest) else {
+                panic!("not what was sent");
+            };
+            end.got.push(request.0);
+            rest = more;
+        }
+    }
+
+    fn deliver_stream(&mut self, to: usize) {
+        while let Some(body) = self.ends[to].stream.pop_front() {
+            self.deliver(to, Way::Stream, &body);
+        }
+    }
+
+    fn deliver_all(&mut self, to: usize) {
+        self.deliver_stream(to);
+        for body in std::mem::take(&mut self.ends[to].datagrams) {
+            self.deliver(to, Way::Datagram, &body);
+        }
+    }
+}
+
+#[test]
+fn short_frames_leave_as_datagrams_and_long_ones_on_the_stream() {
+    for (messages, bytes, datagrams) in [(1, 100, 1), (5, 500, 3), (7, 500, 0), (1, 2000, 0)] {
+        let mut pair = Pair::new();
+        (0..messages).for_each(|_| pair.say(0, bytes));
+        pair.flush(0);
+        let end = &pair.ends[1];
+        assert_eq!((end.datagrams.len(), end.stream.is_empty()), (datagrams, datagrams > 0));
+    }
+}
+
+#[test]
+fn a_lease_does_not_overtake_a_lost_frame() {
+    let mut pair = Pair::new();
+    pair.millis = 200;
+    pair.say(1, 1);
+    pair.flush(1);
+    pair.ends[0].datagrams.clear();
+    pair.ends[0].session.urge();
+    pair.flush(0);
+    pair.deliver_all(1);
+    pair.flush(1);
+    pair.deliver_all(0);
+    assert!(pair.ends[1].session.leases.given > at(200));
+    assert!(pair.ends[0].got.is_empty() && pair.ends[0].session.leases.held < at(200));
+}
+
+proptest! {
+    /// Datagrams are lost, repeated and reordered, and links break. In the end no datagram gets through.
+    #[test]
+    fn every_message_arrives_once_and_in_order(
+        steps in proptest::collection::vec((0usize..2, 0u8..16, 0usize..700), 1..300),
+    ) {
+        let mut pair = Pair::new();
+        for (end, action, size) in steps {
+            let flying = pair.ends[end].datagrams.len();
+            match action {
+                0..4 => pair.say(end, if size < 690 { size } else { size * 9 }),
+                4..8 => pair.flush(end),
+                8..12 if flying > 0 => {
+                    let body = pair.ends[end].datagrams[size % flying].clone();
+                    if action != 8 {
+                        pair.deliver(end, Way::Datagram, &body);
+                    }
+                    if action != 9 {
+                        pair.ends[end].datagrams.remove(size % flying);
+                    }
+                }
+                12 | 13 => pair.deliver_stream(end),
+                14 if size < 70 => pair.ends.iter_mut().for_each(|end| {
+                    end.stream.clear();
+                    end.session.reconnected(at(pair.millis));
+                    end.session.allow_datagrams(LONGEST);
+                }),
+                _ => pair.millis += size as u64 % 8,
+            }
+        }
+        for step in 0..400 {
+            pair.millis += 1;
+            pair.flush(step % 2);
+            pair.deliver_stream(1 - step % 2);
+        }
+        for (end, other) in [(0, 1), (1, 0)] {
+            prop_assert_eq!(&pair.ends[end].got, &Vec::from_iter(0..pair.ends[other].sent));
+            prop_assert!(pair.ends[end].session.kept.is_empty());
+        }
+    }
+}
