@@ -23,6 +23,10 @@ pub struct Config {
     /// Steward no shards, and use the memory only for copies. Other nodes then never wait for this
     /// one, except that a write may wait for its copy to be dropped.
     pub no_shards: bool,
+    /// The most threads that the node keeps busy, from 1 to [`Self::MOST_THREADS`]. The first runs
+    /// the protocol, and the others read and check records while that one is busy. The default is 2,
+    /// or 1 in a process that has one core.
+    pub threads: usize,
     /// Settings for unusual networks, and switches for benchmarks.
     pub tuning: Tuning,
 }
@@ -39,6 +43,9 @@ pub enum JoinError {
     /// Other nodes would not know where to find this one.
     #[error("other nodes cannot dial {0}; listen on one address, or give an address to advertise")]
     NothingToAdvertise(SocketAddr),
+    /// [`Config::threads`] is out of range.
+    #[error("a node has from 1 to {most} threads, not {0}", most = Config::MOST_THREADS)]
+    Threads(usize),
     /// The listener was refused or could not be bound.
     #[error(transparent)]
     Listen(#[from] ListenError),
@@ -48,6 +55,9 @@ pub enum JoinError {
 }
 
 impl Config {
+    /// Each thread has a connection to each memory server, which takes 1,024 in all.
+    pub const MOST_THREADS: usize = 8;
+
     /// The defaults, which suit a cluster on this machine.
     pub fn new(coordinators: impl IntoIterator<Item = impl ToString>) -> Self {
         Self {
@@ -57,6 +67,7 @@ impl Config {
             secret: None,
             memory_budget: 1 << 30,
             no_shards: false,
+            threads: std::thread::available_parallelism().map_or(1, usize::from).min(2),
             tuning: Tuning::default(),
         }
     }
@@ -65,6 +76,9 @@ impl Config {
     pub(crate) fn check(&self) -> Result<(), JoinError> {
         if self.coordinators.is_empty() {
             return Err(JoinError::NoCoordinators);
+        }
+        if !(1..=Self::MOST_THREADS).contains(&self.threads) {
+            return Err(JoinError::Threads(self.threads));
         }
         let mut addresses = self.coordinators.iter().chain(&self.advertise);
         if let Some(address) = addresses.find(|address| !is_host_and_port(address)) {

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 use hotshard_link::{Poller, Ready, Secret, Spin, clock};
-use hotshard_node::{Copies, Done, Io, LinkId, Node, Phase, Status, Ticket};
+use hotshard_node::{Copies, Done, Fetch, Io, LinkId, Node, Phase, Status, Ticket};
 use hotshard_wire::Identity;
 
 use crate::jobs::Jobs;
 use crate::links::{Links, WAKER};
 use crate::shared::{Shared, Sleep};
+use crate::workers::Workers;
 
 /// The status is published at most this often.
 const STATUS_GAP: Duration = Duration::from_millis(5);
@@ -36,9 +37,11 @@ pub(crate) struct Engine {
     status_is_stale: bool,
 }
 
-struct Outputs {
-    links: Links,
-    jobs: Jobs,
+/// What carries out the wishes of a node or a fetcher.
+pub(crate) struct Outputs {
+    pub links: Links,
+    pub jobs: Jobs,
+    pub workers: Workers,
 }
 
 impl Engine {
@@ -47,15 +50,23 @@ impl Engine {
         copies: Arc<Copies>,
         listener: TcpListener,
         secret: Option<Secret>,
+        threads: usize,
     ) -> io::Result<(Self, Arc<Shared>)> {
         let poller = Poller::new()?;
-        let waker = mio::Waker::new(poller.registry(), WAKER)?;
-        let shared = Arc::new(Shared::new(copies, waker, node.status()));
+        let waker = Arc::new(mio::Waker::new(poller.registry(), WAKER)?);
+        let shared = Arc::new(Shared::new(copies, waker.clone(), node.status()));
         let listener = mio::net::TcpListener::from_std(listener);
-        let links = Links::new(shared.clone(), poller.registry().try_clone()?, listener, secret)?;
+        let workers = Workers::start(threads - 1, &shared, secret.as_ref())?;
+        let links = Links::new(
+            shared.clone(),
+            poller.registry().try_clone()?,
+            waker,
+            Some(listener),
+            secret,
+        )?;
         let engine = Self {
             node,
-            outputs: Outputs { links, jobs: Jobs::default() },
+            outputs: Outputs { links, jobs: Jobs::default(), workers },
             shared: shared.clone(),
             poller,
             events: Vec::new(),
@@ -129,6 +140,7 @@ impl Engine {
     /// Gives the node all its input and then takes all its output, so that whatever is bound for
     /// one link or one caller goes in one piece. Returns when it ended.
     fn turn(&mut self, start: Moment) -> Moment {
+        self.node.hand_off(self.outputs.workers.are_wanted(start));
         self.outputs.links.serve(&self.events, &mut self.node, start);
         let now = clock::now();
         while let Some((ticket, job, deadline)) = self.outputs.jobs.start_next(now.moment) {
@@ -180,6 +192,10 @@ impl Io for Outputs {
 
     fn flush_datagrams(&mut self) {
         self.links.flush();
+    }
+
+    fn fetch(&mut self, fetch: Fetch) {
+        self.workers.give(fetch, &mut self.jobs);
     }
 
     fn complete(&mut self, ticket: Ticket, done: Done) {

@@ -87,7 +87,7 @@ impl Kind {
     }
 }
 
-struct Running {
+pub(crate) struct Running {
     kind: Kind,
     large_bytes: usize,
     deadline: Moment,
@@ -121,9 +121,8 @@ impl Jobs {
         let request = self.next_held(now).or_else(|| self.next_arrived(now))?;
         let large_bytes = request.large_bytes();
         let Request { job, deadline, token, mailbox } = request;
-        self.running_bytes += large_bytes;
         let running = Running { kind: Kind::of(&job), large_bytes, deadline, token, mailbox };
-        Some((Ticket(self.running.insert(running) as u64), job, deadline))
+        Some((self.adopt(running), job, deadline))
     }
 
     /// Also refuses the writes that have waited in vain.
@@ -153,10 +152,40 @@ impl Jobs {
         }
     }
 
-    pub fn finish(&mut self, ticket: Ticket, done: Done) {
+    /// Takes a job out, for another thread to [`adopt`](Self::adopt).
+    pub fn take(&mut self, ticket: Ticket) -> Running {
         let running = self.running.remove(ticket.0 as usize);
         self.running_bytes -= running.large_bytes;
+        running
+    }
+
+    pub fn adopt(&mut self, running: Running) -> Ticket {
+        self.running_bytes += running.large_bytes;
+        Ticket(self.running.insert(running) as u64)
+    }
+
+    pub fn finish(&mut self, ticket: Ticket, done: Done) {
+        let running = self.take(ticket);
         self.finished.push((running, done));
+    }
+
+    /// The number of jobs that wait to be handed back.
+    pub fn finished(&self) -> usize {
+        self.finished.len()
+    }
+
+    /// Takes out of those the batches that have open keys and time left.
+    pub fn take_unfinished(&mut self, now: Moment) -> Vec<Request> {
+        let is_open = |(job, done): &mut (Running, Done)| {
+            now < job.deadline && matches!(done, Done::Lookups(lookups) if lookups.unanswered() > 0)
+        };
+        let again = |(Running { deadline, token, mailbox, .. }, done)| match done {
+            Done::Lookups(lookups) => {
+                Request { job: Job::Lookups(lookups), deadline, token, mailbox }
+            }
+            _ => unreachable!("only batches are taken"),
+        };
+        self.finished.extract_if(.., is_open).map(again).collect()
     }
 
     /// Delivers the finished jobs, with one lock and at most one wake-up for each mailbox.

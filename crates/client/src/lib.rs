@@ -24,6 +24,7 @@
 #![warn(missing_docs)]
 
 mod config;
+mod endpoint;
 mod engine;
 mod hashes;
 mod helm;
@@ -36,6 +37,7 @@ mod requests;
 mod resolver;
 mod shared;
 mod store;
+mod workers;
 
 pub use config::{Config, JoinError};
 pub use hotshard_format::fields::{Fields, FieldsBuf};

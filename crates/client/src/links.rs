@@ -15,6 +15,7 @@ use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use crate::endpoint::Endpoint;
 use crate::resolver::Resolver;
 use crate::shared::Shared;
 
@@ -33,8 +34,8 @@ const WARNING_GAP: Duration = Duration::from_secs(10);
 pub(crate) struct Links {
     shared: Arc<Shared>,
     registry: Registry,
-    listener: TcpListener,
-    datagrams: Datagrams<LinkId>,
+    /// The port that peers reach a node at. A fetcher has none.
+    port: Option<(TcpListener, Datagrams<LinkId>)>,
     /// The datagram socket may hold input that no later event will announce.
     has_datagrams: bool,
     secret: Option<Secret>,
@@ -77,17 +78,21 @@ impl Links {
     pub fn new(
         shared: Arc<Shared>,
         registry: Registry,
-        mut listener: TcpListener,
+        waker: Arc<mio::Waker>,
+        listener: Option<TcpListener>,
         secret: Option<Secret>,
     ) -> io::Result<Self> {
-        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        let open = |mut listener: TcpListener| {
+            registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+            let datagrams = Datagrams::bind(listener.local_addr()?, &registry, DATAGRAMS)?;
+            io::Result::Ok((listener, datagrams))
+        };
         Ok(Self {
-            resolver: Resolver::new(shared.clone()),
-            datagrams: Datagrams::bind(listener.local_addr()?, &registry, DATAGRAMS)?,
+            resolver: Resolver::new(waker),
+            port: listener.map(open).transpose()?,
             has_datagrams: false,
             shared,
             registry,
-            listener,
             secret,
             links: Slab::new(),
             keys: FxHashMap::default(),
@@ -111,7 +116,7 @@ impl Links {
     }
 
     /// Gives the node everything that has happened on its links.
-    pub fn serve(&mut self, events: &[Ready], node: &mut Node, now: Moment) {
+    pub fn serve(&mut self, events: &[Ready], node: &mut impl Endpoint, now: Moment) {
         let mut knocked = false;
         for event in events {
             knocked |= event.token == LISTENER;
@@ -127,12 +132,16 @@ impl Links {
         ready.retain(|&key| self.serve_one(key, node));
         self.ready = ready;
         // After the streams, since a datagram that overtakes a frame there is dropped.
-        if self.has_datagrams {
+        if self.has_datagrams
+            && let Some(node) = node.node()
+        {
             self.read_datagrams(node);
         }
 
         // A failed accept raises no new event, so each sweep tries again.
-        if knocked || now >= self.next_sweep {
+        if (knocked || now >= self.next_sweep)
+            && let Some(node) = node.node()
+        {
             self.accept(node.identity(), now);
         }
         if now >= self.next_sweep {
@@ -143,7 +152,7 @@ impl Links {
     }
 
     /// Returns whether the link has more to read.
-    fn serve_one(&mut self, key: usize, node: &mut Node) -> bool {
+    fn serve_one(&mut self, key: usize, node: &mut impl Endpoint) -> bool {
         if !self.links.contains(key) {
             return false;
         }
@@ -160,7 +169,7 @@ impl Links {
         false
     }
 
-    fn read(&mut self, key: usize, node: &mut Node) -> Result<(), LinkError> {
+    fn read(&mut self, key: usize, node: &mut impl Endpoint) -> Result<(), LinkError> {
         let link = &mut self.links[key];
         let began = Moment(clock::boot_nanos());
         link.connection.flush()?;
@@ -177,16 +186,21 @@ impl Links {
                     node.connected(id, remote, now);
                 }
                 (Input::Established(remote), None) => {
-                    let id = node.accepted(remote, now).ok_or(LinkError::Closed)?;
+                    let id = node
+                        .node()
+                        .and_then(|node| node.accepted(remote, now))
+                        .ok_or(LinkError::Closed)?;
                     link.id = Some(id);
                     self.keys.insert(id, key);
                     self.strangers.retain(|(stranger, _)| *stranger != key);
                 }
                 (Input::Frame(_), None) => unreachable!("frames follow the handshake"),
             }
-            if is_peer && let Some((id, (keys, remote, mtu))) = link.id.zip(link.connection.path())
+            if is_peer
+                && let Some((node, (_, datagrams))) = node.node().zip(self.port.as_mut())
+                && let Some((id, (keys, remote, mtu))) = link.id.zip(link.connection.path())
             {
-                link.route = Some(self.datagrams.add(keys, remote, id));
+                link.route = Some(datagrams.add(keys, remote, id));
                 node.allow_datagrams(id, Datagrams::<LinkId>::longest_body(mtu));
             }
         }
@@ -194,12 +208,13 @@ impl Links {
     }
 
     fn read_datagrams(&mut self, node: &mut Node) {
+        let Some((_, datagrams)) = &mut self.port else { return };
         for _ in 0..DATAGRAM_READS {
             let began = Moment(clock::boot_nanos());
-            self.has_datagrams = self.datagrams.read();
+            self.has_datagrams = datagrams.read();
             let now = clock::now();
             self.socket_time += now.moment - began;
-            self.datagrams.receive(|id, body| node.received_datagram(id, body, now));
+            datagrams.receive(|id, body| node.received_datagram(id, body, now));
             if !self.has_datagrams {
                 break;
             }
@@ -207,20 +222,23 @@ impl Links {
     }
 
     pub fn send_datagram(&mut self, id: LinkId, body: &[u8]) {
-        if let Some(route) = self.keys.get(&id).and_then(|&key| self.links[key].route) {
-            self.datagrams.send(route, body);
+        if let Some(route) = self.keys.get(&id).and_then(|&key| self.links[key].route)
+            && let Some((_, datagrams)) = &mut self.port
+        {
+            datagrams.send(route, body);
         }
     }
 
     /// Sends the datagrams that have gathered.
     pub fn flush(&mut self) {
         let began = Moment(clock::boot_nanos());
-        self.datagrams.flush();
+        self.port.iter_mut().for_each(|(_, datagrams)| datagrams.flush());
         self.socket_time += Moment(clock::boot_nanos()) - began;
     }
 
     fn accept(&mut self, local: Identity, now: Moment) {
-        while let Ok((stream, _)) = self.listener.accept() {
+        while let Some(Ok((stream, _))) = self.port.as_ref().map(|(listener, _)| listener.accept())
+        {
             if self.strangers.len() == MAX_STRANGERS {
                 self.remove(self.strangers[0].0);
             }
@@ -246,7 +264,9 @@ impl Links {
 
     fn remove(&mut self, key: usize) -> Link {
         let link = self.links.remove(key);
-        link.route.inspect(|&route| self.datagrams.remove(route));
+        if let Some((route, (_, datagrams))) = link.route.zip(self.port.as_mut()) {
+            datagrams.remove(route);
+        }
         match link.id {
             Some(id) => drop(self.keys.remove(&id)),
             None => self.strangers.retain(|(stranger, _)| *stranger != key),

@@ -6,22 +6,20 @@ use std::sync::{Arc, mpsc};
 
 use rustc_hash::FxHashSet;
 
-use crate::shared::Shared;
-
 /// A `host:port` and what it stands for.
 pub(crate) type Resolved = (String, io::Result<Vec<SocketAddr>>);
 
 pub(crate) struct Resolver {
-    shared: Arc<Shared>,
+    waker: Arc<mio::Waker>,
     running: FxHashSet<String>,
     sender: mpsc::Sender<Resolved>,
     results: mpsc::Receiver<Resolved>,
 }
 
 impl Resolver {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(waker: Arc<mio::Waker>) -> Self {
         let (sender, results) = mpsc::channel();
-        Self { shared, running: FxHashSet::default(), sender, results }
+        Self { waker, running: FxHashSet::default(), sender, results }
     }
 
     /// Starts to look `name` up, unless that is under way. The engine is woken with the result.
@@ -29,10 +27,10 @@ impl Resolver {
         if !self.running.insert(name.to_owned()) {
             return;
         }
-        let (owned, sender, shared) = (name.to_owned(), self.sender.clone(), self.shared.clone());
+        let (owned, sender, waker) = (name.to_owned(), self.sender.clone(), self.waker.clone());
         hotshard_link::resolve(name, move |addresses| {
             if sender.send((owned, addresses)).is_ok() {
-                shared.wake();
+                waker.wake().expect("an open eventfd can be written");
             }
         });
     }

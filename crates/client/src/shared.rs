@@ -26,7 +26,7 @@ pub(crate) struct Shared {
     pub copies: Arc<Copies>,
     /// Set, under the queue's lock, once the engine has ended.
     stopped: AtomicBool,
-    waker: mio::Waker,
+    waker: Arc<mio::Waker>,
     queue: Apart<Mutex<Queue>>,
     status: Mutex<Status>,
     phase_changed: Condvar,
@@ -72,7 +72,7 @@ pub(crate) struct Orders {
 }
 
 impl Shared {
-    pub fn new(copies: Arc<Copies>, waker: mio::Waker, status: Status) -> Self {
+    pub fn new(copies: Arc<Copies>, waker: Arc<mio::Waker>, status: Status) -> Self {
         Self {
             copies,
             stopped: AtomicBool::new(false),

@@ -45,7 +45,7 @@ impl Store {
         };
         let copies = Arc::new(Copies::new(config.memory_budget));
         let node = Node::new(node_config, copies.clone(), u64::from_le_bytes(random()));
-        let (engine, shared) = Engine::new(node, copies, listener, config.secret)?;
+        let (engine, shared) = Engine::new(node, copies, listener, config.secret, config.threads)?;
         let helm = Arc::new(Helm::new(engine));
         let own = helm.clone();
         let engine =

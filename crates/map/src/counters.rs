@@ -33,6 +33,8 @@ counters! {
     lookups_direct,
     /// Lookups that shared another's request
     lookups_shared,
+    /// Lookups whose records another thread of this node read
+    lookups_handed_off,
     /// Lookups that got no answer in time
     lookups_unavailable,
     /// Lookups that this node answered as a steward

@@ -122,10 +122,18 @@ impl Context {
         self.read_span(Span { segment: slot.segment(), offset: slot.offset(), length }, reader)
     }
 
-    /// Reads the record for a slot that was asked for when the map had `version`.
+    /// The place and length of the record for a slot that was asked for when the map had `version`.
     ///
     /// A segment that was in the map then, and still is, is the one that the slot meant. A younger
     /// one may have taken over its id since.
+    #[inline]
+    pub fn known_record(&self, slot: Slot, version: MapVersion) -> Option<(Address, u32)> {
+        let born = self.map.segment(slot.segment()).filter(|row| row.born <= version)?.born;
+        let length = slot.size().min(self.map.settings.segment_bytes.saturating_sub(slot.offset()));
+        Some((Address { segment: slot.segment(), born, offset: slot.offset() }, length))
+    }
+
+    /// Reads that record.
     #[inline]
     pub fn read_known_record(
         &mut self,
@@ -133,11 +141,8 @@ impl Context {
         version: MapVersion,
         reader: Reader,
     ) -> Result<(), Unreadable> {
-        self.map
-            .segment(slot.segment())
-            .filter(|row| row.born <= version)
-            .ok_or(Unreadable::ForNow)?;
-        self.read_record(slot, reader)
+        let (at, length) = self.known_record(slot, version).ok_or(Unreadable::ForNow)?;
+        self.pool.read_segment(&self.map, at, length, reader)
     }
 
     /// Reads a part of a segment, from either copy.

@@ -12,6 +12,7 @@ mod copies;
 mod datagram_path;
 mod departure;
 mod dial;
+mod fetcher;
 mod io;
 mod job;
 mod lookups;
@@ -32,6 +33,7 @@ mod window;
 
 pub use config::{Config, Phase, Status, Tuning};
 pub use copies::Copies;
+pub use fetcher::{Fetch, Fetcher, Located};
 pub use io::{Io, LinkId};
 pub use job::{Done, Entry, Job, Page, Ticket};
 pub use lookups::{Answer, Lookups};

@@ -39,6 +39,8 @@ pub struct Lookups {
     /// How much of `bytes` the node's core has asked for.
     claimed: usize,
     allowance: Option<Allowance>,
+    /// A fetcher has had it, so the keys that are still open need the node itself.
+    pub(crate) was_fetched: bool,
 }
 
 /// The bytes that a batch may still take in, and the bytes of records that it may still ask for.
@@ -50,15 +52,19 @@ struct Allowance {
 
 #[derive(Clone, Copy, Debug)]
 struct Item {
-    key_at: usize,
+    key_at: u32,
     key_length: u16,
     /// Zero until it has been worked out.
     fingerprint: Fingerprint,
     state: State,
 }
 
+// Each item crosses between cores twice, so its size counts.
+const _: () = assert!(size_of::<Item>() == 32);
+
 /// How a key that has no answer yet was last asked for.
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(Rust, packed)]
 pub(crate) struct Asked {
     /// The asker's map at that time.
     pub version: MapVersion,
@@ -69,17 +75,21 @@ pub(crate) struct Asked {
 #[derive(Clone, Copy, Debug)]
 enum State {
     Open(Asked),
-    /// `at` is a place in `bytes`, or for a large value in `large`.
-    Value {
-        at: usize,
-        length: u32,
-        kind: Kind,
-        expires: UnixMillis,
-    },
+    Value(Stored),
     Absent,
     Failed(Error),
     /// The value, of about this many bytes, is past the allowance.
-    PutOff(u32),
+    PutOff([u8; 4]),
+}
+
+#[derive(Clone, Copy, Debug)]
+#[repr(Rust, packed)]
+struct Stored {
+    /// A place in `bytes`, or for a large value in `large`.
+    at: u32,
+    length: u32,
+    kind: Kind,
+    expires: UnixMillis,
 }
 
 impl Lookups {
@@ -97,7 +107,7 @@ impl Lookups {
         if self.items.len() == MAX_KEYS {
             return Err(Error::TooManyKeys);
         }
-        let (key_at, key_length) = (self.bytes.len(), key.len() as u16);
+        let (key_at, key_length) = (self.bytes.len() as u32, key.len() as u16);
         self.items.push(Item {
             key_at,
             key_length,
@@ -114,7 +124,7 @@ impl Lookups {
         self.bytes.clear();
         self.large.clear();
         self.items.clear();
-        (self.open, self.claimed, self.allowance) = (0, 0, None);
+        (self.open, self.claimed, self.allowance, self.was_fetched) = (0, 0, None, false);
     }
 
     /// Bounds the bytes of the values that the batch takes in from now on. A key whose value does
@@ -128,7 +138,7 @@ impl Lookups {
     #[inline]
     pub fn put_off(&self, index: usize) -> Option<usize> {
         match self.items[index].state {
-            State::PutOff(bytes) => Some(bytes as usize),
+            State::PutOff(bytes) => Some(u32::from_ne_bytes(bytes) as usize),
             _ => None,
         }
     }
@@ -139,7 +149,7 @@ impl Lookups {
         let fits = self.allowance.as_mut().is_none_or(|left| take(&mut left.records, bytes));
         if !fits {
             self.open -= 1;
-            self.items[index].state = State::PutOff(bytes);
+            self.items[index].state = State::PutOff(bytes.to_ne_bytes());
         }
         fits
     }
@@ -163,7 +173,7 @@ impl Lookups {
     #[inline]
     pub fn key(&self, index: usize) -> &[u8] {
         let item = &self.items[index];
-        &self.bytes[item.key_at..][..item.key_length.into()]
+        &self.bytes[item.key_at as usize..][..item.key_length.into()]
     }
 
     /// The answer for the key at `index`, taken as a string.
@@ -192,11 +202,11 @@ impl Lookups {
             State::Open(_) | State::PutOff(_) => Err(Error::TryAgain),
             State::Failed(error) => Err(error),
             State::Absent => Ok(None),
-            State::Value { at, length, kind, expires } => Ok(Some(Content {
+            State::Value(Stored { at, length, kind, expires }) => Ok(Some(Content {
                 kind,
                 value: match length as usize {
-                    LARGE.. => &self.large[at],
-                    length => &self.bytes[at..][..length],
+                    LARGE.. => &self.large[at as usize],
+                    length => &self.bytes[at as usize..][..length],
                 },
                 expires: (expires.0 != 0).then_some(expires),
             })),
@@ -250,7 +260,7 @@ impl Lookups {
                 if (self.allowance.as_mut())
                     .is_some_and(|left| !take(&mut left.values, value.len() as u32)) =>
             {
-                State::PutOff(value.len() as u32)
+                State::PutOff((value.len() as u32).to_ne_bytes())
             }
             Ok(Some(Content { kind, value, expires })) => {
                 let at = if value.len() >= LARGE {
@@ -260,12 +270,12 @@ impl Lookups {
                     self.bytes.extend_from_slice(value);
                     self.bytes.len() - value.len()
                 };
-                State::Value {
-                    at,
+                State::Value(Stored {
+                    at: at as u32,
                     length: value.len() as u32,
                     kind,
                     expires: expires.unwrap_or_default(),
-                }
+                })
             }
         };
     }
@@ -276,11 +286,11 @@ impl Lookups {
         matches!(self.items[index].state, State::Open(_))
     }
 
-    /// Starts to move the keys and their states from the caller's core to this one.
+    /// Starts to move the keys' states from the caller's core to this one, and perhaps the `keys`.
     #[inline]
-    pub(crate) fn claim(&self) {
+    pub(crate) fn claim(&self, keys: bool) {
         claim(self.items.as_ptr(), size_of_val(&self.items[..]).min(CLAIM));
-        claim(self.bytes.as_ptr(), self.bytes.len().min(CLAIM));
+        claim(self.bytes.as_ptr(), if keys { self.bytes.len().min(CLAIM) } else { 0 });
     }
 
     /// Starts to load the map's rows for the first keys' shards.
@@ -293,11 +303,16 @@ impl Lookups {
         }
     }
 
-    /// Starts to load the state of the key at `index`, and the key itself if all are as long.
+    /// Starts to load the state of the key at `index`.
     #[inline]
-    pub(crate) fn prefetch_key(&self, index: usize) {
+    pub(crate) fn prefetch_item(&self, index: usize) {
         prefetch_at(self.items.as_ptr().wrapping_add(index).cast());
         prefetch_at(self.items.as_ptr().wrapping_add(index + 1).cast::<u8>().wrapping_sub(1));
+    }
+
+    /// Starts to load the key at `index`, if all keys are as long.
+    #[inline]
+    pub(crate) fn prefetch_key(&self, index: usize) {
         prefetch_at(self.bytes.as_ptr().wrapping_add(index * self.last_key_length));
     }
 

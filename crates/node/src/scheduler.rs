@@ -68,7 +68,7 @@ pub struct Scheduler {
     /// The period of the last paced peer that was heard, and until when it counts.
     heard: (Duration, Moment),
     last_pool_round: Moment,
-    /// Since when reads for lookups have waited for a pool round.
+    /// Since when reads for lookups have waited to leave.
     reads_since: Option<Moment>,
 }
 
@@ -148,6 +148,10 @@ impl Scheduler {
         if awaits_answers { since + self.period } else { now }
     }
 
+    pub fn reads_left(&mut self) {
+        self.reads_since = None;
+    }
+
     /// When the steward may next work on its writes and send to the pool. That waits no longer than
     /// `most`.
     pub fn pool_round_due(&self, most: Duration, now: Moment) -> Moment {
@@ -156,7 +160,6 @@ impl Scheduler {
 
     /// Returns when the one before began.
     pub fn pool_round_began(&mut self, now: Moment) -> Moment {
-        self.reads_since = None;
         std::mem::replace(&mut self.last_pool_round, now)
     }
 }

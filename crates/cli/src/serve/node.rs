@@ -40,7 +40,10 @@ pub struct Args {
     /// Take that memory at the start, so that no request waits for a page fault
     #[arg(long)]
     prefault: bool,
-    /// The least microseconds between two sends on a link, for networks that carry few packets
+    /// The most threads that the node keeps busy, besides the Redis port's [default: 2, or 1 on one core]
+    #[arg(long, value_name = "N")]
+    threads: Option<usize>,
+    /// The microseconds between two rounds of requests. With 0, the node works that out
     #[arg(long, value_name = "N", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u64).range(..=Tuning::MOST_GATHER.as_micros() as u64))]
     gather_us: u64,
@@ -109,6 +112,7 @@ pub fn run(args: Args) -> Result<()> {
     if args.prefault {
         hotshard_link::prefault_heap(args.memory);
     }
+    let defaults = Config::new(&args.coordinators);
     let store = Store::join(Config {
         listen: args.listen,
         advertise: args.advertise,
@@ -116,7 +120,8 @@ pub fn run(args: Args) -> Result<()> {
         memory_budget: args.memory,
         no_shards: args.no_shards,
         tuning: Tuning { gather: Duration::from_micros(args.gather_us), ..Tuning::default() },
-        ..Config::new(&args.coordinators)
+        threads: args.threads.unwrap_or(defaults.threads),
+        ..defaults
     })?;
     let server = redis.map(|config| hotshard_redis::serve(store.clone(), config)).transpose()?;
     let redis = Arc::new(Mutex::new(Port { server, stopping: false }));

@@ -29,6 +29,14 @@ impl Node {
         if began {
             self.count_round((self.ctx.counters.peer_frames - frames) as usize);
         }
+        if self.origin.has_located()
+            && self.ctx.scheduler.reads_due(peers.awaits_answers, self.ctx.now) <= self.ctx.now
+        {
+            self.origin.hand_off(&mut self.ctx).into_iter().for_each(|fetch| io.fetch(fetch));
+            if !self.ctx.pool.holds_up_lookups() {
+                self.ctx.scheduler.reads_left();
+            }
+        }
         if self.pool_round_due(peers) <= self.ctx.now {
             self.pool_round(io);
             peers = self.send_to_peers(io);
@@ -41,6 +49,11 @@ impl Node {
     /// So would any job whose [`start_by`](crate::start_by) is before that time.
     pub fn jobs_wanted(&self) -> usize {
         self.ctx.scheduler.jobs_wanted(self.origin.jobs(), self.ctx.now)
+    }
+
+    /// Says whether the driver has a [`Fetcher`](crate::Fetcher) that should read records from now on.
+    pub fn hand_off(&mut self, wanted: bool) {
+        self.origin.hand_off.wanted = wanted;
     }
 
     /// Whether messages are being held for fuller frames. A driver then gains nothing by spinning.
@@ -58,7 +71,15 @@ impl Node {
         // The driver may be holding jobs back for the next round.
         let round = self.round_due();
         let round = if round > self.ctx.now { round } else { self.origin.wants_round() };
-        round.min(self.origin.wake()).min(peers.due).min(self.pool_round_due(peers))
+        let located = self
+            .origin
+            .has_located()
+            .then(|| self.ctx.scheduler.reads_due(peers.awaits_answers, self.ctx.now));
+        round
+            .min(located.unwrap_or(Moment::NEVER))
+            .min(self.origin.wake())
+            .min(peers.due)
+            .min(self.pool_round_due(peers))
     }
 
     fn round_due(&self) -> Moment {
@@ -115,6 +136,9 @@ impl Node {
         let ctx = &mut self.ctx;
         (ctx.wake, self.lap_began) = (ctx.now + TICK, ctx.now);
         let before = ctx.scheduler.pool_round_began(ctx.now);
+        if !self.origin.has_located() {
+            ctx.scheduler.reads_left();
+        }
         ctx.last_lap = before.max(Moment(ctx.now.0.saturating_sub(TICK.as_nanos() as u64 / 2)));
         ctx.pool.watch(&ctx.map, ctx.now, &mut ctx.counters, &mut self.links);
         self.fail_broken();

@@ -15,7 +15,7 @@ use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
 use super::shared_reads::SharedReads;
-use super::{LARGE, Origin, Running, Work, split};
+use super::{LARGE, Locating, Origin, Running, Work, split};
 use crate::context::Context;
 use crate::lookups::Asked;
 use crate::pool::{Purpose, Reader, Unreadable};
@@ -119,7 +119,10 @@ impl Origin {
     pub fn prefetch(&self, request: RequestId) {
         let (id, part) = split(request);
         if let Some(Running { work: Work::Lookups(lookups), .. }) = self.jobs.get(id) {
-            lookups.prefetch_key(part);
+            lookups.prefetch_item(part);
+            if !self.hand_off.wanted {
+                lookups.prefetch_key(part);
+            }
         }
     }
 
@@ -184,25 +187,40 @@ impl Origin {
     /// Reads the record that a slot points at.
     #[inline]
     pub fn found(&mut self, ctx: &mut Context, request: RequestId, slot: Slot) {
-        let Some((lookups, part)) = self.open(request) else { return };
+        let (id, part) = split(request);
+        let Some(Running { work: Work::Lookups(lookups), locating, .. }) = self.jobs.get_mut(id)
+        else {
+            return;
+        };
+        if lookups.asked(part).is_none() {
+            return;
+        }
         if !lookups.reserve(part, slot.size()) {
             if lookups.unanswered() == 0 {
                 self.all_answered(request);
             }
             return;
         }
-        lookups.expect(slot.size());
         let asked = lookups.asked(part).expect("the key is open");
         asked.steward = Incarnation::default();
+        let version = asked.version;
         if slot.size() >= LARGE {
-            self.large.push(request, slot);
-        } else if let Err(why) = ctx.read_known_record(slot, asked.version, Reader::Lookup(request))
+            return self.large.push(request, slot);
+        }
+        if self.hand_off.wanted
+            && !lookups.was_fetched
+            && let Locating::Slots(count) = locating
         {
+            *count += 1;
+            return self.hand_off.slots.push((request, slot));
+        }
+        lookups.expect(slot.size());
+        if let Err(why) = ctx.read_known_record(slot, version, Reader::Lookup(request)) {
             self.unreadable(ctx, request, why);
         }
     }
 
-    fn unreadable(&mut self, ctx: &mut Context, request: RequestId, why: Unreadable) {
+    pub(super) fn unreadable(&mut self, ctx: &mut Context, request: RequestId, why: Unreadable) {
         match why {
             Unreadable::Lost => self.answer(request, Answer::Unavailable(Error::DataLoss)),
             Unreadable::ForNow => self.retry(ctx, request),

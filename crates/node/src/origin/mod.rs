@@ -2,6 +2,7 @@
 //! deadline.
 
 mod admission;
+mod hand_off;
 mod large_reads;
 mod lookup;
 mod orphans;
@@ -23,6 +24,7 @@ use hotshard_map::Space;
 use rustc_hash::FxHashMap;
 
 use self::admission::{Admission, Pass, Quota};
+use self::hand_off::{HandOff, Locating};
 use self::large_reads::{LARGE, LargeReads};
 use self::orphans::Orphans;
 use self::scan::Scanning;
@@ -54,6 +56,7 @@ struct Running {
     arrived: Moment,
     deadline: Moment,
     pass: Pass,
+    locating: Locating,
     work: Work,
 }
 
@@ -80,6 +83,7 @@ pub struct Origin {
     unpark: Every,
     shared: SharedReads,
     large: LargeReads,
+    pub hand_off: HandOff,
     /// For a lookup whose tag several slots have, those still to try.
     candidates: FxHashMap<RequestId, Vec<Slot>>,
     orphans: Orphans,
@@ -114,7 +118,7 @@ impl Origin {
                 return self.done.push((ticket, Done::Lookups(lookups)));
             }
             Job::Lookups(lookups) => {
-                lookups.claim();
+                lookups.claim(!self.hand_off.wanted);
                 lookups.prefetch_shards(&ctx.map);
                 (lookups.unanswered(), Work::Lookups(lookups))
             }
@@ -132,7 +136,14 @@ impl Origin {
             || self.admissions[work.class()].admit(self.last_job, weight, ctx.now, deadline);
         match (open && oversized.is_none()).then(admit).flatten() {
             Some(pass) => {
-                let running = Running { ticket, arrived: ctx.now, deadline, pass, work };
+                let running = Running {
+                    ticket,
+                    arrived: ctx.now,
+                    deadline,
+                    pass,
+                    locating: Locating::Slots(0),
+                    work,
+                };
                 self.jobs.insert(self.last_job, running);
                 self.next_deadline = self.next_deadline.min(deadline);
                 ctx.scheduler.job_arrived(self.jobs.len(), ctx.now, deadline);
@@ -391,7 +402,9 @@ impl Work {
     fn parts_sent_to(&mut self, steward: Incarnation) -> Vec<usize> {
         match self {
             Self::Lookups(lookups) => (0..lookups.len())
-                .filter(|&part| lookups.asked(part).is_some_and(|asked| asked.steward == steward))
+                .filter(|&part| {
+                    lookups.asked(part).is_some_and(|asked| { asked.steward } == steward)
+                })
                 .collect(),
             Self::Write(writing) => Vec::from_iter((writing.steward == Some(steward)).then_some(0)),
             Self::Scan(scanning) => scanning.parts_sent_to(steward),

@@ -3,6 +3,8 @@
 mod purpose;
 mod server;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_format::checksum::Address;
@@ -24,7 +26,7 @@ const HEARTBEAT: Duration = Duration::from_millis(80);
 /// A server that has not answered for this long is reported.
 const SILENT: Duration = Duration::from_millis(200);
 /// A link whose oldest frame has waited this long is dialled again.
-const BROKEN: Duration = Duration::from_millis(1000);
+pub const BROKEN: Duration = Duration::from_millis(1000);
 
 /// Copying this many bytes costs several times what their frame does.
 const LADEN: usize = 128 << 10;
@@ -50,6 +52,8 @@ pub enum Unreadable {
 #[derive(Debug, Default)]
 pub struct Pool {
     servers: Vec<Server>,
+    /// The map's rows for them.
+    rows: Arc<BTreeMap<ServerId, hotshard_map::Server>>,
     seat: Seat,
     me: Incarnation,
     /// Breaks ties between copies.
@@ -147,8 +151,9 @@ impl Pool {
         Ok(())
     }
 
+    /// The copy that is likely to answer first: its server's place in the pool, and the offset there.
     #[inline]
-    fn best_copy(&mut self, map: &Map, at: Address) -> Result<(usize, u64), Unreadable> {
+    pub fn best_copy(&mut self, map: &Map, at: Address) -> Result<(usize, u64), Unreadable> {
         let segment = map.segment(at.segment).filter(|segment| segment.born == at.born);
         let copies = &segment.ok_or(Unreadable::ForNow)?.copies;
         if copies.is_empty() {
@@ -209,6 +214,9 @@ impl Pool {
             }
         }
         self.servers.iter_mut().for_each(|server| server.version = map.version);
+        if *self.rows != map.servers {
+            self.rows = Arc::new(map.servers.clone());
+        }
     }
 
     #[inline]
@@ -329,6 +337,16 @@ impl Pool {
     /// The number of servers.
     pub fn len(&self) -> usize {
         self.servers.len()
+    }
+
+    pub fn rows(&self) -> Arc<BTreeMap<ServerId, hotshard_map::Server>> {
+        self.rows.clone()
+    }
+
+    /// An empty list for each server, in the order of their places, with room for its share of `reads`.
+    pub fn no_reads<T>(&self, reads: usize) -> Vec<(ServerId, Vec<T>)> {
+        let share = reads * 3 / 2 / self.servers.len().max(1);
+        self.servers.iter().map(|server| (server.id, Vec::with_capacity(share))).collect()
     }
 
     /// Whether a lookup waits for verbs that have not left.
