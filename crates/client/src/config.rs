@@ -67,7 +67,9 @@ impl Config {
             secret: None,
             memory_budget: 1 << 30,
             no_shards: false,
-            threads: std::thread::available_parallelism().map_or(1, usize::from).min(2),
+            threads: std::thread::available_parallelism()
+                .map_or(1, usize::from)
+                .min(hotshard_wire::trial!("THREADS", 2) as usize),
             tuning: Tuning::default(),
         }
     }
