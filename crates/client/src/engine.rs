@@ -101,6 +101,10 @@ impl Engine {
         let may_sleep = self.node.is_paced() || self.idle && !self.spin.again();
         let sleeps = entered < sleep.until && may_sleep && self.shared.doze(sleep);
         let until = if sleeps { sleep.until } else { Moment(0) };
+        let nap = Duration::from_micros(hotshard_wire::trial!("NAP", 0));
+        if sleeps && !self.idle && self.node.is_paced() && !nap.is_zero() {
+            std::thread::sleep(nap.min(until - entered));
+        }
         self.poller.wait(until.0, &mut self.events)?;
         let orders = self.shared.take(&mut self.outputs.jobs.arrived);
         if orders.stop {

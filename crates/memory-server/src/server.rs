@@ -132,7 +132,13 @@ impl Server {
                 if input {
                     spin.worked(end);
                 }
-            } else if departure - start > OVERSHOOT_NANOS && !spin.again() {
+            } else if departure - start > OVERSHOOT_NANOS
+                && !(hotshard_wire::trial!("SPIN", 0) == 1 && spin.again())
+            {
+                let nap = hotshard_wire::trial!("SNAP", 0);
+                if nap > 0 && departure == u64::MAX {
+                    thread::sleep(std::time::Duration::from_micros(nap));
+                }
                 sleep_until = self.next_sweep.min(departure - OVERSHOOT_NANOS);
             }
         }

@@ -117,7 +117,13 @@ impl Scheduler {
             self.own_paced_until = now + MEMORY;
         }
         self.links = (3 * self.links + 16 * links as u32).div_ceil(4);
-        let own = (PERIOD_FOR_LINK * self.links / 16).max(queueing).min(LONGEST_PERIOD);
+        let own = (Duration::from_micros(hotshard_wire::trial!(
+            "LINK",
+            PERIOD_FOR_LINK.as_micros() as u64
+        )) * self.links
+            / 16)
+            .max(queueing * hotshard_wire::trial!("QUEUE", 100) as u32 / 100)
+            .min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
     }
 
