@@ -99,13 +99,14 @@ impl Engine {
         let entered = Moment(clock::boot_nanos());
         let sleep = Sleep { requests: self.node.jobs_wanted(), until: until.min(self.wake()) };
         let may_sleep = self.node.is_paced() || self.idle && !self.spin.again();
-        let sleeps = entered < sleep.until && may_sleep && self.shared.doze(sleep);
+        let sleeps = entered < sleep.until && may_sleep && (self.node.is_paced() && hotshard_wire::trial!("BLIND", 0) == 1 || self.shared.doze(sleep));
         let until = if sleeps { sleep.until } else { Moment(0) };
         let nap = Duration::from_micros(hotshard_wire::trial!("NAP", 0));
-        if sleeps && !self.idle && self.node.is_paced() && !nap.is_zero() {
+        if sleeps && (!self.idle || hotshard_wire::trial!("BLIND", 0) == 1) && self.node.is_paced() && !nap.is_zero() {
             std::thread::sleep(nap.min(until - entered));
         }
-        self.poller.wait(until.0, &mut self.events)?;
+        let blind = sleeps && self.node.is_paced() && hotshard_wire::trial!("BLIND", 0) == 1;
+        self.poller.wait(if blind { 0 } else { until.0 }, &mut self.events)?;
         let orders = self.shared.take(&mut self.outputs.jobs.arrived);
         if orders.stop {
             return Ok(false);

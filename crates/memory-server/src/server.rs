@@ -138,6 +138,9 @@ impl Server {
                 let nap = hotshard_wire::trial!("SNAP", 0);
                 if nap > 0 && departure == u64::MAX {
                     thread::sleep(std::time::Duration::from_micros(nap));
+                    if hotshard_wire::trial!("BLIND", 0) == 1 {
+                        continue;
+                    }
                 }
                 sleep_until = self.next_sweep.min(departure - OVERSHOOT_NANOS);
             }
