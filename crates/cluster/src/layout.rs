@@ -111,7 +111,7 @@ impl Layout {
                 .flag("--id", process.index)
                 .optional("--data", process.data.as_deref().map(Path::display))
                 .flag("--memory-servers", self.addresses(Role::MemoryServer).join(","))
-                .flag("--nodes", std::env::var("OWNERS").map_or(spec.nodes, |it| it.parse().unwrap()))
+                .flag("--nodes", spec.nodes)
                 .flag("--shards", spec.shards)
                 .flag("--segment-size", spec.segment_bytes)
                 .optional("--expected-keys", spec.expected_keys),
