@@ -251,7 +251,7 @@ impl Peers {
 
     /// Sends every frame that is due to another member.
     pub fn send_due(&mut self, terms: Terms, counters: &mut Counters, io: &mut impl Io) -> Outlook {
-        let mut outlook = Outlook { due: Moment::NEVER, awaits_answers: false };
+        let mut outlook = Outlook { due: Moment::NEVER, asked_at: Moment::NEVER };
         // Members begin at different seats, so that their rounds do not all reach one first.
         let (before, after) = self.by_seat.split_at_mut(self.me.seat.index());
         for session in after.iter_mut().chain(before).flatten() {
@@ -269,7 +269,7 @@ impl Peers {
                 });
             }
             outlook.due = outlook.due.min(session.due(terms.patience));
-            outlook.awaits_answers |= session.awaits_answers();
+            outlook.asked_at = outlook.asked_at.min(session.awaits_answers_since());
         }
         io.flush_datagrams();
         outlook
@@ -286,5 +286,6 @@ impl Peers {
 pub struct Outlook {
     /// When the next frame is due.
     pub due: Moment,
-    pub awaits_answers: bool,
+    /// When the oldest lookups that have no answers yet left.
+    pub asked_at: Moment,
 }

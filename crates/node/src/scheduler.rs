@@ -141,11 +141,11 @@ impl Scheduler {
         (self.own_period(now).max(heard) * 3 / 2).min(LONGEST_PERIOD)
     }
 
-    /// When the reads that lookups wait for must leave: once no steward owes an answer, and after a
-    /// period at the latest.
-    pub fn reads_due(&mut self, awaits_answers: bool, now: Moment) -> Moment {
+    /// When the reads that lookups wait for must leave: once no steward owes an answer to a round
+    /// before them, and after a period at the latest. The oldest such debt is from `asked_at`.
+    pub fn reads_due(&mut self, asked_at: Moment, now: Moment) -> Moment {
         let since = *self.reads_since.get_or_insert(now);
-        if awaits_answers { since + self.period } else { now }
+        if asked_at <= since { since + self.period } else { now }
     }
 
     pub fn reads_left(&mut self) {

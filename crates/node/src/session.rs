@@ -145,9 +145,11 @@ impl Session {
         self.asked = self.last_number();
     }
 
+    /// When the oldest lookups that have no answers yet left.
     #[inline]
-    pub fn awaits_answers(&self) -> bool {
-        self.confirmed < self.asked
+    pub fn awaits_answers_since(&self) -> Moment {
+        let asks = self.kept.iter().take(self.asked.saturating_sub(self.confirmed) as usize);
+        asks.filter(|kept| kept.asks).map(|kept| kept.at).next().unwrap_or(Moment::NEVER)
     }
 
     /// Adds a message that can wait for the link's next frame.

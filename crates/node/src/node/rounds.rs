@@ -30,7 +30,7 @@ impl Node {
             self.count_round((self.ctx.counters.peer_frames - frames) as usize);
         }
         if self.origin.has_located()
-            && self.ctx.scheduler.reads_due(peers.awaits_answers, self.ctx.now) <= self.ctx.now
+            && self.ctx.scheduler.reads_due(peers.asked_at, self.ctx.now) <= self.ctx.now
         {
             self.origin.hand_off(&mut self.ctx).into_iter().for_each(|fetch| io.fetch(fetch));
             if !self.ctx.pool.holds_up_lookups() {
@@ -74,7 +74,7 @@ impl Node {
         let located = self
             .origin
             .has_located()
-            .then(|| self.ctx.scheduler.reads_due(peers.awaits_answers, self.ctx.now));
+            .then(|| self.ctx.scheduler.reads_due(peers.asked_at, self.ctx.now));
         round
             .min(located.unwrap_or(Moment::NEVER))
             .min(self.origin.wake())
@@ -113,7 +113,7 @@ impl Node {
         let wanted = if self.has_news { ctx.now } else { ctx.wake.min(ctx.pool.wake()) };
         let patient = wanted.max(ctx.scheduler.pool_round_due(most, ctx.now));
         match ctx.pool.holds_up_lookups() {
-            true => patient.min(ctx.scheduler.reads_due(peers.awaits_answers, ctx.now)),
+            true => patient.min(ctx.scheduler.reads_due(peers.asked_at, ctx.now)),
             false => patient,
         }
     }
