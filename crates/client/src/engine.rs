@@ -105,6 +105,9 @@ impl Engine {
         let may_sleep = self.node.is_paced() || self.idle && !self.spin.again();
         let sleeps = entered < sleep.until && may_sleep && self.shared.doze(sleep);
         let until = if sleeps { sleep.until } else { Moment(0) };
+        if sleeps && !self.idle {
+            std::thread::sleep(self.node.rest().min(until - entered));
+        }
         self.poller.wait(until.0, &mut self.events)?;
         let orders = self.shared.take(&mut self.outputs.jobs.arrived);
         if orders.stop {

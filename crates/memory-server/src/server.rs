@@ -6,10 +6,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 use std::{io, mem};
 
 use hotshard_link::clock::boot_nanos;
-use hotshard_link::{Connection, Input, LinkError, Poller, Ready, Secret, Spin, listen, random};
+use hotshard_link::{Connection, Input, LinkError, Poller, Ready, Secret, listen, random};
 use hotshard_wire::frame::PREFIX;
 use hotshard_wire::region::MAX_CONNECTIONS;
 use hotshard_wire::{Identity, Role};
@@ -30,6 +31,11 @@ const IDLE_NANOS: u64 = 2_000_000_000;
 const SWEEP_NANOS: u64 = 100_000_000;
 /// A sleep can overshoot by this much, so the last stretch before a departure is spent polling.
 const OVERSHOOT_NANOS: u64 = 80_000;
+/// Waking for a frame costs more than serving it. So a server rests this long for each connection
+/// that has just sent one, beyond the few that would not fill a rest.
+const REST_FOR_CONNECTION: Duration = Duration::from_micros(7);
+const FEW_CONNECTIONS: usize = 16;
+const JUST_NANOS: u64 = 10_000_000;
 const WARNING_GAP_NANOS: u64 = 10_000_000_000;
 
 /// A memory server that listens and has its memory.
@@ -48,6 +54,8 @@ pub struct Server {
     ready: Vec<usize>,
     departures: BinaryHeap<Reverse<(u64, usize)>>,
     leaving: Leaving,
+    /// How long it leaves its sockets unread once it has served all that had come.
+    rest: Duration,
     next_sweep: u64,
     next_warning: u64,
 }
@@ -79,6 +87,7 @@ impl Server {
             ready: Vec::new(),
             departures: BinaryHeap::new(),
             leaving: Leaving::default(),
+            rest: Duration::ZERO,
             next_sweep: 0,
             next_warning: 0,
         })
@@ -111,7 +120,7 @@ impl Server {
     pub fn run(mut self) -> Result<(), Error> {
         let mut events = Vec::new();
         hotshard_link::ask_for_short_slices();
-        let mut spin = Spin::default();
+        let mut rested = true;
         let mut sleep_until = 0;
         loop {
             self.poller.wait(sleep_until, &mut events)?;
@@ -129,10 +138,11 @@ impl Server {
                 self.turn(&events, start);
                 let end = boot_nanos();
                 self.counters.busy_nanos.add(end - start);
-                if input {
-                    spin.worked(end);
+                rested &= !input;
+            } else if departure - start > OVERSHOOT_NANOS {
+                if !mem::replace(&mut rested, true) && departure == u64::MAX {
+                    thread::sleep(self.rest);
                 }
-            } else if departure - start > OVERSHOOT_NANOS && !spin.again() {
                 sleep_until = self.next_sweep.min(departure - OVERSHOOT_NANOS);
             }
         }
@@ -268,6 +278,10 @@ impl Server {
     /// so each socket is asked first.
     fn sweep(&mut self, now: u64) {
         self.next_sweep = now + SWEEP_NANOS;
+        let active =
+            self.clients.iter().filter(|(_, client)| client.last_active + JUST_NANOS > now);
+        self.rest =
+            REST_FOR_CONNECTION * active.count().saturating_sub(FEW_CONNECTIONS).min(32) as u32;
         let silent =
             |client: &Client| client.last_active + IDLE_NANOS < now && !client.is_holding();
         let suspects = self.clients.iter().filter(|(_, client)| silent(client));

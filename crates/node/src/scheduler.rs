@@ -21,6 +21,9 @@ use hotshard_format::time::Moment;
 const PERIOD_FOR_LINK: Duration = Duration::from_micros(40);
 /// A node's timers must run at least this often.
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
+/// The rests in a period. A sleep shorter than the least costs more than it saves.
+const RESTS: u32 = 6;
+const LEAST_REST: Duration = Duration::from_micros(100);
 /// How long a peak of jobs, and the sign that a node is paced, are remembered at least.
 const MEMORY: Duration = Duration::from_millis(20);
 
@@ -134,11 +137,22 @@ impl Scheduler {
         }
     }
 
+    /// The period that this node's traffic has, or zero if it is not paced.
+    fn pace(&self, now: Moment) -> Duration {
+        let heard = if now < self.heard.1 { self.heard.0 } else { Duration::ZERO };
+        self.own_period(now).max(heard)
+    }
+
+    /// How long input may be left unread after a turn. A round's frames come one by one, and waking
+    /// for each costs more than the frame does.
+    pub fn rest(&self, now: Moment) -> Duration {
+        Some(self.pace(now) / RESTS).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
+    }
+
     /// How long a link must have been quiet for patient messages to get a frame of their own. It is
     /// over a period, so that on a link in use they never do.
     pub fn patience(&self, now: Moment) -> Duration {
-        let heard = if now < self.heard.1 { self.heard.0 } else { Duration::ZERO };
-        (self.own_period(now).max(heard) * 3 / 2).min(LONGEST_PERIOD)
+        (self.pace(now) * 3 / 2).min(LONGEST_PERIOD)
     }
 
     /// When the reads that lookups wait for must leave: once no steward owes an answer to a round

@@ -61,6 +61,17 @@ impl Node {
         !self.ctx.scheduler.patience(self.ctx.now).is_zero()
     }
 
+    /// How long the driver should leave its sockets unread before it waits for them, if it may sleep.
+    pub fn rest(&self) -> Duration {
+        let (ctx, steward) = (&self.ctx, &self.life.steward);
+        let expects_frames = steward.has_shards() || self.origin.has_started_lookups();
+        if expects_frames {
+            ctx.scheduler.rest(ctx.now).min(self.longest_wait() / 2)
+        } else {
+            Duration::ZERO
+        }
+    }
+
     fn next_poll(&mut self, peers: Outlook) -> Moment {
         if self.life.steward.is_behind()
             || self.life.steward.has_lookups()

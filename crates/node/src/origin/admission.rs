@@ -102,6 +102,10 @@ impl Admission {
         self.started > 0 && self.delay(now) < QUEUE / 5
     }
 
+    pub fn has_started(&self) -> bool {
+        self.started > 0
+    }
+
     /// The next job to start, if there is room for it.
     pub fn next(&mut self, now: Moment) -> Option<u64> {
         self.tried = now;

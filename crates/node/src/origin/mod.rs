@@ -98,6 +98,11 @@ impl Origin {
         self.jobs.is_empty()
     }
 
+    /// Whether replies to lookups are on their way.
+    pub fn has_started_lookups(&self) -> bool {
+        self.admissions[0].has_started()
+    }
+
     /// The number of jobs that have not ended.
     pub fn jobs(&self) -> usize {
         self.jobs.len()
