@@ -31,12 +31,21 @@ impl Pool {
         let scarce = supply.surplus.is_some() && supply.free <= 2 * supply.reserve;
         let emptiest = order.iter().copied().max_by_key(|id| self.arenas[id].holes.blocks());
         let low = self.low_mark(map, supply);
-        order.sort_by_key(|id| {
-            let turn = self.arenas[id].credit + self.jitter(*id);
+        let fitness = |id: &ServerId| {
             let needed = Some(*id) == emptiest;
             let is_low = self.arenas[id].holes.blocks() < low;
-            (!(needed && exact), avoid.contains(id), !(needed && scarce), is_low, Reverse(turn))
-        });
+            (!(needed && exact), avoid.contains(id), !(needed && scarce), is_low)
+        };
+        order.sort_by_key(|id| (fitness(id), Reverse(self.arenas[id].credit + self.jitter(*id))));
+        if let [first, rest @ ..] = &mut order[..] {
+            // A side that is smaller or fuller gets ahead of its share, and is then passed over.
+            let suits = |id: &ServerId| {
+                map.side(id.index()) != map.side(first.index())
+                    && fitness(id) == fitness(&rest[0])
+                    && self.arenas[id].credit > -MOST_TURNS / 2 * ONE
+            };
+            rest.iter().position(suits).into_iter().for_each(|other| rest.swap(0, other));
+        }
         Some(order.first_chunk()?.map(|server| {
             let arena = self.arena(server);
             arena.credit -= ONE;

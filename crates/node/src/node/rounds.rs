@@ -102,10 +102,11 @@ impl Node {
         self.origin.start_round(&mut self.ctx, self.life.steward.is_behind())
     }
 
-    /// Reads follow the answers, so a round is taken to use a server for each peer, up to all.
+    /// Reads follow the answers, so a round is taken to use a server for each peer, up to all on its side.
     fn count_round(&mut self, peers: usize) {
         let ctx = &mut self.ctx;
-        let links = peers + ctx.pool.len().min(peers + 1);
+        let servers = ctx.pool.len() >> usize::from(ctx.map.side(0).is_some());
+        let links = peers + servers.min(peers + 1);
         ctx.scheduler.round_began(self.origin.jobs(), links, ctx.pool.queueing(), ctx.now);
         self.has_news = true;
     }

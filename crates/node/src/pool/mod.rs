@@ -187,7 +187,8 @@ impl Pool {
             let server = &self.servers[position];
             let trouble = usize::from(server.is_full(1)) + usize::from(server.slow);
             let trouble = trouble + 4 * usize::from(bad == Some(copy.server));
-            let cost = (trouble << 40 | (server.outstanding + planned(position)) << 1)
+            let far = usize::from(map.side(copy.server.index()) != map.side(self.seat.index()));
+            let cost = (trouble << 40 | far << 39 | (server.outstanding + planned(position)) << 1)
                 + (which ^ self.turn);
             server.ready.then_some((cost, position, copy.offset + u64::from(at.offset)))
         });
