@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_link::{Poller, Ready, Secret, Spin, clock};
+use hotshard_link::{Duty, Poller, Ready, Secret, Spin, clock};
 use hotshard_node::{Copies, Done, Fetch, Io, LinkId, Node, Phase, Status, Ticket};
 use hotshard_wire::Identity;
 
@@ -26,6 +26,7 @@ pub(crate) struct Engine {
     poller: Poller,
     events: Vec<Ready>,
     spin: Spin,
+    duty: Duty,
     /// The last step found nothing to do.
     idle: bool,
     /// When the last step ended. Until the next, a caller that drives has the core.
@@ -71,6 +72,7 @@ impl Engine {
             poller,
             events: Vec::new(),
             spin: Spin::default(),
+            duty: Duty::default(),
             idle: false,
             stepped: Moment(clock::boot_nanos()),
             node_due: Moment(0),
@@ -102,7 +104,8 @@ impl Engine {
     fn try_step(&mut self, until: Moment) -> io::Result<bool> {
         let entered = Moment(clock::boot_nanos());
         let sleep = Sleep { requests: self.node.jobs_wanted(), until: until.min(self.wake()) };
-        let may_sleep = self.node.is_paced() || self.idle && !self.spin.again();
+        let spins = (self.duty.is_busy() || !self.node.is_paced()) && self.spin.is_on(entered.0);
+        let may_sleep = !spins || self.idle && !self.spin.again();
         let sleeps = entered < sleep.until && may_sleep && self.shared.doze(sleep);
         let until = if sleeps { sleep.until } else { Moment(0) };
         if sleeps && !self.idle {
@@ -124,6 +127,7 @@ impl Engine {
         self.idle = !input && !orders.leave && start < self.due();
         if !self.idle {
             let end = self.turn(start);
+            self.duty.worked(start.0, end.0);
             self.node.add_busy(entered - self.stepped);
             if input {
                 self.spin.worked(end.0);
@@ -147,7 +151,7 @@ impl Engine {
     /// Gives the node all its input and then takes all its output, so that whatever is bound for
     /// one link or one caller goes in one piece. Returns when it ended.
     fn turn(&mut self, start: Moment) -> Moment {
-        self.node.hand_off(self.outputs.workers.are_wanted(start));
+        self.node.hand_off(self.duty.is_busy() && self.outputs.workers.have_room());
         self.outputs.links.serve(&self.events, &mut self.node, start);
         let now = clock::now();
         while let Some((ticket, job, deadline)) = self.outputs.jobs.start_next(now.moment) {

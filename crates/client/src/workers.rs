@@ -3,7 +3,6 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 use std::{io, panic, thread};
 
 use hotshard_format::time::Moment;
@@ -15,10 +14,6 @@ use crate::jobs::{Jobs, Running};
 use crate::links::{Links, WAKER};
 use crate::shared::Shared;
 
-/// The share of a core at which the node's thread begins to hand reads off, and at which it stops.
-/// Below the first, a second thread would only add a hop.
-const BUSY_PERCENT: (u64, u64) = (60, 30);
-const SAMPLE: Duration = Duration::from_millis(10);
 /// A worker with this many batches gets no more, and the node reads those records itself.
 const MOST_BATCHES: usize = 1024;
 
@@ -36,25 +31,16 @@ struct Handle {
 #[derive(Default)]
 pub(crate) struct Workers {
     all: Vec<Handle>,
-    /// When the engine's thread was last sampled, and its CPU time then.
-    sampled: (Moment, u64),
-    busy: bool,
 }
 
 impl Workers {
     pub fn start(count: usize, shared: &Arc<Shared>, secret: Option<&Secret>) -> io::Result<Self> {
         let all = (0..count).map(|_| Worker::start(shared, secret)).collect::<io::Result<_>>()?;
-        Ok(Self { all, sampled: Default::default(), busy: false })
+        Ok(Self { all })
     }
 
-    /// Whether the node should hand reads off.
-    pub fn are_wanted(&mut self, now: Moment) -> bool {
-        if !self.all.is_empty() && now - self.sampled.0 >= SAMPLE {
-            let (then, used) = std::mem::replace(&mut self.sampled, (now, clock::thread_nanos()));
-            let percent = self.sampled.1.saturating_sub(used) / ((now.0 - then.0) / 100);
-            self.busy = percent >= if self.busy { BUSY_PERCENT.1 } else { BUSY_PERCENT.0 };
-        }
-        self.busy && self.all.iter().any(|worker| worker.batches.load(Relaxed) < MOST_BATCHES)
+    pub fn have_room(&self) -> bool {
+        self.all.iter().any(|worker| worker.batches.load(Relaxed) < MOST_BATCHES)
     }
 
     pub fn give(&mut self, fetch: Fetch, jobs: &mut Jobs) {

@@ -7,17 +7,7 @@ use rustix::time::{ClockId, clock_gettime};
 /// Nanoseconds on `CLOCK_BOOTTIME`, which never steps and goes on while the machine is suspended.
 #[inline]
 pub fn boot_nanos() -> u64 {
-    nanos(ClockId::Boottime)
-}
-
-/// The CPU time that the calling thread has used, in nanoseconds.
-pub fn thread_nanos() -> u64 {
-    nanos(ClockId::ThreadCPUTime)
-}
-
-#[inline]
-fn nanos(clock: ClockId) -> u64 {
-    let time = clock_gettime(clock);
+    let time = clock_gettime(ClockId::Boottime);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 

@@ -5,6 +5,7 @@ pub mod clock;
 mod connection;
 #[cfg(feature = "datagrams")]
 mod datagrams;
+mod duty;
 mod heap;
 mod inbox;
 mod listen;
@@ -17,6 +18,7 @@ mod spin;
 pub use connection::{Connection, Input, LinkError};
 #[cfg(feature = "datagrams")]
 pub use datagrams::{Datagrams, RouteId};
+pub use duty::Duty;
 pub use heap::prefault_heap;
 pub use listen::{Exposed, ListenError, check_exposure, listen};
 pub use names::resolve;

@@ -30,6 +30,11 @@ impl Spin {
         self.last_work = now;
     }
 
+    /// Whether [`Self::again`] would look again at `now`.
+    pub fn is_on(&self, now: u64) -> bool {
+        now < self.until
+    }
+
     /// After a turn with no work: offers the core to other threads and returns true to look again,
     /// or returns false to sleep.
     pub fn again(&mut self) -> bool {

@@ -10,7 +10,9 @@ use std::time::Duration;
 use std::{io, mem};
 
 use hotshard_link::clock::boot_nanos;
-use hotshard_link::{Connection, Input, LinkError, Poller, Ready, Secret, listen, random};
+use hotshard_link::{
+    Connection, Duty, Input, LinkError, Poller, Ready, Secret, Spin, listen, random,
+};
 use hotshard_wire::frame::PREFIX;
 use hotshard_wire::region::MAX_CONNECTIONS;
 use hotshard_wire::{Identity, Role};
@@ -120,7 +122,7 @@ impl Server {
     pub fn run(mut self) -> Result<(), Error> {
         let mut events = Vec::new();
         hotshard_link::ask_for_short_slices();
-        let mut rested = true;
+        let (mut duty, mut spin, mut rested) = (Duty::default(), Spin::default(), true);
         let mut sleep_until = 0;
         loop {
             self.poller.wait(sleep_until, &mut events)?;
@@ -139,7 +141,11 @@ impl Server {
                 let end = boot_nanos();
                 self.counters.busy_nanos.add(end - start);
                 rested &= !input;
-            } else if departure - start > OVERSHOOT_NANOS {
+                duty.worked(start, end);
+                if input && duty.is_busy() && self.rest.is_zero() {
+                    spin.worked(end);
+                }
+            } else if departure - start > OVERSHOOT_NANOS && !spin.again() {
                 if !mem::replace(&mut rested, true) && departure == u64::MAX {
                     thread::sleep(self.rest);
                 }
