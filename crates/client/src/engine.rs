@@ -104,7 +104,7 @@ impl Engine {
     fn try_step(&mut self, until: Moment) -> io::Result<bool> {
         let entered = Moment(clock::boot_nanos());
         let sleep = Sleep { requests: self.node.jobs_wanted(), until: until.min(self.wake()) };
-        let spins = (self.duty.is_busy() || !self.node.is_paced()) && self.spin.is_on(entered.0);
+        let spins = (self.duty.is_busy() && hotshard_wire::trial!("SPIN", 1) == 1 || !self.node.is_paced()) && self.spin.is_on(entered.0);
         let may_sleep = !spins || self.idle && !self.spin.again();
         let sleeps = entered < sleep.until && may_sleep && self.shared.doze(sleep);
         let until = if sleeps { sleep.until } else { Moment(0) };

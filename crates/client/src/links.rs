@@ -196,7 +196,7 @@ impl Links {
                 }
                 (Input::Frame(_), None) => unreachable!("frames follow the handshake"),
             }
-            if is_peer
+            if is_peer && hotshard_wire::trial!("UDP", 1) == 1
                 && let Some((node, (_, datagrams))) = node.node().zip(self.port.as_mut())
                 && let Some((id, (keys, remote, mtu))) = link.id.zip(link.connection.path())
             {

@@ -120,7 +120,7 @@ impl Scheduler {
             self.own_paced_until = now + MEMORY;
         }
         self.links = (3 * self.links + 16 * links as u32).div_ceil(4);
-        let own = (PERIOD_FOR_LINK * self.links / 16).max(queueing).min(LONGEST_PERIOD);
+        let own = (Duration::from_micros(hotshard_wire::trial!("LINK", PERIOD_FOR_LINK.as_micros() as u64)) * self.links / 16).max(queueing * hotshard_wire::trial!("QUEUE", 100) as u32 / 100).min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
     }
 
@@ -146,7 +146,7 @@ impl Scheduler {
     /// How long input may be left unread after a turn. A round's frames come one by one, and waking
     /// for each costs more than the frame does.
     pub fn rest(&self, now: Moment) -> Duration {
-        Some(self.pace(now) / RESTS).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
+        Some(self.pace(now) / hotshard_wire::trial!("RESTS", RESTS.into()) as u32).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
     }
 
     /// How long a link must have been quiet for patient messages to get a frame of their own. It is

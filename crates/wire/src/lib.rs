@@ -10,3 +10,14 @@ pub mod region;
 pub mod verb;
 
 pub use identity::{Identity, Role};
+
+/// A trial's setting, from the environment.
+#[macro_export]
+macro_rules! trial {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).map_or($default, |text| text.parse().expect("a number"))
+        });
+        *VALUE
+    }};
+}

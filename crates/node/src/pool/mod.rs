@@ -188,7 +188,7 @@ impl Pool {
             let trouble = usize::from(server.is_full(1)) + usize::from(server.slow);
             let trouble = trouble + 4 * usize::from(bad == Some(copy.server));
             let far = usize::from(map.side(copy.server.index()) != map.side(self.seat.index()));
-            let cost = (trouble << 40 | far << 39 | (server.outstanding + planned(position)) << 1)
+            let cost = (trouble << 40 | (far * hotshard_wire::trial!("SIDES", 1) as usize) << 39 | (server.outstanding + planned(position)) << 1)
                 + (which ^ self.turn);
             server.ready.then_some((cost, position, copy.offset + u64::from(at.offset)))
         });
