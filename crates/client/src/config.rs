@@ -73,7 +73,7 @@ impl Config {
             memory_budget: 1 << 30,
             no_shards: false,
             remember_ids_for: crate::REMEMBER_IDS_FOR,
-            threads: std::thread::available_parallelism().map_or(1, usize::from).min(2),
+            threads: std::thread::available_parallelism().map_or(1, usize::from).min(hotshard_wire::trial!("THREADS", 2) as usize),
             tuning: Tuning::default(),
         }
     }

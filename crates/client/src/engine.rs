@@ -109,7 +109,9 @@ impl Engine {
         let sleeps = entered < sleep.until && may_sleep && self.shared.doze(sleep);
         let until = if sleeps { sleep.until } else { Moment(0) };
         if sleeps && !self.idle {
-            std::thread::sleep(self.node.rest().min(until - entered));
+            let rest = self.node.rest().min(until - entered);
+            std::thread::sleep(rest);
+            if !rest.is_zero() { hotshard_wire::note("late", Moment(clock::boot_nanos()) - (entered + rest)); }
         }
         self.poller.wait(until.0, &mut self.events)?;
         let orders = self.shared.take(&mut self.outputs.jobs.arrived);
@@ -128,6 +130,7 @@ impl Engine {
         if !self.idle {
             let end = self.turn(start);
             self.duty.worked(start.0, end.0);
+ hotshard_wire::note("turn", end - start);
             self.node.add_busy(entered - self.stepped);
             if input {
                 self.spin.worked(end.0);

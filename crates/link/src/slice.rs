@@ -8,6 +8,9 @@ const SLICE_NANOS: u64 = 100_000;
 ///
 /// Kernels before 6.12 ignore the request, and a refusal only leaves things as they were.
 pub fn ask_for_short_slices() {
+    if hotshard_wire::trial!("SLICE", 1) == 0 {
+        return;
+    }
     let Ok(nice) = rustix::process::getpriority_process(None) else { return };
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,

@@ -287,7 +287,7 @@ impl Server {
         let active =
             self.clients.iter().filter(|(_, client)| client.last_active + JUST_NANOS > now);
         self.rest =
-            REST_FOR_CONNECTION * active.count().saturating_sub(FEW_CONNECTIONS).min(32) as u32;
+            REST_FOR_CONNECTION / 7 * hotshard_wire::trial!("SREST", 7) as u32 * active.count().saturating_sub(FEW_CONNECTIONS).min(32) as u32;
         let silent =
             |client: &Client| client.last_active + IDLE_NANOS < now && !client.is_holding();
         let suspects = self.clients.iter().filter(|(_, client)| silent(client));

@@ -122,9 +122,10 @@ impl Scheduler {
         if now - self.last_round < 2 * self.period && jobs < self.peak.callers(now) {
             self.own_paced_until = now + MEMORY;
         }
+        hotshard_wire::note("round", now - self.last_round);
         self.links = (3 * self.links + 16 * links as u32).div_ceil(4);
-        let least = PERIOD_FOR_LINK * self.links / 16;
-        let own = least.max(QUEUE_GAIN * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
+        let least = PERIOD_FOR_LINK / 40 * hotshard_wire::trial!("LINK", 40) as u32 * self.links / 16;
+        let own = least.max(QUEUE_GAIN / 3 * hotshard_wire::trial!("GAIN", 3) as u32 * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
     }
 
@@ -150,7 +151,7 @@ impl Scheduler {
     /// How long input may be left unread after a turn. A round's frames come one by one, and waking
     /// for each costs more than the frame does.
     pub fn rest(&self, now: Moment) -> Duration {
-        Some(self.pace(now) / RESTS).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
+        Some(self.pace(now) / hotshard_wire::trial!("RESTS", RESTS.into()) as u32).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
     }
 
     /// How long a link must have been quiet for patient messages to get a frame of their own. It is
@@ -163,10 +164,11 @@ impl Scheduler {
     /// before them, and after a period at the latest. The oldest such debt is from `asked_at`.
     pub fn reads_due(&mut self, asked_at: Moment, now: Moment) -> Moment {
         let since = *self.reads_since.get_or_insert(now);
-        if asked_at <= since { since + self.period } else { now }
+        if asked_at <= since { since + self.period * hotshard_wire::trial!("LINGER", 100) as u32 / 100 } else { now }
     }
 
-    pub fn reads_left(&mut self) {
+    pub fn reads_left(&mut self, now: Moment) {
+        if self.reads_since.is_some() { hotshard_wire::note("reads", now - self.last_round); }
         self.reads_since = None;
     }
 

@@ -34,7 +34,7 @@ impl Node {
         {
             self.origin.hand_off(&mut self.ctx).into_iter().for_each(|fetch| io.fetch(fetch));
             if !self.ctx.pool.holds_up_lookups() {
-                self.ctx.scheduler.reads_left();
+                self.ctx.scheduler.reads_left(self.ctx.now);
             }
         }
         if self.pool_round_due(peers) <= self.ctx.now {
@@ -149,7 +149,7 @@ impl Node {
         (ctx.wake, self.lap_began) = (ctx.now + TICK, ctx.now);
         let before = ctx.scheduler.pool_round_began(ctx.now);
         if !self.origin.has_located() {
-            ctx.scheduler.reads_left();
+            ctx.scheduler.reads_left(ctx.now);
         }
         ctx.last_pool_round =
             before.max(Moment(ctx.now.0.saturating_sub(TICK.as_nanos() as u64 / 2)));

@@ -238,7 +238,13 @@ impl Servers {
                     ..access.node(dataset)
                 };
                 let nodes = manifest.of(Role::Node).take(args.shape.nodes as usize);
-                Ok(nodes.map(|it| Route::Library(node(it.address))).collect())
+                let owners = std::env::var("OWNERS").map_or(usize::MAX, |it| it.parse().unwrap());
+                let fewer = |(index, mut setup): (usize, NodeSetup)| {
+                    setup.no_shards |= index >= owners;
+                    setup.memory_budget *= if owners < usize::MAX && index < owners { 40 / owners as u64 } else { 1 };
+                    Route::Library(setup)
+                };
+                Ok(nodes.map(|it| node(it.address)).enumerate().map(fewer).collect())
             }
         }
     }

@@ -141,6 +141,7 @@ impl<T: Token> Server<T> {
         let sent = self.sent.pop_front()?;
         self.round_trip = (self.round_trip * 15 + (now - sent.at)) / 16;
         self.least_round_trip = self.least_round_trip.into_iter().chain([now - sent.at]).min();
+        hotshard_wire::note("pool", now - sent.at);
         // The server closed any older connection before it answered on this one.
         self.abandoned_from = None;
         self.outstanding -= sent.tokens.len();

@@ -249,6 +249,7 @@ impl Session {
             // It may be the confirmation that was lost, with the answers.
             (next.on_stream, next.flags) = (true, next.flags | Head::MISSED);
             self.path.timed_out();
+ hotshard_wire::note("lost", Duration::ZERO);
         }
         let head = self.head(terms, next.flags);
         let mut bare = [0; BODY_AT];
@@ -389,6 +390,7 @@ impl Session {
             (self.sent, self.streamed) = (self.sent - 1, self.streamed.saturating_sub(1));
             if asks {
                 self.path.timed(now - at);
+ if !(now - at).is_zero() { hotshard_wire::note("ask", now - at); }
             }
             if self.spare.len() < 8 && bytes.capacity() <= 2 * FRAME_BYTES {
                 bytes.clear();
