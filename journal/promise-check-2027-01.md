@@ -70,7 +70,6 @@ Each change to a test of 0.1.0 was read. Most are as strict as before or stricte
 | `separate_generators_merge_into_one_report` | That loading ends in 10 s. It tries up to three start times. | It only retries a late start. |
 | `slow_clients_are_closed_and_idle_ones_are_not` | The last 8 MiB of its threshold, which is only a precondition. | A connection now holds less. |
 | `a_steward_too_swamped_to_hear_its_peers_is_relieved` | Deafness for over 0.5 s. | Lasting deafness is now a cut. |
-| `a_panic_on_the_nodes_thread_fails_every_request` | That a write in a `Pipeline` ends. It checks a plain call's write. | None is needed: both could be checked. |
 | Some of the simulator's regression scripts | As many runs: 4 in place of 10 for catch-ups, and 6 in place of 20 or 10 for two others. | Each counted run must now reach the bug's state. |
 
 ## Not checked

@@ -144,6 +144,11 @@ fn a_panic_on_the_nodes_thread_fails_every_request() {
     waiting.submit(0, lookups(3), LONG);
     waiting.flush();
     let write = store.increment("k", 1);
+    let (sender, woken) = mpsc::channel();
+    let mut writer = store.pipeline(move || sender.send(Instant::now()).unwrap());
+    assert!(writer.arm());
+    writer.submit(1, Job::Write { key: vec![], write: Write::Increment(1) }, LONG);
+    writer.flush();
 
     let mut culprit = store.pipeline(|| panic!("expected by this test"));
     assert!(culprit.arm());
@@ -157,6 +162,10 @@ fn a_panic_on_the_nodes_thread_fails_every_request() {
     // The node may have sent the write, so it is final only at its deadline.
     assert_eq!(write.wait(), Err(Error::Unknown));
     assert!(began.elapsed() >= hotshard_client::REQUEST_LIMIT);
+    assert!(woken.recv_timeout(LONG).unwrap() - began >= hotshard_client::REQUEST_LIMIT);
+    let mut written = Vec::new();
+    writer.drain(&mut written);
+    assert!(matches!(written[..], [(1, Done::Write(Err(Error::Unknown)))]), "{written:?}");
     assert_eq!(Vec::from_iter(found.answers()), [LATE; 3]);
     assert_eq!(store.put("k", "v").wait(), Err(Error::Unknown));
     assert_eq!(store.get("k").wait(), Err(Error::TryAgain));
