@@ -72,6 +72,24 @@ Each change to a test of 0.1.0 was read. Most are as strict as before or stricte
 | `a_steward_too_swamped_to_hear_its_peers_is_relieved` | Deafness for over 0.5 s. | Lasting deafness is now a cut. |
 | Some of the simulator's regression scripts | As many runs: 4 in place of 10 for catch-ups, and 6 in place of 20 or 10 for two others. | Each counted run must now reach the bug's state. |
 
+## The check repeated
+
+Each scenario but `soak` ran once more, unchanged, on a release build of 43525ae: 52 runs and 305 million operations, with no wrong key.
+They ran at the usual priority on the 32-core VM, whose load average was 12 to 49. As a control, the checker rejected 16 keys of 0.1.0 in `late-writes`.
+The build is older than cffa202, which keeps a lost key lost when its ids are still in memory.
+
+One run missed a limit: `silent-owner` had a p99 of 9.86 ms against 9. It has now missed in 2 runs of 3, always on a busy host.
+
+The six `heavy` scenarios served 1.09 to 1.81 million requests a second and recovered within 1.63 s. The two at 40 nodes served 806,000 and 902,000,
+with a `recovery_ms` of 1.60 and 1.98 s. The host was less busy than before, so these rates do not show that the code got faster.
+
+Three results broke no scenario's limit:
+
+- In `overload-and-double-failure`, `recovery_ms` was 4.9 s, as it was before (4.9 and 5.1 s). It includes retries after the overload's refusals, and the scenario
+  sets no limit on it, so recovery within 2 s is not shown under overload. No client of a surviving node got `UNKNOWN`.
+- With a server down, 2 of 8 large tables again kept one replica for the 36 s until it came back. That makes 3 runs of 3.
+- In the script with five coordinators, the loss of two of three servers cost 74% of the keys, against 29% before. None was absent or wrong, and a load restored them all.
+
 ## Not checked
 
 `soak`, separate machines, real clock drift, and embedded nodes under the history checker.
