@@ -77,6 +77,7 @@ Each change to a test of 0.1.0 was read. Most are as strict as before or stricte
 Each scenario but `soak` ran once more, unchanged, on a release build of 43525ae: 52 runs and 305 million operations, with no wrong key.
 They ran at the usual priority on the 32-core VM, whose load average was 12 to 49. As a control, the checker rejected 16 keys of 0.1.0 in `late-writes`.
 The build is older than cffa202, which keeps a lost key lost when its ids are still in memory.
+Ten of the scenarios, `two-servers-lost` among them, then ran once more with that fix, and all passed.
 
 One run missed a limit: `silent-owner` had a p99 of 9.86 ms against 9. It has now missed in 2 runs of 3, always on a busy host.
 
