@@ -92,3 +92,5 @@ was wrong. The same range just before that commit had 4 failures. Three more cam
 
 The two fixes for joining have direct tests on the coordinators' model, which fail without them. The test for the lost key
 names its two seeds, so a later change can move it off its bug unnoticed. It should become a script.
+
+Seed 317474, which is outside that range, also fails `Progress`: a node is evicted as links heal.
