@@ -242,6 +242,15 @@ impl Cluster {
         Some(status)
     }
 
+    /// What a test that fails leaves to go by, since its folder goes with it.
+    fn last_words(&self) -> String {
+        let status =
+            self.status().map_or_else(|it| it.to_string(), |it| it["problems"].to_string());
+        let logs =
+            self.manifest.processes.iter().map(|it| format!("\n{}:\n{}", it.name(), log_end(it)));
+        format!("The cluster's problems: {status}{}", String::from_iter(logs))
+    }
+
     fn adopt(&mut self, process: Process) -> Result<(), Error> {
         self.manifest.processes.push(process);
         self.children.push(None);
@@ -262,6 +271,9 @@ impl Cluster {
 impl Drop for Cluster {
     /// The data lives in the memory servers, so with all of them ending there is nothing to save.
     fn drop(&mut self) {
+        if thread::panicking() {
+            eprintln!("{}", self.last_words());
+        }
         // Both calls fail only for a child that is already gone.
         self.children.iter_mut().flatten().for_each(|child| drop(child.kill()));
         self.children.iter_mut().flatten().for_each(|child| drop(child.wait()));
