@@ -1,7 +1,6 @@
 //! Going on after memory servers have lost data, and a pool that a load has filled.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::io::{Read, Write as _};
 use std::net::TcpStream;
 
@@ -58,7 +57,7 @@ fn restore_budgets_after_a_power_cut(policy: &str, lose_a_node: bool) {
     (0..BUDGETS).for_each(|nth| local.redis(0).set(budget(nth), 1000).unwrap());
     succeeds(&mut local.command("dump budgets.dump --prefix budget:"));
     let bidder = local.embed();
-    assert_eq!((bidder.status().trouble, health(&local)), (None, [true; 2]));
+    eventually("all is well", || bidder.status().trouble.is_none() && health(&local) == [true; 2]);
     // These turn hot, so stewards cache them and the bidder gets copies.
     let hot = || (0..8).map(|nth| (nth, read(&bidder, &budget(nth))));
     (0..8).for_each(|nth| assert_eq!(spend(&bidder, &budget(nth), 0), 999));
@@ -151,9 +150,7 @@ fn a_load_that_is_too_large_leaves_room_to_spend_and_overwrite() {
     let local = Local::with(|spec| (spec.memory, spec.segment_bytes) = (MEMORY as u64, 4 << 20));
     let (bidder, value) = (local.embed(), "x".repeat(10_000));
     let () = local.redis(0).set(budget(0), 1_000_000).unwrap();
-    let rows = (0..2 * MEMORY / value.len()).map(|nth| format!("feature:{nth},{value}\n"));
-    fs::write(local.path("large.csv"), rows.fold("key,value\n".to_owned(), |all, row| all + &row))
-        .unwrap();
+    local.write_rows("large.csv", "feature:", 2 * MEMORY / value.len(), &value);
     fails(&mut local.command("load large.csv"), "full");
     // The load's own nodes have left, so the reserve has shrunk a little.
     let mut extra = (0..).map(|nth| bidder.put(format!("extra:{nth}"), &*value).wait());

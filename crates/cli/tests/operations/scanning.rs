@@ -76,14 +76,7 @@ fn a_scan_goes_on_where_it_was_in_a_table_that_was_repaired() {
     let keys = scan(&store, |listed| {
         // One of the two servers that die in turn has a copy of the table.
         if killed < 2 && listed > (killed + 1) * content.len() / 3 {
-            local.cluster.kill(Role::MemoryServer, killed).unwrap();
-            local.cluster.restart(Role::MemoryServer, killed).unwrap();
-            eventually("the loss is seen and repaired", || {
-                let status = local.json("status");
-                let is_new = |server: &serde_json::Value| server["id"].as_u64() > Some(2);
-                let new = status["server_list"].as_array().unwrap().iter().filter(|it| is_new(it));
-                new.count() > killed && status["healthy"] == true
-            });
+            local.lose_server(killed);
             killed += 1;
         }
     });

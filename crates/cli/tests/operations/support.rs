@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
+use std::fs::File;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
@@ -123,6 +125,14 @@ impl Local {
         self.dir.path().join(name)
     }
 
+    /// Writes a CSV file a row at a time. Every fork stalls this process, with the nodes embedded in
+    /// it, for as long as its page tables take to copy, so it must stay small.
+    pub fn write_rows(&self, name: &str, prefix: &str, count: usize, value: &str) {
+        let mut file = File::create(self.path(name)).unwrap();
+        writeln!(file, "key,value").unwrap();
+        (0..count).for_each(|nth| writeln!(file, "{prefix}{nth},{value}").unwrap());
+    }
+
     pub fn redis_address(&self, node: usize) -> SocketAddr {
         self.cluster.process(Role::Node, node).redis.unwrap()
     }
@@ -142,6 +152,22 @@ impl Local {
 
     pub fn wait_serving(&mut self) {
         self.cluster.wait_serving(PATIENCE).unwrap_or_else(|error| panic!("{error}"));
+    }
+
+    /// Restarts a memory server without a drain, and waits until its copies have been made again.
+    /// The cluster is called healthy until the loss is seen, so that alone would not show it.
+    pub fn lose_server(&mut self, index: usize) {
+        let address = self.cluster.process(Role::MemoryServer, index).address.to_string();
+        let id_in = |status: &Value| {
+            let mut servers = status["server_list"].as_array().unwrap().iter();
+            servers.find(|server| server["address"] == address)?["id"].as_u64()
+        };
+        let old = id_in(&self.json("status")).unwrap();
+        self.cluster.restart(Role::MemoryServer, index).unwrap();
+        eventually("the loss is seen and repaired", || {
+            let status = self.json("status");
+            id_in(&status) > Some(old) && status["healthy"] == true
+        });
     }
 
     /// Stores `count` keys, and returns them.

@@ -228,8 +228,7 @@ fn a_load_that_overfills_the_pool_says_so() {
     let local =
         Local::with(|spec| (spec.nodes, spec.memory_servers, spec.memory) = (1, 2, 96 << 20));
     let value = "v".repeat(100_000);
-    let rows: String = (0..1200).map(|row| format!("k{row},{value}\n")).collect();
-    fs::write(local.path("big.csv"), rows).unwrap();
-    fails(&mut local.command("load big.csv --no-header"), "the pool is full");
+    local.write_rows("big.csv", "k", 1200, &value);
+    fails(&mut local.command("load big.csv"), "the pool is full");
     assert_eq!(local.redis(0).get("k0"), Ok(value));
 }

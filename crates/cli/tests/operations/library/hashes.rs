@@ -6,13 +6,12 @@ use std::time::Duration;
 use hotshard_client::{Answer, Error, Expiry, FieldsBuf, Kind, Write};
 use hotshard_cluster::Role;
 
-use super::bidder;
 use crate::support::{Local, eventually};
 
 #[test]
 fn a_hash_stays_a_hash_in_the_pool_the_cache_a_copy_and_a_scan() {
     let mut local = Local::start();
-    let store = bidder(&local);
+    let store = local.embed();
     store.put("name", "plain").wait().unwrap();
     store.put_hash("user", [("age", "7"), ("pet", "cat")], Expiry::Never).wait().unwrap();
     assert_eq!(store.set_fields("user", [("city", "Oslo")]).wait().unwrap().number, 1);
@@ -47,7 +46,7 @@ fn a_hash_stays_a_hash_in_the_pool_the_cache_a_copy_and_a_scan() {
 #[test]
 fn nobody_sees_the_middle_of_a_list() {
     let local = Local::start();
-    let (writer, reader) = (bidder(&local), bidder(&local));
+    let (writer, reader) = (local.embed(), local.embed());
     let add = |name: &str, by| Write::IncrementField { name: name.into(), by };
     thread::scope(|scope| {
         let writing = scope.spawn(|| {

@@ -6,7 +6,7 @@ use std::thread;
 use hotshard_client::{Error, Expiry, Outcome, Store};
 use hotshard_cluster::{Role, Signal};
 
-use super::{bidder, everything};
+use super::everything;
 use crate::support::{Local, PATIENCE, eventually};
 
 const BUDGET: i64 = 1_000_000;
@@ -44,7 +44,7 @@ fn number(store: &Store, key: &str) -> i64 {
 #[test]
 fn a_repeat_gives_the_first_reply_whatever_became_of_the_key() {
     let local = Local::start();
-    let (one, other) = (bidder(&local), bidder(&local));
+    let (one, other) = (local.embed(), local.embed());
     let spend = |store: &Store, amount, id: &str| {
         store.spend_once("budget", amount, id).wait().map(|spent| (spent.applied, spent.number))
     };
@@ -77,7 +77,7 @@ fn budgets_are_exact_through_moves_and_the_double_failure() {
         (spec.nodes, spec.memory_servers) = (4, 3);
         spec.flags.insert(Role::Node, vec!["--remember-ids=3600".into()]);
     });
-    let (one, other) = (bidder(&local), bidder(&local));
+    let (one, other) = (local.embed(), local.embed());
     let budgets = std::collections::BTreeSet::from_iter((0..4 * 997).map(budget_of));
     budgets.iter().for_each(|key| _ = one.put(key, BUDGET.to_string()).wait().unwrap());
 
@@ -116,7 +116,7 @@ fn at_the_bound_new_ids_are_refused_and_old_ones_are_known() {
         (spec.nodes, spec.shards, spec.node_memory) = (2, 4, 256 << 10);
         spec.flags.insert(Role::Node, vec!["--remember-ids=3600".into()]);
     });
-    let store = bidder(&local);
+    let store = local.embed();
     let add = |id: u64| store.increment_once("cap", 1, id.to_le_bytes(), Expiry::Never);
     let (mut taken, mut refused) = (Vec::new(), 0);
     for first in (0..30_000).step_by(100) {
@@ -144,7 +144,7 @@ fn ids_are_forgotten_in_time_and_leave_nothing_behind() {
         spec.nodes = 1;
         spec.flags.insert(Role::Node, vec!["--remember-ids=1".into()]);
     });
-    let store = bidder(&local);
+    let store = local.embed();
     let add = |key: &str, id: u64| store.increment_once(key, 1, id.to_le_bytes(), Expiry::Never);
     Vec::from_iter((0..2000).map(|id| add("hot", id))).into_iter().for_each(|it| _ = it.wait());
     add("gone", 0).wait().unwrap();

@@ -3,17 +3,9 @@
 mod hashes;
 mod ids;
 
-use hotshard_client::{Config, Entry, Store};
+use hotshard_client::{Entry, Store};
 
-use crate::support::{Local, PATIENCE, eventually};
-
-/// A node in this process that stewards nothing, so that faults never strike it.
-fn bidder(local: &Local) -> Store {
-    let coordinators = local.cluster.manifest().coordinators();
-    let store = Store::join(Config { no_shards: true, ..Config::new(coordinators) }).unwrap();
-    assert!(store.wait_ready(PATIENCE));
-    store
-}
+use crate::support::eventually;
 
 /// A whole scan.
 fn everything(store: &Store) -> Vec<Entry> {
