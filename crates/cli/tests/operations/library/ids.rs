@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::thread;
 
-use hotshard_client::{Error, Expiry, Outcome, Store};
+use hotshard_client::{Error, Expiry, Outcome, Pending, Store};
 use hotshard_cluster::{Role, Signal};
 
 use super::everything;
@@ -16,23 +16,32 @@ fn budget_of(id: u64) -> String {
     format!("budget:{}", [0, 1 + id % 7, 0, 10 + id % 997][id as usize % 4])
 }
 
-/// Spends 1 for each id, repeats each spend until it has a result, and gives what each left.
-fn spend_all(store: &Store, ids: Range<u64>) -> Vec<i64> {
-    let send = |id: u64| store.spend_once(budget_of(id), 1, id.to_le_bytes());
-    let mut left = Vec::new();
+/// Sends a write for each id, many at a time, and repeats each until it has a result.
+fn results(
+    ids: impl IntoIterator<Item = u64>,
+    send: impl Fn(u64) -> Pending<Outcome>,
+) -> Vec<Result<Outcome, Error>> {
+    let mut results = Vec::new();
     for ids in Vec::from_iter(ids).chunks(500) {
         for (&id, pending) in ids.iter().zip(Vec::from_iter(ids.iter().map(|&id| send(id)))) {
             let mut result = pending.wait();
-            eventually("a spend has its result", || {
+            eventually("a write has its result", || {
                 if let Err(Error::TryAgain | Error::Unknown) = result {
                     result = send(id).wait();
                 }
                 !matches!(result, Err(Error::TryAgain | Error::Unknown))
             });
-            left.push(result.map(|spent| spent.applied.then_some(spent.number)).unwrap().unwrap());
+            results.push(result);
         }
     }
-    left
+    results
+}
+
+/// Spends 1 for each id, and gives what each left.
+fn spend_all(store: &Store, ids: Range<u64>) -> Vec<i64> {
+    let results = results(ids, |id| store.spend_once(budget_of(id), 1, id.to_le_bytes()));
+    let left = |spent: Outcome| spent.applied.then_some(spent.number);
+    results.into_iter().map(|result| left(result.unwrap()).unwrap()).collect()
 }
 
 fn number(store: &Store, key: &str) -> i64 {
@@ -111,31 +120,40 @@ fn budgets_are_exact_through_moves_and_the_double_failure() {
 }
 
 #[test]
-fn at_the_bound_new_ids_are_refused_and_old_ones_are_known() {
-    let local = Local::with(|spec| {
+fn at_the_bound_new_ids_are_refused_and_old_ones_are_known_even_to_the_next_steward() {
+    let mut local = Local::with(|spec| {
         (spec.nodes, spec.shards, spec.node_memory) = (2, 4, 256 << 10);
         spec.flags.insert(Role::Node, vec!["--remember-ids=3600".into()]);
     });
     let store = local.embed();
     let add = |id: u64| store.increment_once("cap", 1, id.to_le_bytes(), Expiry::Never);
-    let (mut taken, mut refused) = (Vec::new(), 0);
-    for first in (0..30_000).step_by(100) {
-        for (id, pending) in Vec::from_iter((first..first + 100).map(|id| (id, add(id)))) {
-            match pending.wait() {
-                Ok(outcome) => taken.push((id, outcome.number)),
-                Err(Error::TooManyIds) => refused += 1,
-                Err(error) => assert_eq!(error, Error::TryAgain),
-            }
+    let (mut taken, mut refused) = (Vec::new(), Vec::new());
+    for (id, result) in (0..).zip(results(0..30_000, add)) {
+        match result {
+            Ok(outcome) => taken.push((id, outcome.number)),
+            Err(error) => refused.push((id, error)),
         }
     }
-    assert!(refused > 0 && taken.len() > 1000, "{} taken, {refused} refused", taken.len());
-    for &(id, sum) in taken.iter().step_by(13) {
-        let again = add(id).wait().map(|outcome| outcome.number);
-        let is_refused = matches!(again, Err(Error::TooManyIds | Error::TryAgain));
-        assert!(is_refused || again == Ok(sum), "id {id} gave {sum}, and then {again:?}");
+    assert!(taken.len() > 1000 && !refused.is_empty(), "{} taken", taken.len());
+    assert!(refused.iter().all(|(_, error)| *error == Error::TooManyIds));
+
+    // Each node is the survivor once, so the key changes its steward whichever had it.
+    for dying in [None, Some(0), Some(1)] {
+        if let Some(node) = dying {
+            local.wait_serving();
+            local.cluster.restart(Role::Node, node).unwrap();
+        }
+        let sample = || taken.iter().step_by(13);
+        for (&(id, sum), again) in sample().zip(results(sample().map(|(id, _)| *id), add)) {
+            assert_eq!(again.map(|outcome| outcome.number), Ok(sum), "id {id} after {dying:?}");
+        }
+        assert_eq!(number(&store, "cap"), taken.len() as i64);
     }
-    assert_eq!(number(&store, "cap"), taken.len() as i64);
-    assert!(store.increment_once("other", 1, "id", Expiry::Never).wait().is_ok());
+    let new = results(30_000..30_200, add);
+    assert!(new.iter().all(|result| matches!(result, Ok(_) | Err(Error::TooManyIds))));
+    let applied = new.iter().filter(|result| result.is_ok()).count();
+    assert!(applied < new.len() && number(&store, "cap") == (taken.len() + applied) as i64);
+    assert!(results([0], |_| store.increment_once("other", 1, "id", Expiry::Never))[0].is_ok());
 }
 
 #[test]

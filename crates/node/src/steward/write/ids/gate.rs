@@ -1,5 +1,7 @@
 //! Decides, for each write of one group, whether its ids are known well enough to apply it.
 
+use std::ops::Range;
+
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::write::{Error, Write, WriteId};
 use hotshard_map::Space;
@@ -7,6 +9,7 @@ use hotshard_map::Space;
 use super::filter::MOST_CHUNKS;
 use super::history::{History, Verdict};
 use super::recent::Recent;
+use super::search::Search;
 use super::{Histories, Ids, forgetting_time, most_recent};
 use crate::context::Context;
 
@@ -26,6 +29,10 @@ pub struct Gate<'a> {
     shard: ShardId,
     key: &'a [u8],
     history: Option<Box<History>>,
+    /// The key's chunks, once a write has found that their history does not fit, and the search
+    /// that stands in for it.
+    unloaded: Option<Range<u64>>,
+    search: Option<Box<Search>>,
     /// A write waits for room in the record.
     is_full: bool,
 }
@@ -41,11 +48,14 @@ impl<'a> Gate<'a> {
         (histories, ids): (&mut Histories, &mut Ids),
         closed: BatchNumber,
     ) -> (Self, bool) {
-        let mut gate = Self { shard, key, history: None, is_full: false };
+        let mut gate =
+            Self { shard, key, history: None, unloaded: None, search: None, is_full: false };
         if histories.bytes() == 0 {
             return (gate, false);
         }
         gate.history = histories.take(key, ids).filter(|it| it.fits(recent.chunks().numbers()));
+        gate.search =
+            histories.take_search(key, ids).filter(|it| it.fits(recent.chunks().numbers()));
         let closed = if ctx.map.globals.space.has_room() { closed } else { BatchNumber(0) };
         let at = (forgetting_time(ctx), ctx.map.settings.seed);
         let changed = gate.history.as_mut().is_some_and(|it| it.update(recent, closed, at));
@@ -98,14 +108,15 @@ impl<'a> Gate<'a> {
         ids: &mut Ids,
     ) {
         let (shard, key, seed) = (self.shard, self.key, ctx.map.settings.seed);
-        let Some(history) = self.history.as_mut().filter(|it| it.is_loaded() && !self.is_full)
-        else {
-            return;
-        };
-        for id in
-            queue.flat_map(Write::steps).filter_map(Write::id).take(most_recent(&ctx.map.settings))
+        let mut ask = |number| ids.ask(shard, key, number, seed);
+        let sought =
+            queue.flat_map(Write::steps).filter_map(Write::id).take(most_recent(&ctx.map.settings));
+        if let Some(history) = self.history.as_mut().filter(|it| it.is_loaded() && !self.is_full) {
+            sought.for_each(|id| _ = history.check(id, seed, &mut ask));
+        } else if let Some(chunks) = self.unloaded.clone()
+            && self.search.as_ref().is_none_or(|search| search.is_over())
         {
-            history.check(id, seed, |number| ids.ask(shard, key, number, seed));
+            self.search.insert(Box::new(Search::new(chunks, sought, ctx.now))).go_on(ask);
         }
     }
 
@@ -122,24 +133,34 @@ impl<'a> Gate<'a> {
             (self.shard, self.key, ctx.map.settings.seed, recent.chunks());
         if self.history.is_none() && !chunks.numbers().is_empty() {
             if !ids.admits(History::cost(chunks), ctx.now) {
-                return Some(Passage::Refuse(Error::TooManyIds));
+                return self.check_search(ctx, own, recent);
             }
+            (self.unloaded, self.search) = (None, None);
             let history = self.history.insert(Box::new(History::new(chunks)));
             history.load(|number| ids.ask(shard, key, number, seed));
         }
         let history = self.history.as_mut()?;
         history.used = ctx.now;
-        let mut is_open = false;
-        for id in own {
-            match history.check(id, seed, |number| ids.ask(shard, key, number, seed)) {
-                Verdict::New => {}
-                Verdict::Seen(seen) => recent.recall(seen),
-                Verdict::Open => is_open = true,
-            }
-        }
+        let verdicts =
+            own.map(|id| history.check(id, seed, |number| ids.ask(shard, key, number, seed)));
+        let is_open = recall(verdicts, recent);
         history.awaited |= is_open;
-        let lost = history.lost.then_some(Passage::Refuse(Error::DataLoss));
-        lost.or(is_open.then_some(Passage::Wait))
+        obstacle(history.lost, is_open)
+    }
+
+    /// The same, for a key whose history does not fit. [`Self::look_ahead`] begins the search.
+    #[cold]
+    fn check_search(
+        &mut self,
+        ctx: &Context,
+        own: impl Iterator<Item = WriteId>,
+        recent: &mut Recent,
+    ) -> Option<Passage> {
+        self.unloaded = Some(recent.chunks().numbers());
+        let Some(search) = &mut self.search else { return Some(Passage::Wait) };
+        search.used = ctx.now;
+        let is_open = recall(own.map(|id| search.check(id)), recent);
+        obstacle(search.lost && !is_open, is_open)
     }
 
     /// Whether the key may have another chunk.
@@ -147,7 +168,7 @@ impl<'a> Gate<'a> {
     fn has_room(&self, ids: &Ids) -> bool {
         let (bytes, chunks) =
             self.history.as_ref().map_or((0, 0..0), |it| (it.bytes(), it.numbers()));
-        bytes < ids.room() && chunks.end - chunks.start < MOST_CHUNKS
+        self.unloaded.is_none() && bytes < ids.room() && chunks.end - chunks.start < MOST_CHUNKS
     }
 
     /// Begins a chunk if the record has enough ids for one. `is_drained` says that no write waits.
@@ -166,7 +187,12 @@ impl<'a> Gate<'a> {
         if spills && self.history.is_none() && recent.chunks().numbers().is_empty() {
             self.history.insert(Box::new(History::new(recent.chunks()))).used = ctx.now;
         }
-        let Some(mut history) = self.history else { return };
+        let Some(mut history) = self.history else {
+            if let Some(search) = self.search.filter(|search| !(is_drained && search.is_over())) {
+                histories.put_search(self.key, search, ids);
+            }
+            return;
+        };
         if spills && history.is_loaded() && !history.is_spilling() {
             ids.ask(self.shard, self.key, history.spill(list), settings.seed);
         }
@@ -176,6 +202,25 @@ impl<'a> Gate<'a> {
         }
         histories.put(self.key, history, ids);
     }
+}
+
+/// Gives `recent` the ids that were seen, and says whether any verdict is open.
+#[inline]
+fn recall(verdicts: impl Iterator<Item = Verdict>, recent: &mut Recent) -> bool {
+    let mut is_open = false;
+    for verdict in verdicts {
+        match verdict {
+            Verdict::New => {}
+            Verdict::Seen(seen) => recent.recall(seen),
+            Verdict::Open => is_open = true,
+        }
+    }
+    is_open
+}
+
+#[inline]
+fn obstacle(lost: bool, is_open: bool) -> Option<Passage> {
+    lost.then_some(Passage::Refuse(Error::DataLoss)).or(is_open.then_some(Passage::Wait))
 }
 
 #[inline]

@@ -3,13 +3,14 @@
 //!
 //! A key with few ids needs nothing but its record. For one that has chunks, its steward keeps a
 //! [`History`], which says from memory that an id is new, and which chunk to read if it may not be.
-//! Chunks are read and written by their own key queues, as [`Chore`]s.
+//! If that does not fit, a [`Search`] reads them all. Chunks are read and written by their own key queues, as [`Chore`]s.
 
 mod clock;
 mod filter;
 mod gate;
 mod history;
 mod recent;
+mod search;
 
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ pub use self::gate::{Gate, Passage};
 use self::history::History;
 pub use self::history::Need;
 pub use self::recent::Recent;
+use self::search::Search;
 use crate::context::Context;
 use crate::pace::Every;
 use crate::steward::write::work::Key;
@@ -111,6 +113,8 @@ impl Ids {
 #[derive(Default)]
 pub struct Histories {
     by_key: FxHashMap<Key, Box<History>>,
+    /// For keys that have chunks and no history.
+    searches: FxHashMap<Key, Box<Search>>,
     bytes: u64,
     sweep: Every,
 }
@@ -128,37 +132,60 @@ impl Histories {
     /// Drops what is known of a key's ids.
     pub fn forget(&mut self, key: &[u8], ids: &mut Ids) {
         self.take(key, ids);
+        self.take_search(key, ids);
     }
 
     /// Takes a key's history out, to be given back with [`Self::put`].
     #[inline]
     fn take(&mut self, key: &[u8], ids: &mut Ids) -> Option<Box<History>> {
         let history = self.by_key.remove(key)?;
-        let bytes = history.bytes() + entry_bytes(key);
-        self.bytes -= bytes;
-        ids.used -= bytes;
+        self.release(history.bytes() + entry_bytes(key), ids);
         Some(history)
     }
 
     #[inline]
     fn put(&mut self, key: &[u8], history: Box<History>, ids: &mut Ids) {
-        let bytes = history.bytes() + entry_bytes(key);
-        self.bytes += bytes;
-        ids.used += bytes;
+        self.charge(history.bytes() + entry_bytes(key), ids);
         self.by_key.insert(Key::from_slice(key), history);
+    }
+
+    #[inline]
+    fn take_search(&mut self, key: &[u8], ids: &mut Ids) -> Option<Box<Search>> {
+        let search = self.searches.remove(key)?;
+        self.release(search.bytes() + entry_bytes(key), ids);
+        Some(search)
+    }
+
+    fn put_search(&mut self, key: &[u8], search: Box<Search>, ids: &mut Ids) {
+        self.charge(search.bytes() + entry_bytes(key), ids);
+        self.searches.insert(Key::from_slice(key), search);
+    }
+
+    #[inline]
+    fn charge(&mut self, bytes: u64, ids: &mut Ids) {
+        (self.bytes, ids.used) = (self.bytes + bytes, ids.used + bytes);
+    }
+
+    #[inline]
+    fn release(&mut self, bytes: u64, ids: &mut Ids) {
+        (self.bytes, ids.used) = (self.bytes - bytes, ids.used - bytes);
     }
 
     /// Lets keys take new ids although a chunk of their old ones is gone.
     pub fn forget_losses(&mut self) {
         self.by_key.values_mut().for_each(|history| history.lost = false);
+        self.searches.values_mut().for_each(|search| search.lost = false);
     }
 
     /// What a chore is to do, if anything still.
     pub fn need(&self, chore: &Chore) -> Option<Need<'_>> {
-        self.by_key.get(chore.owner())?.need(chore.number)
+        match self.by_key.get(chore.owner()) {
+            Some(history) => history.need(chore.number),
+            None => self.searches.get(chore.owner())?.needs(chore.number).then_some(Need::Read),
+        }
     }
 
-    /// Gives a chore's result to the history that needed it.
+    /// Gives a chore's result to the history or the search that needed it.
     pub fn finish(
         &mut self,
         shard: ShardId,
@@ -167,6 +194,12 @@ impl Histories {
         ids: &mut Ids,
         seed: u64,
     ) {
+        if let Some(mut search) = self.take_search(chore.owner(), ids) {
+            let Done::Read(seen) = done else { return };
+            ids.progressed |= search.read(chore.number, seen);
+            search.go_on(|number| ids.ask(shard, chore.owner(), number, seed));
+            return self.put_search(chore.owner(), search, ids);
+        }
         let Some(mut history) = self.take(chore.owner(), ids) else { return };
         match done {
             Done::Read(seen) => history.read(chore.number, seen, seed),
@@ -180,7 +213,7 @@ impl Histories {
 
     /// From time to time, drops the histories that are not worth their memory.
     pub fn sweep(&mut self, ctx: &Context, ids: &Ids) {
-        if self.by_key.is_empty() || !self.sweep.due(ctx.now, SWEEP) {
+        if self.bytes == 0 || !self.sweep.due(ctx.now, SWEEP) {
             return;
         }
         let wall = forgetting_time(ctx);
@@ -189,11 +222,15 @@ impl Histories {
             !(history.is_mostly_spent(wall) || is_idle)
         });
         self.by_key.shrink_to(2 * self.by_key.len());
+        self.searches.retain(|_, search| ctx.now - search.used <= SWEEP);
+        self.searches.shrink_to(2 * self.searches.len());
         self.bytes = self.recount();
     }
 
     pub fn recount(&self) -> u64 {
-        self.by_key.iter().map(|(key, history)| history.bytes() + entry_bytes(key)).sum()
+        let histories = self.by_key.iter().map(|(key, history)| (key, history.bytes()));
+        let searches = self.searches.iter().map(|(key, search)| (key, search.bytes()));
+        histories.chain(searches).map(|(key, bytes)| bytes + entry_bytes(key)).sum()
     }
 }
 
