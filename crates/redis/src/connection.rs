@@ -3,11 +3,12 @@
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
-use hotshard_client::Done;
+use hotshard_client::{Done, Job};
 
 use crate::backend::Backend;
 use crate::budget::{Budget, Share};
-use crate::commands::{Census, Context, Facts, Server, Session};
+use crate::census::Census;
+use crate::commands::{Context, Facts, Server, Session};
 use crate::input::{Input, MAX_READ};
 use crate::limits::{HOARDING, LEAST_SHARE, LINGER, MAX_UNREAD, PATIENCE, STRANGER_BYTES, STUCK};
 use crate::replies::Replies;
@@ -141,9 +142,10 @@ impl Connection {
         if self.replies.output.whole() >= BACKLOG {
             self.schedule.renew(now, share);
         }
-        let Shared { backend, spares, budget, .. } = shared;
-        self.schedule.start(now, share, spares, |tag, job, deadline| {
-            backend.submit(id | u64::from(tag), job, deadline);
+        let Shared { backend, spares, budget, census, .. } = shared;
+        self.schedule.start(now, share, spares, |tag, job, deadline| match job {
+            Job::Count => census.ask(id | u64::from(tag), deadline),
+            _ => backend.submit(id | u64::from(tag), job, deadline),
         });
         self.count(budget);
         if !self.starved && !self.schedule.has_room() {

@@ -87,7 +87,8 @@ impl<B: Backend> EventLoop<B> {
         while give_up.is_none_or(|at| now < at && !self.connections.is_empty()) {
             let busy = !self.listed.is_empty() || !self.bulky.is_empty() || self.accepting;
             let idle = !busy && self.shared.backend.arm();
-            let wait = if idle { next_sweep - now } else { Duration::ZERO };
+            let due = self.shared.census.due(now).map_or(next_sweep, |due| due.min(next_sweep));
+            let wait = if idle { due - now } else { Duration::ZERO };
             match self.poll.poll(&mut events, Some(wait)) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
                 _ => self.notice(&events),
@@ -147,6 +148,7 @@ impl<B: Backend> EventLoop<B> {
                 connection.receive(&mut self.shared, now);
             }
         }
+        self.shared.census.start(&mut self.shared.backend, now);
         self.shared.backend.flush();
         // Lookups that local copies answered have ended already.
         self.take_completions(now);
@@ -191,10 +193,8 @@ impl<B: Backend> EventLoop<B> {
     fn take_completions(&mut self, now: Instant) {
         let mut completions = std::mem::take(&mut self.completions);
         self.shared.backend.drain(&mut completions);
+        self.shared.census.hand_out(&mut completions, now);
         for (token, done) in completions.drain(..) {
-            if let Done::Count(Ok(keys)) = done {
-                self.shared.census.keys = keys;
-            }
             let (id, tag) = Connection::untangle(token);
             if let Some(connection) = self.list(id) {
                 connection.complete(tag, done, now);

@@ -17,6 +17,7 @@
 
 mod backend;
 mod budget;
+mod census;
 mod commands;
 mod config;
 mod connection;

@@ -7,6 +7,7 @@ use hotshard_client::Job;
 
 use super::table::{self, Access, COMMANDS, Command};
 use super::{Context, Handled, bad_subcommand, help, is, lowercase};
+use crate::census::Census;
 use crate::config::Password;
 use crate::glob;
 use crate::replies::{Shape, with_keys};
@@ -23,24 +24,16 @@ const SETTINGS: [(&str, &str); 4] =
     [("save", ""), ("appendonly", "no"), ("databases", "1"), ("maxmemory-policy", "noeviction")];
 
 /// Many clients send a plain `INFO` whenever they connect, and a count asks every shard. So that form
-/// counts the keys at most this often, and waits at most this long before it gives the last count.
-const RECOUNT: Duration = Duration::from_secs(1);
+/// waits at most this long for a new count, if there is an earlier one to give.
 const COUNT_WAIT: Duration = Duration::from_millis(250);
 
 /// What a command can learn of the server.
 pub struct Server<'a> {
     pub facts: &'a Facts,
     pub stats: &'a mut Stats,
-    pub census: &'a mut Census,
+    pub census: &'a Census,
     /// The bytes that the node holds.
     pub memory: &'a dyn Fn() -> u64,
-}
-
-/// The latest count of the cluster's keys.
-#[derive(Default)]
-pub struct Census {
-    pub keys: u64,
-    asked_at: Option<Instant>,
 }
 
 /// What is true of the server for as long as it runs.
@@ -68,14 +61,13 @@ pub fn info(context: &mut Context<'_>, words: Words<'_>) -> Handled {
         return context.answer(|out| out.text(&text));
     }
     let Context { server: Server { census, .. }, now, deadlines, .. } = context;
-    let keys = census.keys;
-    if !by_name && census.asked_at.is_some_and(|at| *now - at < RECOUNT) {
+    if let Some(keys) = census.recent(*now).filter(|_| !by_name) {
         return context.answer(|out| out.text(&with_keys(&text, keys)));
     }
-    census.asked_at = Some(*now);
-    let deadline = if by_name { deadlines.read } else { deadlines.read.min(*now + COUNT_WAIT) };
+    let (earlier, soon) = (census.keys, deadlines.read.min(*now + COUNT_WAIT));
+    let deadline = if by_name || earlier.is_none() { deadlines.read } else { soon };
     context.schedule.scan_or_count(Job::Count, deadline);
-    context.expect(Shape::Info(text, keys), 1);
+    context.expect(Shape::Info(text, earlier.unwrap_or(0)), 1);
     Ok(())
 }
 

@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use hotshard_client::{Error, MAX_ID, MAX_KEY, MAX_KEYS, UnixMillis, Write};
 
-pub use self::about::{Census, Facts, Server};
+pub use self::about::{Facts, Server};
 pub use self::session::Session;
 use self::table::{Access, Command};
 use self::transaction::Transaction;

@@ -1,7 +1,7 @@
 //! A store in a map. It applies jobs late and in a random order, and fails keys by their names:
 //! `stalled…` at its deadline, `unknown…`, `full…` and `lost…` at once.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -36,6 +36,8 @@ pub struct State {
     pub rising: Option<Vec<u8>>,
     /// The front end's thread stands still for this long at its next turn.
     pub pause: Option<Duration>,
+    /// A count takes this long, and fails if its deadline comes first.
+    pub counting: Duration,
     /// The first outcome of each write that had an id.
     ids: HashMap<(Vec<u8>, WriteId), Outcome>,
 }
@@ -49,7 +51,12 @@ impl Rig {
         let mut config = Config::new(([127, 0, 0, 1], 0).into());
         adjust(&mut config);
         let state = Arc::<Mutex<State>>::default();
-        let fake = Fake { state: state.clone(), running: Vec::new(), rng: Rng::with_seed(7) };
+        let fake = Fake {
+            state: state.clone(),
+            running: Vec::new(),
+            late: HashSet::new(),
+            rng: Rng::with_seed(7),
+        };
         Ok(Self { server: Server::start(config, |_| fake)?, state })
     }
 
@@ -86,6 +93,8 @@ impl Rig {
 struct Fake {
     state: Arc<Mutex<State>>,
     running: Vec<(u64, Job, Instant)>,
+    /// The tokens of the counts that will miss their deadlines.
+    late: HashSet<u64>,
     rng: Rng,
 }
 
@@ -102,7 +111,10 @@ impl Backend for Fake {
             Job::Write { key, .. } => stalls(key),
             _ => false,
         };
-        self.running.push((token, job, if stalled { deadline } else { Instant::now() }));
+        let takes = if matches!(job, Job::Count) { state.counting } else { Duration::ZERO };
+        let ends = if stalled { deadline } else { Instant::now() + takes };
+        self.late.extend((!takes.is_zero() && ends > deadline).then_some(token));
+        self.running.push((token, job, ends.min(deadline)));
     }
 
     fn flush(&mut self) {
@@ -116,7 +128,10 @@ impl Backend for Fake {
         self.rng.shuffle(&mut self.running);
         let ends = |job: &mut (_, _, Instant)| !paused && job.2 <= now && self.rng.bool();
         let ended = self.running.extract_if(.., ends);
-        out.extend(ended.map(|(token, job, _)| (token, state.apply(job))));
+        out.extend(ended.map(|(token, job, _)| match self.late.remove(&token) {
+            true => (token, Done::Count(Err(Error::TryAgain))),
+            false => (token, state.apply(job)),
+        }));
     }
 
     fn arm(&mut self) -> bool {

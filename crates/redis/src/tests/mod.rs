@@ -3,6 +3,7 @@
 
 mod bytes;
 mod client;
+mod counting;
 mod failures;
 mod fake;
 mod guards;
