@@ -3,7 +3,6 @@
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::sync::Mutex;
-use std::time::SystemTime;
 
 use hotshard_cluster::{Cluster, Role, Spec};
 use serde_json::Value;
@@ -198,33 +197,27 @@ fn a_running_cluster_is_driven_both_ways() {
     });
 }
 
-/// Runs two generators that start `lead` seconds from now. False if one had not loaded by then.
-fn ran_separately(dir: &Path, lead: u64) -> bool {
-    let cluster = cluster(&dir.join(lead.to_string()));
+/// Runs two generators, which wait for each other.
+fn run_separately(dir: &Path) {
+    let cluster = cluster(dir);
     let coordinators = cluster.manifest().coordinators().join(",");
-    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + lead;
     let generators = [0, 1].map(|index| {
         let line = format!(
-            "generator storm --index {index} --count 2 --seed 7 --start-at {start} --rate 20k \
-             {LIGHT} --coordinators {coordinators} --out {index}.json"
+            "generator storm --index {index} --count 2 --seed 7 --rate 20k --read-back {LIGHT} \
+             --coordinators {coordinators} --out {index}.json"
         );
         command(dir, &line).spawn().unwrap()
     });
-    let outputs = generators.map(|child| child.wait_with_output().unwrap());
-    let late = |output: &Output| String::from_utf8_lossy(&output.stderr).contains("--start-at");
-    if outputs.iter().any(late) {
-        return false;
-    }
-    outputs.into_iter().for_each(|output| drop(succeeded(output)));
-    true
+    generators.into_iter().for_each(|child| drop(succeeded(child.wait_with_output().unwrap())));
 }
 
 #[test]
 fn separate_generators_merge_into_one_report() {
     in_turn(|dir| {
-        assert!([6, 30, 150].into_iter().any(|lead| ran_separately(dir, lead)));
+        run_separately(dir);
         let report = right_report(dir, "merge 0.json 1.json");
         assert!(report["order_checks_across_machines"].as_u64() > Some(0));
+        assert!(report["notes"][0].as_str().unwrap().contains(" 20000 were read back"));
         assert!(refusal(dir, "merge 0.json").contains("lacks 1 generators"));
         assert!(refusal(dir, "merge 0.json 0.json").contains("given twice"));
         assert_eq!(right_report(dir, "merge 0.json --lost 1")["lost_generators"], 1);

@@ -1,5 +1,5 @@
 //! A benchmark across machines. Someone starts a generator on each; they share nothing but their
-//! arguments and the clock. Each writes a file, and `merge` makes the report from those.
+//! arguments, the clock and the store. Each writes a file, and `merge` makes the report from those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -14,12 +14,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::args::{Access, Load, Via};
 use crate::check::{Offset, best_reference};
-use crate::generator::{Dataset, Generator, Incident, Part, Plan, Route, Setup, TICK, unix_now};
+use crate::generator::{
+    Dataset, Generator, Incident, Meeting, Part, Plan, Route, Setup, TICK, unix_now,
+};
 use crate::limits::Limits;
 use crate::observer::{Observer, Repairing};
 use crate::report::{Conditions, FORMAT, Purpose, Raw, Report, Rules, Run};
 use crate::rig::valkey;
 use crate::target::Endpoints;
+use crate::units::Count;
 use crate::worker::JOIN_PATIENCE;
 use crate::{machine, units};
 
@@ -29,9 +32,15 @@ const DRAIN: Duration = Duration::from_secs(4);
 const AUDIT: Duration = Duration::from_secs(4);
 /// No round of overwriting begins this close to the first run. In a full pool one takes seconds.
 const CALM: Duration = Duration::from_secs(20);
+/// Without a time to start at: how long a generator waits for the cluster to serve, how long it goes on
+/// overwriting once the cleaner is at work, and the time from the last one's arrival to the first run.
+const OPEN_PATIENCE: Duration = Duration::from_secs(600);
+const AGEING: Duration = Duration::from_secs(10);
+const LEAD: Duration = Duration::from_secs(8);
 /// The clocks of the target's first few servers are read, this long before and after each run.
 const REFERENCES: usize = 3;
 const QUIET: Duration = Duration::from_secs(2);
+const TRIES: u32 = 8;
 
 #[derive(Debug, clap::Args)]
 pub struct GeneratorArgs {
@@ -47,17 +56,25 @@ pub struct GeneratorArgs {
     #[arg(long)]
     seed: u64,
     /// When the first run starts, in seconds since 1970. All must have loaded their keys by then
+    /// [default: once all have]
     #[arg(long, value_name = "UNIX_SECONDS")]
-    start_at: u32,
+    start_at: Option<u32>,
     /// The result file. It is written again after each run
     #[arg(long)]
     out: PathBuf,
     /// After loading, overwrite keys to set the cleaner going, at most until the start is near
     #[arg(long, requires = "coordinators")]
     wake_cleaner: bool,
-    /// You will kill processes this many seconds into the run. Report on what follows
-    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["rates", "excess_at"])]
+    /// You will kill processes this many seconds into the last run. Report on what follows
+    #[arg(long, value_name = "SECONDS", conflicts_with = "excess_at", value_parser = value_parser!(u32).range(..=86_400))]
     kill_at: Option<u32>,
+    /// The last run goes on for this long after the kill, whatever --duration is
+    #[arg(long, value_name = "SECONDS", requires = "kill_at", value_parser = value_parser!(u32).range(1..=86_400))]
+    kill_for: Option<u32>,
+    /// After the last run, read and check every key. With --kill-at the last generator has no share
+    /// in that, so it is the one to kill
+    #[arg(long)]
+    read_back: bool,
     /// The address that other nodes dial, if it is not --listen
     #[arg(long, value_name = "HOST:PORT", requires = "coordinators")]
     advertise: Option<String>,
@@ -93,9 +110,13 @@ struct Results {
     target: String,
     embedded: bool,
     hardware: String,
+    load_time: Duration,
+    /// It has none until it has loaded its keys.
     plans: Vec<Plan>,
     /// For the plans that it has carried out.
     runs: Vec<(Part, Observed)>,
+    /// The keys that it has read back, and how long that took.
+    read_back: Option<(u64, Duration)>,
 }
 
 /// What the coordinators told the first generator.
@@ -106,6 +127,31 @@ struct Observed {
 }
 
 impl Results {
+    fn new(dataset: Dataset, index: u32, access: &Access) -> Result<Self> {
+        Ok(Self {
+            format: FORMAT,
+            dataset,
+            index,
+            target: access.given_target(),
+            embedded: access.via == Via::Library,
+            hardware: machine::describe()?,
+            load_time: Duration::ZERO,
+            plans: Vec::new(),
+            runs: Vec::new(),
+            read_back: None,
+        })
+    }
+
+    /// Wrong answers count against the last run.
+    fn read_back(&mut self, generator: &Generator, readers: u32) -> Result<()> {
+        let began = Instant::now();
+        let (keys, wrongs) = generator.read_back(readers)?;
+        eprintln!("Read back {keys} keys: {} wrong.", wrongs.count);
+        self.read_back = Some((keys, began.elapsed()));
+        self.runs.last_mut().context("there was no run")?.0.audit.wrongs.merge(&wrongs);
+        Ok(())
+    }
+
     /// Replaces the file in one step, since its generator may be killed at any time.
     fn write(&self, path: &Path) -> Result<()> {
         let draft = path.with_added_extension("new");
@@ -127,65 +173,117 @@ fn sleep_until(unix: Duration) {
     std::thread::sleep(unix.saturating_sub(unix_now()));
 }
 
+impl GeneratorArgs {
+    fn check(&self) -> Result<()> {
+        ensure!(self.index < self.count, "--index must be below --count");
+        ensure!(self.access.is_given(), "give --coordinators, or --addresses with --via");
+        let in_time = self.kill_for.is_some() || self.kill_at < Some(self.load.duration);
+        ensure!(in_time, "--kill-at must lie within --duration");
+        ensure!(self.kill_at.is_none() || self.count > 1, "--kill-at needs two generators or more");
+        ensure!(self.start().is_none_or(|start| start > unix_now()), "--start-at has passed");
+        Ok(())
+    }
+
+    fn start(&self) -> Option<Duration> {
+        self.start_at.map(|at| Duration::from_secs(at.into()))
+    }
+
+    /// The runs, of which the first starts at `first`. A kill falls in the last.
+    fn plans(&self, dataset: &Dataset, first: Duration) -> Vec<Plan> {
+        let (load, rates) = (&self.load, self.load.all_rates());
+        let length = Duration::from_secs((load.warm_up() + load.duration).into()) + DRAIN + AUDIT;
+        let plan = |(nth, &rate)| {
+            let kill_at = self.kill_at.filter(|_| nth + 1 == rates.len());
+            let seconds = kill_at.zip(self.kill_for).map_or(load.duration, |(at, more)| at + more);
+            let start = first + length * nth as u32;
+            let plan = load.plan(dataset, Limits::STANDARD, nth, rate, seconds, start);
+            let kill = kill_at.map(|at| Incident::Kill { at: plan.tick_at(at) });
+            Plan { incident: kill.or(plan.incident), ..plan }
+        };
+        rates.iter().enumerate().map(plan).collect()
+    }
+
+    fn join(&self, dataset: &Dataset) -> Result<Generator> {
+        let Self { access, index, .. } = self;
+        let mut routes = access.routes(dataset, &Limits::STANDARD, &access.addresses)?;
+        let mut route = routes.swap_remove(*index as usize);
+        if let Route::Library(node) = &mut route {
+            node.advertise.clone_from(&self.advertise);
+        }
+        let left = self.start().map_or(OPEN_PATIENCE, |start| start.saturating_sub(unix_now()));
+        let setup = Setup { dataset: dataset.clone(), index: *index, ledger: None, route };
+        Generator::new(setup, left.max(JOIN_PATIENCE))
+    }
+
+    /// Loads the keys and readies the pool. Returns when the first run starts.
+    fn prepare(
+        &self,
+        generator: &mut Generator,
+        observer: Option<&Observer>,
+        results: &mut Results,
+    ) -> Result<Duration> {
+        generator.clear_meetings()?;
+        let began = Instant::now();
+        generator.load()?;
+        results.load_time = began.elapsed();
+        eprintln!("Loaded in {:.0?}.", results.load_time);
+        if let Some(observer) = observer.filter(|_| self.wake_cleaner) {
+            let is_early = || self.start().is_none_or(|start| unix_now() + CALM < start);
+            let round = || if is_early() { generator.churn().map(|()| true) } else { Ok(false) };
+            let ageing = self.start().map_or(AGEING, |_| Duration::MAX);
+            observer.wake_cleaner(&results.dataset, ageing, round)?;
+        }
+        match self.start() {
+            Some(start) => Ok(start),
+            None => Ok(generator.meet(Meeting::Loading, self.count)? + LEAD),
+        }
+    }
+}
+
 pub fn generate(args: &GeneratorArgs) -> Result<()> {
     let GeneratorArgs { load, access, index, .. } = args;
-    ensure!(*index < args.count, "--index must be below --count");
-    ensure!(access.is_given(), "give --coordinators, or --addresses with --via");
-    ensure!(args.kill_at < Some(load.duration), "--kill-at must lie within --duration");
-    let first = Duration::from_secs(args.start_at.into());
-    let patience =
-        first.checked_sub(unix_now()).context("--start-at has passed")?.max(JOIN_PATIENCE);
+    args.check()?;
     let dataset = load.dataset(args.seed, args.count)?;
     access.check(&dataset.workload)?;
-    let length = Duration::from_secs((load.warm_up() + load.duration).into()) + DRAIN + AUDIT;
-    let plan = |(at, rate)| {
-        let start = first + length * at as u32;
-        let plan = load.plan(&dataset, Limits::STANDARD, at, rate, load.duration, start);
-        let kill = args.kill_at.map(|at| Incident::Kill { at: plan.tick_at(at) });
-        Plan { incident: kill.or(plan.incident), ..plan }
-    };
-    let mut results = Results {
-        format: FORMAT,
-        dataset: dataset.clone(),
-        index: *index,
-        target: access.given_target(),
-        embedded: access.via == Via::Library,
-        hardware: machine::describe()?,
-        plans: load.all_rates().into_iter().enumerate().map(plan).collect(),
-        runs: Vec::new(),
-    };
+    let mut results = Results::new(dataset, *index, access)?;
     results.write(&args.out)?;
 
-    let mut route =
-        access.routes(&dataset, &Limits::STANDARD, &access.addresses)?.swap_remove(*index as usize);
-    if let Route::Library(node) = &mut route {
-        node.advertise.clone_from(&args.advertise);
-    }
-    let mut generator =
-        Generator::new(Setup { dataset, index: *index, ledger: None, route }, patience)?;
+    let mut generator = args.join(&results.dataset)?;
     let observer = Observer::of(access)?;
-    generator.load()?;
-    eprintln!("Loaded, with {:.0?} to go.", first.saturating_sub(unix_now()));
-    if let Some(observer) = observer.as_ref().filter(|_| args.wake_cleaner) {
-        let round =
-            || if unix_now() + CALM < first { generator.churn().map(|()| true) } else { Ok(false) };
-        observer.wake_cleaner(&results.dataset, Duration::MAX, round)?;
-    }
+    let first = args.prepare(&mut generator, observer.as_ref(), &mut results)?;
+    results.plans = args.plans(&results.dataset, first);
+    results.write(&args.out)?;
+    results.plans.iter().for_each(announce);
     for plan in results.plans.clone() {
         let observer = observer.as_ref().filter(|_| *index == 0);
         let run = carry_out(&mut generator, &plan, access, observer)?;
-        eprintln!(
-            "Ran {}/s: {} wrong.",
-            units::Count(plan.lookups_per_s),
-            run.0.offered.wrongs.count
-        );
+        eprintln!("Ran {}/s: {} wrong.", Count(plan.lookups_per_s), run.0.offered.wrongs.count);
         results.runs.push(run);
         results.write(&args.out)?;
     }
     // The others' audits may still need this node's shards.
-    sleep_until(first + length * results.plans.len() as u32);
+    let last = results.plans.last().context("there is no rate")?;
+    sleep_until(last.unix_start + TICK * last.measured.end + DRAIN + AUDIT);
+    let readers = args.count - u32::from(args.kill_at.is_some());
+    if args.read_back && *index < readers {
+        results.read_back(&generator, readers)?;
+        results.write(&args.out)?;
+        generator.meet(Meeting::ReadingBack, readers)?;
+        // The others may have yet to see that all have come.
+        std::thread::sleep(QUIET);
+    }
     generator.leave();
     Ok(())
+}
+
+/// Tells whoever does the killing, or takes a profile, when that is due.
+fn announce(plan: &Plan) {
+    let unix = |tick| (plan.unix_start + TICK * tick).as_secs();
+    let (from, to) = (unix(plan.measured.start), unix(plan.measured.end));
+    eprintln!("{}/s is measured from Unix time {from} to {to}.", Count(plan.lookups_per_s));
+    if let Some(Incident::Kill { at }) = plan.incident {
+        eprintln!("The kill is due at {}.", unix(at));
+    }
 }
 
 /// Measures the clock of the coordinator or Redis-protocol server at `address` against `start`.
@@ -220,10 +318,13 @@ fn carry_out(
     ensure!(ready, "this generator was not ready in time; give a later --start-at");
     let start = plan.start();
     let bracket = |address| {
-        sleep_until(plan.unix_start - QUIET);
-        let before = offset(address, access, start).ok()?;
-        sleep_until(edges[1] + QUIET);
-        Some(before.until(offset(address, access, start).ok()?))
+        // A lost packet can fail a try. Any reading before the run and any after it bound the offset.
+        let read = |from: Duration| {
+            sleep_until(from);
+            let mut tries = (0..TRIES).take_while(|&nth| nth == 0 || unix_now() < from + QUIET);
+            tries.find_map(|_| offset(address, access, start).ok())
+        };
+        Some(read(plan.unix_start - QUIET)?.until(read(edges[1] + QUIET)?))
     };
     let (part, observed, clocks) = std::thread::scope(|scope| {
         let watcher = scope.spawn(|| observer.map(observe));
@@ -249,17 +350,29 @@ fn align(parts: &mut [Part], trusted: Option<Duration>) -> Option<Duration> {
     offsets.into_iter().map(Offset::doubt).max()
 }
 
+/// How the stages went that are in no run, each by its slowest generator.
+fn stages(files: &[Results]) -> String {
+    let loading = files.iter().map(|file| file.load_time).max().unwrap_or_default();
+    let read = files.iter().filter_map(|file| file.read_back);
+    let read = read.reduce(|(all, most), (keys, time)| (all + keys, most.max(time)));
+    let read = read.map(|(keys, time)| format!(" At the end {keys} were read back in {time:.1?}."));
+    format!("The keys were loaded in {loading:.1?}.{}", read.unwrap_or_default())
+}
+
 pub fn merge(args: &MergeArgs) -> Result<()> {
     let mut files =
         args.files.iter().map(|path| Results::read(path)).collect::<Result<Vec<_>>>()?;
-    let Results { dataset, plans, target, embedded, .. } = &files[0];
+    let leader = files.iter().position(|file| !file.plans.is_empty());
+    let leader = leader.context("no generator got as far as a run")?;
+    let Results { dataset, plans, target, embedded, .. } = &files[leader];
     let (dataset, plans, target) = (dataset.clone(), plans.clone(), target.clone());
     let generator_kind = if *embedded { "nodes" } else { "generators" };
     let mut indexes = BTreeSet::new();
     for (file, path) in files.iter().zip(&args.files) {
-        let same =
-            file.dataset == dataset && file.plans == plans && file.index < dataset.generators;
-        ensure!(same, "{path:?} is from a generator with other arguments than {:?}", args.files[0]);
+        let agrees = file.plans.is_empty() || file.plans == plans;
+        let same = file.dataset == dataset && agrees && file.index < dataset.generators;
+        let other = &args.files[leader];
+        ensure!(same, "{path:?} is from a generator with other arguments than {other:?}");
         ensure!(indexes.insert(file.index), "generator {} is given twice", file.index);
     }
     files.sort_by_key(|file| file.index);
@@ -280,9 +393,11 @@ pub fn merge(args: &MergeArgs) -> Result<()> {
         let raw = Raw { plan, parts, generator_kind, cpu, status, repair, running_share: 1.0 };
         runs.push(Run::new(&raw, &dataset, rules, Purpose::Full));
     }
+    let stages = stages(&files);
     let hardware: BTreeSet<_> = files.into_iter().map(|file| file.hardware).collect();
     let known = if args.clock_skew.is_some() { "trusted to" } else { "measured to" };
     let notes = [
+        Some(stages),
         Some("CPU time covers the generators' processes only.".to_owned()),
         Some(format!(
             "Order across machines was checked on a sample, with clocks {known} {doubt:.1?}."

@@ -1,5 +1,5 @@
-//! The unmeasured stages, which go as fast as the store answers: loading, overwriting and auditing.
-//! A workload's rewrite is such an overwriting too, beside the measured loop.
+//! The unmeasured stages, which go as fast as the store answers: loading, overwriting, auditing and
+//! reading back. A workload's rewrite is such an overwriting too, beside the measured loop.
 
 use std::time::{Duration, Instant};
 
@@ -9,17 +9,22 @@ use hotshard_format::time::REQUEST_LIMIT;
 use slab::Slab;
 
 use super::Audit;
-use crate::check::{Floor, Judge, Seen};
+use crate::check::{Floor, Judge, Seen, Wrongs};
 use crate::target::Target;
 use crate::traffic::Key;
+use crate::units::Count;
 
 pub const WINDOW: usize = 2048;
+/// The keys of one lookup while reading back, and the lookups under way.
+const READ_BACK: (usize, usize) = (128, 256);
+/// How often a long stage says how far it is.
+const PROGRESS: Duration = Duration::from_secs(10);
 /// A stage fails if nothing succeeds for this long.
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(1);
 
 /// Makes a job of each item and ends it, again until `end` says that it succeeded.
-fn pump<S, I: Copy, T>(
+pub fn pump<S, I: Clone, T>(
     target: &mut impl Target,
     window: usize,
     state: &mut S,
@@ -33,7 +38,7 @@ fn pump<S, I: Copy, T>(
         while flights.len() < window
             && let Some(item) = again.pop().or_else(|| items.next())
         {
-            let (ticket, job) = begin(state, item);
+            let (ticket, job) = begin(state, item.clone());
             target.submit(flights.insert((item, ticket)) as u64, job, REQUEST_LIMIT);
         }
         if flights.is_empty() {
@@ -60,7 +65,20 @@ fn pump<S, I: Copy, T>(
     }
 }
 
-fn written(done: &Done) -> Result<bool> {
+/// Says on standard error how many of `keys` have been taken, if that goes on for long.
+pub fn with_progress(verb: &str, keys: impl Iterator<Item = Key>) -> impl Iterator<Item = Key> {
+    let (began, mut next) = (Instant::now(), PROGRESS);
+    keys.zip(0u32..).map(move |(key, taken)| {
+        // Reading the clock for each key would slow the stage.
+        if taken.is_multiple_of(1024) && began.elapsed() >= next {
+            eprintln!("{verb} {} keys in {:.0?}.", Count(taken.into()), began.elapsed());
+            next = began.elapsed() + PROGRESS;
+        }
+        key
+    })
+}
+
+pub fn written(done: &Done) -> Result<bool> {
     match done {
         Done::Write(Ok(_)) => Ok(true),
         Done::Write(Err(Error::TryAgain | Error::Unknown)) => Ok(false),
@@ -95,6 +113,39 @@ pub fn overwrite(
         let Done::Write(end) = done else { unreachable!("a put ended as {done:?}") };
         Ok(judge.end(ticket, &end)?.is_some())
     })
+}
+
+/// Reads and judges each of `keys`. Returns their number, and the wrong answers.
+pub fn read_back(
+    target: &mut impl Target,
+    judge: &Judge,
+    mut keys: impl Iterator<Item = Key>,
+) -> Result<(u64, Wrongs)> {
+    let batch =
+        || Some(Vec::from_iter(keys.by_ref().take(READ_BACK.0))).filter(|it| !it.is_empty());
+    let begin = |_: &mut _, keys: Vec<Key>| {
+        let mut lookups = Lookups::new();
+        keys.iter().for_each(|key| lookups.push(&key.name()).expect("a few short keys fit"));
+        let floors = Vec::from_iter(keys.into_iter().map(|key| (key, judge.floor(key))));
+        (floors, Job::Lookups(lookups))
+    };
+    let end = |(read, wrongs): &mut (u64, Wrongs), floors: Vec<(Key, Floor)>, done| {
+        let Done::Lookups(lookups) = done else { unreachable!("a lookup ended as {done:?}") };
+        let mut found = Wrongs::default();
+        for (at, &(key, floor)) in floors.iter().enumerate() {
+            match judge.read(key, floor, lookups.content(at)) {
+                Ok(Some(_)) => {}
+                Ok(None) => return Ok(false),
+                Err(wrong) => found.add(key, wrong),
+            }
+        }
+        *read += floors.len() as u64;
+        wrongs.merge(&found);
+        Ok(true)
+    };
+    let mut tally = (0, Wrongs::default());
+    pump(target, READ_BACK.1, &mut tally, std::iter::from_fn(batch), begin, end)?;
+    Ok(tally)
 }
 
 pub fn audit(target: &mut impl Target, judge: &Judge) -> Result<Audit> {

@@ -1,6 +1,7 @@
 //! One load generator: what it does in its process, and what it hands back.
 
 mod bulk;
+mod meeting;
 mod open_loop;
 mod plan;
 mod reach;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::check::{Judge, Ledger, Offset, SharedFile, Total, Wrongs};
 use crate::target::{Caller, Embedded, Endpoints, NodeSetup, Resp};
 use crate::traffic::{Arrivals, Key, Keyspace, Kind, Profile, Rewrite, Workload};
+pub use meeting::Meeting;
 pub use open_loop::Offered;
 pub use plan::{Incident, Plan, TICK, TICKS_PER_SECOND, unix_now};
 use reach::{Reach, with_target};
@@ -180,7 +182,27 @@ impl Generator {
     /// Stores this generator's share of the keys.
     pub fn load(&mut self) -> Result<()> {
         let keys = self.dataset.space().share(self.index, self.dataset.generators);
+        let keys = bulk::with_progress("Loaded", keys);
         with_target!(&self.reach, true, |target| bulk::load(target, &self.judges[0], keys))
+    }
+
+    /// Reads and judges its share of the keys, of which the first `readers` generators have one each.
+    pub fn read_back(&self, readers: u32) -> Result<(u64, Wrongs)> {
+        let keys =
+            bulk::with_progress("Read back", self.dataset.space().share(self.index, readers));
+        with_target!(&self.reach, true, |target| bulk::read_back(target, &self.judges[0], keys))
+    }
+
+    /// Takes back the arrivals that an earlier benchmark with this seed has left in the store.
+    pub fn clear_meetings(&self) -> Result<()> {
+        let (seed, index) = (self.dataset.seed, self.index);
+        with_target!(&self.reach, true, |target| meeting::clear(target, seed, index))
+    }
+
+    /// Waits for the first `count` generators. Returns when the last one came, since 1970.
+    pub fn meet(&self, meeting: Meeting, count: u32) -> Result<Duration> {
+        let (seed, index) = (self.dataset.seed, self.index);
+        with_target!(&self.reach, true, |target| meeting.attend(target, seed, index, count))
     }
 
     /// Does one round of overwriting its share of the features, as fast as the store takes it.
