@@ -143,6 +143,10 @@ impl Selection {
         let worst = needed.last().map_or(0.0, Candidate::cost);
         let dense = dense.min(1.0 - (1.0 - worst) * LESSER_GAIN);
         for each in in_turns(all.iter().filter(|each| each.pays(dense))) {
+            // A large pool has enough cheap victims to fill every round, and repair would get no turn.
+            if repair && self.victims.len() >= MAX_VICTIMS / 2 {
+                break;
+            }
             if self.live + self.gain < wanted || each.live <= NEARLY_DEAD {
                 self.offer(each, budget);
             }
@@ -183,8 +187,8 @@ impl Selection {
 mod tests {
     use super::*;
 
-    /// The victims of a round that frees `batch`, from each candidate's steward and live share.
-    fn picked(candidates: &[(u64, f64)], batch: f64) -> Vec<u32> {
+    /// Makes candidates from their stewards and live shares.
+    fn listed(candidates: &[(u64, f64)]) -> Vec<Candidate> {
         let candidate = |(id, &(steward, live))| Candidate {
             id: SegmentId(id),
             born: MapVersion(1),
@@ -194,7 +198,12 @@ mod tests {
             frees: 1.0,
             mover: Some(Incarnation(steward)),
         };
-        let all: Vec<_> = (0..).zip(candidates).map(candidate).collect();
+        (0..).zip(candidates).map(candidate).collect()
+    }
+
+    /// The victims of a round that frees `batch`.
+    fn picked(candidates: &[(u64, f64)], batch: f64) -> Vec<u32> {
+        let all = listed(candidates);
         let (budget, repair_budget) = (4.0, 3.0);
         let marks = Marks { free: 10.0, floor: 5.0, low: 11.0, batch, budget, repair_budget };
         let mut selection = Selection::default();
@@ -208,6 +217,17 @@ mod tests {
             picked(&[(1, 0.0), (1, 0.0), (1, 0.0), (1, 0.001), (1, 0.2)], 2.0),
             [0, 1, 2, 3]
         );
+    }
+
+    #[test]
+    fn repair_gets_its_turn_in_a_pool_of_the_full_size() {
+        let all = listed(&[vec![(1, 0.4); 20_000], vec![(1, 0.7); 20_000]].concat());
+        let (free, floor, low, batch) = (12_000.0, 8800.0, 12_400.0, 5600.0);
+        let marks = Marks { free, floor, low, batch, budget: 6000.0, repair_budget: 4600.0 };
+        let mut selection = Selection::default();
+        selection.pick_for_space(&all, marks, 0.9, true);
+        selection.pick_for_repair(all[20_000..].iter(), marks);
+        assert_eq!(selection.victims.range(SegmentId(20_000)..).count(), MAX_VICTIMS / 2);
     }
 
     #[test]

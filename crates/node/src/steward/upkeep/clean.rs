@@ -97,7 +97,7 @@ impl Cleaner {
     ) {
         self.effort.follow(ctx, shards.ids.len());
         if self.round != ctx.map.globals.round {
-            self.begin(ctx);
+            self.begin(ctx, shards.ids.len());
         }
         let Some(round) = self.round else { return };
         let period = REVIEW.max(Duration::from_micros(2) * shards.ids.len() as u32);
@@ -237,7 +237,7 @@ impl Cleaner {
         }
     }
 
-    fn begin(&mut self, ctx: &Context) {
+    fn begin(&mut self, ctx: &Context, shards: usize) {
         self.round = ctx.map.globals.round;
         if self.round.is_none() {
             return;
@@ -250,7 +250,7 @@ impl Cleaner {
             _ if is_whole(ctx, &row.copies) => Aim::Space,
             _ => Aim::Repair,
         });
-        self.effort.begin(self.expected(), aims.max().unwrap_or_default());
+        self.effort.begin(self.expected(), aims.max().unwrap_or_default(), backlog(ctx, shards));
         (self.live, self.walked) = (vec![0; self.victims.len()], 0);
         (self.surveyed, self.records) = (self.live.clone(), 0);
         self.found.clear();
@@ -329,6 +329,13 @@ pub fn footprint(size: u32, segment_bytes: u32) -> u32 {
     } else {
         segment_bytes / (segment_bytes / size).max(1)
     }
+}
+
+/// The part of the segments that are short of a copy which falls to this many shards, in bytes.
+fn backlog(ctx: &Context, shards: usize) -> u64 {
+    let short = ctx.map.all_segments().filter(|(_, row)| !is_whole(ctx, &row.copies)).count();
+    let bytes = short as u64 * u64::from(ctx.map.settings.segment_bytes);
+    bytes / ctx.map.shards.len().max(1) as u64 * shards as u64
 }
 
 fn is_victim(ctx: &Context, segment: SegmentId) -> bool {

@@ -20,6 +20,9 @@ const BYTE: u64 = 30;
 /// The least multiples while copies are missing and while puts wait.
 const REPAIRING: f64 = 2.0;
 const SHORTAGE: f64 = 16.0;
+/// A large repair is paced to take this long, up to the multiple for a shortage. Until it ends, the
+/// loss of a second server loses data.
+const REPAIR_TIME: Duration = Duration::from_secs(180);
 /// This is more than the thread can do, and only bounds the work of one pool round.
 const MOST: f64 = 64.0;
 /// The work that may be under way: 30,000 usual records, or 32 MiB. It bounds memory, and is enough
@@ -72,9 +75,15 @@ pub struct Effort {
     walking: u64,
     records: u64,
     moving: u64,
+    /// The size of those records.
+    bytes: u64,
     /// The work that all its records will be, by the last survey.
     expected: u64,
     pub aim: Aim,
+    /// This node's part of the segments that are short of a copy, in bytes: as this round began, and as
+    /// the repair did. The last rounds keep the pace of the first, or each would get the whole time anew.
+    backlog: u64,
+    first_backlog: u64,
 }
 
 impl Effort {
@@ -94,9 +103,12 @@ impl Effort {
     }
 
     /// Begins a round that is expected to move this many records and bytes here.
-    pub fn begin(&mut self, (records, bytes): (u64, u64), aim: Aim) {
+    pub fn begin(&mut self, (records, bytes): (u64, u64), aim: Aim, backlog: u64) {
         (self.expected, self.aim) = (records * RECORD + bytes * BYTE, aim);
-        (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
+        (self.pages, self.walking, self.records, self.moving, self.bytes) = (0, 0, 0, 0, 0);
+        let goes_on = backlog > 0 && self.backlog > 0;
+        self.first_backlog = if goes_on { self.first_backlog.max(backlog) } else { backlog };
+        self.backlog = backlog;
     }
 
     /// Sets the speed, from the pages that are left to walk and the relocations under way.
@@ -110,11 +122,19 @@ impl Effort {
         let needed = self.pacer.speed(left as f64 / all) * all / 1e9;
         let least = match (self.aim, ctx.map.globals.space.has_room()) {
             (Aim::Space, true) => 1.0,
-            (Aim::Repair, true) => REPAIRING,
+            (Aim::Repair, true) => self.repairing(),
             (Aim::Forfeit, _) | (_, false) => SHORTAGE,
         };
         self.speed = (needed.clamp(least, MOST) * 1e9) as u64;
         self.room = WINDOW.saturating_sub(under_way * (self.moving / self.records.max(1)));
+    }
+
+    /// The least multiple during repair. It counts the backlog's dead bytes as live, which leaves time
+    /// for the walks and for the cleaning that makes room.
+    fn repairing(&self) -> f64 {
+        let each_byte = (self.moving as f64 / self.bytes.max(1) as f64).max(BYTE as f64);
+        let work = self.first_backlog as f64 * each_byte;
+        (work / REPAIR_TIME.as_nanos() as f64).clamp(REPAIRING, SHORTAGE)
     }
 
     /// Whether it is time for more work. If not, it asks for a poll.
@@ -139,6 +159,7 @@ impl Effort {
     pub fn record(&mut self, bytes: u32) {
         let work = RECORD + BYTE * u64::from(bytes);
         (self.records, self.moving) = (self.records + 1, self.moving + work);
+        self.bytes += u64::from(bytes);
         self.room = self.room.saturating_sub(work);
         self.pace.spend(self.since, work, self.speed);
     }
@@ -161,6 +182,31 @@ mod tests {
             effort.page(&ctx, fetched);
         }
         effort.pages * PAGE_BYTES
+    }
+
+    /// The bytes of usual records that are moved in a second, in the last of rounds with these backlogs.
+    fn repaired(backlogs: &[u64]) -> u64 {
+        let mut ctx = Context::new(Config::for_tests());
+        let mut effort = Effort::default();
+        effort.follow(&ctx, 1);
+        backlogs.iter().for_each(|&backlog| effort.begin((0, 0), Aim::Repair, backlog));
+        ctx.now = Moment(0) + Duration::from_secs(1);
+        effort.review(&ctx, Pages::default(), 0);
+        while effort.is_due(&mut ctx) {
+            effort.record(400);
+            effort.review(&ctx, Pages::default(), 0);
+        }
+        effort.bytes
+    }
+
+    #[test]
+    fn a_repair_is_paced_by_its_size() {
+        let (small, large) = (100_000_000, 18_000_000_000);
+        assert_eq!(repaired(&[small]) / 1_000_000, 25);
+        assert_eq!((large + 1_000_000) / repaired(&[large]), REPAIR_TIME.as_secs());
+        assert_eq!(repaired(&[large, small]), repaired(&[large]));
+        assert_eq!(repaired(&[large, 0, small]), repaired(&[small]));
+        assert_eq!(repaired(&[100 * large]) / 1_000_000, 200);
     }
 
     #[test]
