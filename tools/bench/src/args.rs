@@ -80,7 +80,7 @@ pub struct Bench {
 pub struct Load {
     /// auction, storm, steady, clustered, heavy-shards, tight-memory, hot-counter, ycsb-a, ycsb-b,
     /// ycsb-c, auction-ids, auction-hashes, surges, uneven, busy-bidder, rewrite, heavy-tail,
-    /// fleeting, or a TOML file
+    /// fleeting, tiny-values, or a TOML file
     #[arg(required = true)]
     pub workload: Option<String>,
     /// Keys to load

@@ -27,7 +27,8 @@ pub const BUILT_IN: &[(&str, &str)] = built_in!(
     "busy-bidder",
     "rewrite",
     "heavy-tail",
-    "fleeting"
+    "fleeting",
+    "tiny-values"
 );
 
 pub fn built_in(name: &str) -> Option<&'static str> {
