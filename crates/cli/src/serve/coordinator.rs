@@ -82,7 +82,7 @@ pub fn run(args: Args) -> Result<()> {
     let listen = args.listen.or(own.parse().ok());
     let listen =
         listen.with_context(|| format!("{own:?} is not an IP and a port; give --listen"))?;
-    let mut process = Process::start(&args.common)?;
+    let mut process = Process::start(&args.common, listen)?;
     let config = Config {
         id: args.id as u64,
         coordinators: args.coordinators,

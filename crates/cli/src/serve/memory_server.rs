@@ -60,7 +60,7 @@ impl Prefault {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut process = Process::start(&args.common)?;
+    let mut process = Process::start(&args.common, args.listen)?;
     let mut server = Server::bind(Config {
         secret: process.secret.clone(),
         prefault: args.prefault.is_on(),

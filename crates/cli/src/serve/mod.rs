@@ -4,6 +4,7 @@ pub mod coordinator;
 mod logs;
 pub mod memory_server;
 pub mod node;
+mod ports;
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -46,21 +47,20 @@ struct Process {
 
 impl Process {
     /// Whatever can fail comes here, before the process has joined anything.
-    fn start(common: &Common) -> Result<Self> {
+    fn start(common: &Common, listen: SocketAddr) -> Result<Self> {
         let logs = logs::start(common.log_format)?;
         let maximum = getrlimit(Resource::Nofile).maximum;
         if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
+        let (secret, stop) = (Secret::load(common.secret_file.as_deref())?, Stop::on_signal()?);
+        ports::wait_until_free(listen, &stop);
         let bind = |address| {
+            ports::wait_until_free(address, &stop);
             TcpListener::bind(address).with_context(|| format!("cannot serve metrics on {address}"))
         };
-        Ok(Self {
-            secret: Secret::load(common.secret_file.as_deref())?,
-            stop: Stop::on_signal()?,
-            metrics: common.metrics.map(bind).transpose()?,
-            logs,
-        })
+        let metrics = common.metrics.map(bind).transpose()?;
+        Ok(Self { secret, stop, metrics, logs })
     }
 
     fn serve_metrics(&mut self, role: impl Subject) -> Result<()> {

@@ -13,7 +13,7 @@ use hotshard_metrics::{Samples, Subject};
 use hotshard_redis::{Password, Server, Stats, Tls};
 use parking_lot::Mutex;
 
-use super::{Common, Process, hand_over, log_stop};
+use super::{Common, Process, hand_over, log_stop, ports};
 use crate::settings;
 
 /// Long enough for most hand-overs. After it, the coordinators are asked whether one can succeed.
@@ -111,8 +111,11 @@ impl RedisArgs {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut process = Process::start(&args.common)?;
+    let mut process = Process::start(&args.common, args.listen)?;
     let redis = args.redis.config(process.secret.is_some())?;
+    if let Some(config) = &redis {
+        ports::wait_until_free(config.listen, &process.stop);
+    }
     if args.prefault {
         hotshard_link::prefault_heap(args.memory);
     }

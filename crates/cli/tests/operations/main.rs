@@ -6,6 +6,7 @@ mod loss;
 mod maintenance;
 #[path = "../../../memory-server/tests/client/mod.rs"]
 mod memory_client;
+mod ports;
 mod regions;
 mod scanning;
 mod settings;
