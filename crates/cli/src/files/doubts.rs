@@ -3,7 +3,9 @@
 //! A row that cannot be used as it stands stops the load. One that may be meant gets a note.
 
 use anyhow::{Result, ensure};
+use hotshard_format::fields::Fields;
 use hotshard_format::record::Kind;
+use hotshard_format::write::parse_counter;
 
 use super::Row;
 
@@ -83,9 +85,13 @@ pub fn note_row(row: &Row, line: u64, notes: &mut Notes) {
     if is_formatted_number(key) {
         notes.add(the_key, "looks like an id that was formatted, and is stored as written");
     }
-    if row.kind == Kind::Hash {
-        return;
+    match row.kind {
+        Kind::String => note_value(value, line, notes),
+        Kind::Hash => Fields::new(value).iter().for_each(|(_, it)| note_value(it, line, notes)),
     }
+}
+
+fn note_value(value: &[u8], line: u64, notes: &mut Notes) {
     let the_value = || format!("line {line}: the value {}", quoted(value));
     if PLACEHOLDERS.contains(&value) {
         notes.add(the_value, "is what an export writes for a missing one, and is stored as text");
@@ -93,7 +99,7 @@ pub fn note_row(row: &Row, line: u64, notes: &mut Notes) {
     if is_rounded_number(value) {
         notes.add(the_value, "may have been rounded; it is stored as text, and is no counter");
     }
-    if is_formatted_number(value) {
+    if is_formatted_number(value) || is_padded_number(value) {
         notes.add(the_value, "is stored as text; a budget or a counter must be in plain digits");
     }
 }
@@ -110,6 +116,11 @@ fn is_formatted_number(text: &[u8]) -> bool {
     let is_group = |group: &str| group.len() == 3 && group.bytes().all(|it| it.is_ascii_digit());
     matches!(&text[first.len()..], ".0" | ".00")
         || ",.' \u{a0}\u{202f}".contains(separator) && first.len() <= 3 && groups.all(is_group)
+}
+
+fn is_padded_number(text: &[u8]) -> bool {
+    let bare = text.trim_ascii();
+    bare.len() < text.len() && parse_counter(bare).is_some()
 }
 
 fn ends_in_rounded_number(key: &[u8]) -> bool {

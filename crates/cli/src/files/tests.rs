@@ -245,6 +245,7 @@ fn the_first_doubtful_row_of_each_kind_gets_a_note() {
         ("a,250000.0", "plain digits"),
         ("a,\"1,250,000\"", "plain digits"),
         ("a,250\u{a0}000", "plain digits"),
+        ("a, 250000", "plain digits"),
         ("17.0,a", "an id that was formatted"),
     ];
     let hidden = hidden.map(|key| (format!("{key},1"), "hidden character"));
@@ -254,6 +255,14 @@ fn the_first_doubtful_row_of_each_kind_gets_a_note() {
         let [note] = &notes.into_all()[..] else { panic!("{line:?} should get one note") };
         assert!(note.starts_with("line 3") && note.contains(remark), "{note}");
     }
+}
+
+#[test]
+fn a_doubtful_field_of_a_hash_gets_a_note() {
+    let (file, mut notes) = (r#"{"key": "a", "fields": {"b": 1, "c": 31.0}}"#, Notes::default());
+    read_noting("a.jsonl", file.as_bytes(), &mut notes).unwrap();
+    let [note] = &notes.into_all()[..] else { panic!("it should get one note") };
+    assert!(note.starts_with(r#"line 1: the value "31.0""#), "{note}");
 }
 
 #[test]
