@@ -7,7 +7,7 @@ groups:
         expr: hotshard_cluster_unreadable > 0
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} segments and tables have no copy that can be read."
+          summary: "{{ $value }} segments and tables have no replica that can be read."
           action: If a memory server is only out of reach, bring it back without restarting it. If its data is gone, run `hotshard accept-loss`.
 
       - alert: HotshardRepairStuck
@@ -17,7 +17,7 @@ groups:
           and hotshard_cluster_under_replicated offset 5m > 0
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} segments and tables are short of a copy, and their number is not falling."
+          summary: "{{ $value }} segments and tables are short of a replica, and their number is not falling."
           action: One more failure would lose data. Stop no memory server, and add one if the pool is short of room.
 
       - alert: HotshardCannotLoseAServer
@@ -47,7 +47,7 @@ groups:
         expr: increase(hotshard_node_damaged_records_total[10m]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has found copies of records that fail their checksums."
+          summary: "{{ $labels.instance }} has found replicas of records that fail their checksums."
           action: The node's log names the memory server. Drain it, and test its RAM.
 
   - name: hotshard-service

@@ -152,7 +152,7 @@ impl Spec {
         let problem = if self.nodes == 0 {
             "a cluster needs at least one node".to_owned()
         } else if self.memory_servers < 2 {
-            "a cluster needs at least two memory servers, one for each copy".to_owned()
+            "a cluster needs at least two memory servers, one for each replica".to_owned()
         } else if self.port.is_some_and(|port| port == 0 || port.checked_add(ports).is_none()) {
             format!("the first port must be from 1 to {}", u16::MAX - ports)
         } else {

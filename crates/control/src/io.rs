@@ -105,12 +105,12 @@ pub enum Request {
     /// Done when the server is empty and out of the map. One restarted at its address is added.
     DrainServer(ServerId),
     /// Gives up for good what the server at this address holds, and stops probing the address.
-    /// Refused if a last copy would be lost, unless `lose_data` is set.
+    /// Refused if a last replica would be lost, unless `lose_data` is set.
     RemoveServer { address: String, lose_data: bool },
     /// Done when the node has handed over its shards and left.
     DrainNode(Incarnation),
     /// Done when every key that was lost is absent, and every shard has tables. Refused while a server
-    /// that is down has a last copy, unless `give_up_servers` is set.
+    /// that is down has a last replica, unless `give_up_servers` is set.
     AcceptLoss { give_up_servers: bool },
 }
 
@@ -131,13 +131,13 @@ pub enum Refusal {
     Unknown,
     #[error("no other node could take its shards")]
     LastNode,
-    #[error("the other memory servers have no room for two copies of everything")]
+    #[error("the other memory servers have no room for two replicas of everything")]
     NoRoom,
-    #[error("it holds the last copy of {0} segments and tables")]
+    #[error("it holds the last replica of {0} segments and tables")]
     LastCopies(u64),
     #[error("the memory server cannot be used: {0}")]
     Unusable(String),
-    #[error("memory servers that are down may still hold the last copy of some data: {0:?}")]
+    #[error("memory servers that are down may still hold the last replica of some data: {}", .0.join(", ").escape_debug())]
     MayReturn(Vec<String>),
     #[error("fewer than two memory servers are up")]
     NoPool,

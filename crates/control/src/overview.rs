@@ -182,11 +182,11 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
     let damaged = leader.map_or(0, |leader| leader.cleaner.damaged_segments());
     let counts = [
         (status.shards_recovering.into(), "shards are being recovered"),
-        (status.under_replicated, "segments and tables are short of a copy"),
-        (status.unreadable, "segments and tables have no copy that can be read"),
+        (status.under_replicated, "segments and tables are short of a replica"),
+        (status.unreadable, "segments and tables have no replica that can be read"),
         (status.lost, "segments and tables are lost; `hotshard accept-loss` goes on without them"),
         (status.shards_stale, "shards have a stale table, which has to catch up or be replaced"),
-        (damaged, "segments hold a record with no good copy"),
+        (damaged, "segments hold a record with no good replica"),
     ];
     problems.extend(counts.iter().filter(|(n, _)| *n > 0).map(|(n, what)| format!("{n} {what}")));
     if status.space == Space::Full {

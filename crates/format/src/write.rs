@@ -268,7 +268,7 @@ pub enum Error {
     Unknown,
     #[error("the pool is full; nothing was changed")]
     OutOfMemory,
-    #[error("both copies of this data are gone")]
+    #[error("both replicas of this data are gone")]
     DataLoss,
     #[error("value is not an integer or out of range")]
     NotAnInteger,

@@ -1,4 +1,4 @@
-//! Stopping without taking a needed copy away.
+//! Stopping without taking a needed replica away.
 //!
 //! The server asks through its region, which the leading coordinator probes. So it needs neither
 //! its own name nor the coordinators', and no protocol but the verbs.
@@ -37,13 +37,13 @@ impl Leaving {
             if refusal.is_empty() {
                 tracing::info!(
                     "serving until the coordinators have moved the data away; a second signal \
-                     stops at once and loses this server's copies"
+                     stops at once and loses this server's replicas"
                 );
             } else {
                 tracing::warn!(
                     reason = ?String::from_utf8_lossy(refusal),
                     "the drain is refused, so this server keeps serving until it can be drained; \
-                     a second signal stops at once and loses this server's copies"
+                     a second signal stops at once and loses this server's replicas"
                 );
             }
         }

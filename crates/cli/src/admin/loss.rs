@@ -42,7 +42,7 @@ pub fn run(args: Args) -> Result<()> {
             if noted.elapsed() >= REMINDER {
                 noted = Instant::now();
                 note(format!(
-                    "{left} lost segments and tables are left; `hotshard status` shows what is down"
+                    "lost segments and tables still to give up: {left}; `hotshard status` shows what is down"
                 ));
             }
         });
@@ -60,7 +60,7 @@ pub fn run(args: Args) -> Result<()> {
     let text = match most {
         0 => "Nothing is lost.".to_owned(),
         _ => format!(
-            "{most} segments and tables had no copy left. Lost keys are now absent, and can be written."
+            "Lost keys are now absent, and can be written. Segments and tables given up: {most}."
         ),
     };
     args.output.report(&json!({"were_lost": most}), text)

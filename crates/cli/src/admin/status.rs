@@ -40,10 +40,10 @@ fn describe(overview: &Overview, access: &Access) -> String {
     let mut section = |title: &str, mut rows: Vec<(&String, &str, String)>| {
         rows.sort_by_key(|(address, ..)| (address.len(), *address));
         lines.push(format!("\n{title}"));
+        let width = rows.iter().map(|(address, ..)| label(address, access).len()).max();
         for (address, state, detail) in rows {
-            let name = access.name(address);
-            let name = if name == *address { name } else { format!("{name:<17}{address}") };
-            lines.push(format!("  {name:<22}  {state:<11} {detail}").trim_end().to_owned());
+            let (label, width) = (label(address, access), width.unwrap_or_default());
+            lines.push(format!("  {label:<width$}  {state:<11} {detail}").trim_end().to_owned());
         }
     };
     let nodes = status.node_list.iter().map(|node| {
@@ -63,6 +63,12 @@ fn describe(overview: &Overview, access: &Access) -> String {
     });
     section("Coordinators", coordinators.collect());
     lines.join("\n")
+}
+
+/// A process's address, after its name if it has one.
+fn label(address: &str, access: &Access) -> String {
+    let name = access.name(address);
+    if name == address { name } else { format!("{name:<17}{address}") }
 }
 
 /// Whether all is well, or else what is wrong.
@@ -96,7 +102,7 @@ pub fn summary(status: &Status) -> [String; 3] {
         ),
         format!("Pool     {used}{space}; {segments_cleaned} segments cleaned"),
         format!(
-            "Repair   {under_replicated} segments and tables short of a copy, {unreadable} unreadable; {segments_repaired} repaired"
+            "Repair   {under_replicated} segments and tables short of a replica, {unreadable} unreadable; {segments_repaired} repaired"
         ),
     ]
 }

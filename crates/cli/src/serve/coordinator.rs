@@ -110,7 +110,7 @@ impl Subject for Measured {
                 Err("fewer than two memory servers are up".to_owned())
             }
             (Phase::Serving, Some(_)) if status.unreadable > 0 => {
-                Err("some data has no copy that can be read".to_owned())
+                Err("some data has no replica that can be read".to_owned())
             }
             (Phase::Serving, Some(_)) => Ok(()),
             (Phase::Asking, _) => Err("waiting to hear from the other coordinators".to_owned()),
@@ -166,8 +166,8 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
         ("shards_owned", "Shards whose index is on a node", status.shards_owned.into()),
         ("shards_pooled", "Shards that are read in the pool", status.shards_pooled.into()),
         ("shards_recovering", "Shards whose steward is dead", status.shards_recovering.into()),
-        ("under_replicated", "Segments and tables short of a copy", status.under_replicated),
-        ("unreadable", "Segments and tables with no copy that is up", status.unreadable),
+        ("under_replicated", "Segments and tables short of a replica", status.under_replicated),
+        ("unreadable", "Segments and tables with no replica that is up", status.unreadable),
         ("lost", "Segments and tables whose loss has yet to be accepted", status.lost),
         (
             "pool_crowded",
@@ -177,7 +177,7 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
         ("pool_bytes", "The size of the servers that are up", status.pool_bytes),
         (
             "pool_used_bytes",
-            "What is allocated on them, both copies counted",
+            "What is allocated on them, both replicas counted",
             status.pool_used_bytes,
         ),
     ] {
@@ -186,7 +186,7 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
     if let Some(live) = status.live_bytes {
         samples.gauge(
             "cluster_live_bytes",
-            "Live records at the last survey, one copy",
+            "Live records at the last survey, one replica counted",
             live as f64,
         );
     }
@@ -201,7 +201,7 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
         ("moves", "Shards given to another steward", status.moves),
         ("evictions", "Nodes evicted", status.evictions),
         ("segments_cleaned", "Segments that the cleaner freed", status.segments_cleaned),
-        ("segments_repaired", "Segments emptied for lack of a copy", status.segments_repaired),
+        ("segments_repaired", "Segments emptied for lack of a replica", status.segments_repaired),
     ] {
         samples.counter(format!("cluster_{name}"), help, total);
     }

@@ -37,9 +37,10 @@ fn a_damaged_record_is_an_error_or_is_healed_and_holds_up_no_cleaning() {
         (spec.memory, spec.segment_bytes) = (MEMORY, 4 << 20);
     });
     let mut redis = local.redis(0);
-    let () = redis.mset(&[("one", "has one good copy"), ("none", "has no good copy")]).unwrap();
-    assert!(damage(&local, 0, "has one good copy"));
-    assert!(damage(&local, 0, "has no good copy") && damage(&local, 1, "has no good copy"));
+    let () =
+        redis.mset(&[("one", "has one good replica"), ("none", "has no good replica")]).unwrap();
+    assert!(damage(&local, 0, "has one good replica"));
+    assert!(damage(&local, 0, "has no good replica") && damage(&local, 1, "has no good replica"));
 
     // The keys below turn hot, so it takes others to fill the damaged segments and have them sealed.
     for key in 1000..4000 {
@@ -57,12 +58,12 @@ fn a_damaged_record_is_an_error_or_is_healed_and_holds_up_no_cleaning() {
     });
 
     let problems = local.json("status")["problems"].to_string();
-    assert!(problems.contains("1 segments hold a record with no good copy"), "{problems}");
-    assert_eq!(redis.get("one"), Ok("has one good copy".to_owned()));
+    assert!(problems.contains("1 segments hold a record with no good replica"), "{problems}");
+    assert_eq!(redis.get("one"), Ok("has one good replica".to_owned()));
     assert!(redis.get::<_, Option<String>>("none").is_err());
     assert_eq!(redis.incr::<_, _, i64>("none", 1).unwrap_err().code(), Some("DATALOSS"));
 
     assert_eq!(local.json("accept-loss")["were_lost"], 1);
-    assert_eq!(redis.get("one"), Ok("has one good copy".to_owned()));
+    assert_eq!(redis.get("one"), Ok("has one good replica".to_owned()));
     assert_eq!(redis.incr("none", 1), Ok(1));
 }

@@ -82,7 +82,7 @@ fn a_rolling_restart_of_every_process_gives_other_clients_no_error() {
                 local.cluster.signal(role, index, Signal::TERM).unwrap();
                 assert_ends_cleanly(local, role, index);
                 let status = local.json("status");
-                assert_eq!(status["under_replicated"], 0, "{role}-{index} took a copy with it");
+                assert_eq!(status["under_replicated"], 0, "{role}-{index} took a replica with it");
                 local.cluster.restart(role, index).unwrap();
                 local.wait_serving();
             });
@@ -135,7 +135,7 @@ fn a_drain_that_would_do_harm_is_refused_until_a_server_is_added() {
     // Only the new server is left, so it must have a copy of everything.
     local.cluster.kill(Role::MemoryServer, 1).unwrap();
     succeeds(&mut local.command("remove memory-server-1"));
-    fails(&mut local.command("remove memory-server-2"), "last copy");
+    fails(&mut local.command("remove memory-server-2"), "last replica");
     local.assert_holds(0, &content);
 }
 

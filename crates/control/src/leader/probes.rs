@@ -166,7 +166,7 @@ impl Probes {
                 && !view.map.servers[&id].up
                 && view.state.last_copies(id) > 0;
             return held_up.then_some(
-                "the name may lead to the wrong host, and the server that had it holds last copies; \
+                "the name may lead to the wrong host, and the server that had it holds last replicas; \
                  if that one is gone for good, run `hotshard remove --lose-data`, then `hotshard add`",
             );
         }
@@ -234,7 +234,7 @@ impl Probes {
             {
                 return;
             }
-            warn!(%server, ?address, "a memory server has restarted and lost its copies");
+            warn!(%server, ?address, "a memory server has restarted and lost its replicas");
             steps.push(Step::ServerGone(server));
         }
         if view.state.objection(incarnation, region_bytes).is_none() {
