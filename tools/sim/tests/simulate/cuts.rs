@@ -2,7 +2,7 @@
 
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, at, plan};
+use crate::script::{SEGMENT, assert_passes, at, crash, plan};
 
 const RUNS: u64 = 6;
 
@@ -73,4 +73,24 @@ fn any_cuts_are_ridden_out() {
     {
         assert!(tally.counts.contains_key(path), "no seed reached {path:?}");
     }
+}
+
+/// Memory is used again only once its server has been swept for the last eviction. The stewards are
+/// restarted first, so the oldest member is the guest, which no cut gets evicted.
+#[test]
+fn puts_go_on_after_an_eviction_while_the_oldest_member_is_cut_from_the_pool() {
+    let tally = assert_passes(RUNS, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.nodes, plan.setup.guest, plan.setup.shards) = (4, true, 3);
+        plan.setup.region_bytes = 64 * SEGMENT;
+        (plan.load.span, plan.load.most_value_bytes) = (4 * SECOND, SEGMENT / 4);
+        let restart = |n: usize| {
+            at(1000 * n as u64, Who::Host(Host::Node(n)), &[(0, Who::Subject, crash(100))])
+        };
+        plan.scenes = (0..3).map(restart).collect();
+        let cuts = Cuts::default().between(nodes(&[3]), Hosts::SERVERS);
+        plan.cuts = vec![cuts.between(nodes(&[0]), nodes(&[1, 2]))];
+        plan
+    });
+    assert!(tally.counts["evictions for cuts"] >= RUNS);
 }
