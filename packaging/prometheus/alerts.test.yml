@@ -24,6 +24,16 @@ tests:
         expr: count by (alertname, alertstate) (ALERTS)
         exp_samples: [{ labels: '{alertname="HotshardNoLeader", alertstate="firing"}', value: 1 }]
 
+  - name: a pool with no server up is not called nearly full
+    interval: 1m
+    input_series:
+      - { series: hotshard_cluster_healthy, values: 1x15 }
+      - { series: hotshard_cluster_live_bytes, values: 400x15 }
+      - { series: hotshard_cluster_pool_bytes, values: 1000x2 0x12 }
+    promql_expr_test:
+      - { eval_time: 1m, expr: 'count by (alertname) (ALERTS)', exp_samples: [{ labels: '{alertname="HotshardPoolFilling"}', value: 1 }] }
+      - { eval_time: 14m, expr: ALERTS, exp_samples: [] }
+
   - name: only the node with slow lookups is named
     interval: 1m
     input_series:

@@ -29,7 +29,7 @@ groups:
           action: Add a memory server, or delete keys.
 
       - alert: HotshardPoolFilling
-        expr: 2 * hotshard_cluster_live_bytes / hotshard_cluster_pool_bytes > 0.75
+        expr: 2 * hotshard_cluster_live_bytes / (hotshard_cluster_pool_bytes > 0) > 0.75
         for: 10m
         labels: { severity: warning }
         annotations:

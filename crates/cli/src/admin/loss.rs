@@ -11,8 +11,6 @@ use serde_json::json;
 use super::Target;
 use crate::output::{Output, note};
 
-/// How long memory servers that have just been started get to be found.
-const PATIENCE: Duration = Duration::from_secs(8);
 /// The cluster must have nothing lost twice, this far apart. It takes a moment to miss a server.
 const PAUSE: Duration = Duration::from_millis(500);
 const REMINDER: Duration = Duration::from_secs(5);
@@ -26,6 +24,9 @@ pub struct Args {
     /// Also give up what memory servers that are down still hold, though they might come back with it
     #[arg(long)]
     give_up_down_servers: bool,
+    /// How long to wait for memory servers that are starting. Each must first take its whole region
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    wait: u64,
     #[command(flatten)]
     target: Target,
     #[command(flatten)]
@@ -36,23 +37,25 @@ pub fn run(args: Args) -> Result<()> {
     let client = args.target.access()?.client();
     let request = Request::AcceptLoss { give_up_servers: args.give_up_down_servers };
     let (began, mut noted, mut most, mut confirming) = (Instant::now(), Instant::now(), 0, false);
+    let mut remind = |text: String| {
+        if noted.elapsed() >= REMINDER {
+            noted = Instant::now();
+            note(text);
+        }
+    };
     loop {
         let outcome = client.carry_out(request.clone(), |left| {
             most = left.max(most);
-            if noted.elapsed() >= REMINDER {
-                noted = Instant::now();
-                note(format!(
-                    "lost segments and tables still to give up: {left}; `hotshard status` shows what is down"
-                ));
-            }
+            remind(format!("lost segments and tables still to give up: {left}; `hotshard status` shows what is down"));
         });
         confirming = match outcome {
             Ok(()) if confirming => break,
             Ok(()) => true,
-            Err(Error::Refused(_)) if began.elapsed() < PATIENCE => false,
-            Err(Error::Refused(refusal @ Refusal::MayReturn(_))) => {
-                bail!("{refusal}; start them, or add --give-up-down-servers")
+            Err(Error::Refused(refusal)) if began.elapsed().as_secs() < args.wait => {
+                remind(format!("waiting up to {} s, because {}", args.wait, explain(&refusal)));
+                false
             }
+            Err(Error::Refused(refusal)) => bail!(explain(&refusal)),
             Err(error) => return Err(error).context("cannot accept the loss"),
         };
         sleep(PAUSE);
@@ -64,4 +67,11 @@ pub fn run(args: Args) -> Result<()> {
         ),
     };
     args.output.report(&json!({"were_lost": most}), text)
+}
+
+fn explain(refusal: &Refusal) -> String {
+    match refusal {
+        Refusal::MayReturn(_) => format!("{refusal}; start them, or add --give-up-down-servers"),
+        _ => refusal.to_string(),
+    }
 }

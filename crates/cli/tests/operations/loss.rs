@@ -1,14 +1,14 @@
 //! Going on after memory servers have lost data, and a pool that a load has filled.
 
 use std::collections::BTreeSet;
-use std::io::{Read, Write as _};
-use std::net::TcpStream;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use hotshard_client::{Error, Store, Trouble};
-use hotshard_cluster::{Role, Signal};
+use hotshard_cluster::{Role, Signal, http_get};
 use redis::Commands;
 
-use crate::support::{Content, Local, eventually, fails, succeeds};
+use crate::support::{Content, Local, Running, eventually, fails, succeeds};
 
 fn budget(nth: usize) -> String {
     format!("budget:{nth}")
@@ -17,12 +17,7 @@ fn budget(nth: usize) -> String {
 /// Whether `/health` says 200 on a node and on a coordinator.
 fn health(local: &Local) -> [bool; 2] {
     [Role::Node, Role::Coordinator].map(|role| {
-        let mut stream =
-            TcpStream::connect(local.cluster.process(role, 0).metrics.unwrap()).unwrap();
-        stream.write_all(b"GET /health HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n").unwrap();
-        let mut reply = String::new();
-        stream.read_to_string(&mut reply).unwrap();
-        reply.starts_with("HTTP/1.1 200")
+        http_get(local.cluster.process(role, 0).metrics.unwrap(), "/health").unwrap().0 == 200
     })
 }
 
@@ -131,7 +126,7 @@ fn accepting_a_loss_keeps_what_survived_and_gives_up_no_server_unasked() {
 
     // Three of the ten pairs of servers are away, and the keys fill thirty segments.
     (0..3).for_each(|nth| local.cluster.signal(Role::MemoryServer, nth, Signal::STOP).unwrap());
-    fails(&mut local.command("accept-loss"), "--give-up-down-servers");
+    fails(&mut local.command("accept-loss --wait 8"), "--give-up-down-servers");
     (0..3).for_each(|nth| local.cluster.signal(Role::MemoryServer, nth, Signal::CONT).unwrap());
     local.wait_serving();
     local.assert_holds(0, &content);
@@ -142,6 +137,23 @@ fn accepting_a_loss_keeps_what_survived_and_gives_up_no_server_unasked() {
     content.retain(|key, _| read(&bidder, str::from_utf8(key).unwrap()).unwrap().is_some());
     assert!((3000..12_000).contains(&content.len()), "{} keys are left", content.len());
     local.assert_holds(0, &content);
+}
+
+#[test]
+fn accepting_a_loss_waits_for_servers_that_are_slow_to_start() {
+    let mut local = Local::start();
+    local.fill(100);
+    (0..3).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    eventually("the pool is gone", || local.json("status")["memory_servers"] == 0);
+    let mut accepting = Running::start(local.command("accept-loss").stderr(Stdio::piped()));
+    let notes = BufReader::new(accepting.0.stderr.take().unwrap()).lines();
+    let waits = notes.filter(|note| note.as_ref().unwrap().contains("waiting up to"));
+    assert_eq!(waits.take(2).count(), 2);
+
+    (0..3).for_each(|nth| local.cluster.restart(Role::MemoryServer, nth).unwrap());
+    eventually("it ends", || accepting.0.try_wait().unwrap().is_some());
+    assert!(accepting.0.wait().unwrap().success());
+    assert_eq!(local.json("status")["lost"], 0);
 }
 
 #[test]
