@@ -35,15 +35,15 @@ pub struct Status {
     pub moves: u64,
     /// The least time between two moves of one shard that this coordinator has seen.
     pub least_move_gap_ms: Option<u64>,
-    /// Segments and tables that are short of a copy: what repair has yet to do.
+    /// Segments and tables that are short of a replica: what repair has yet to do.
     pub under_replicated: u64,
-    /// Segments and tables with no copy on a server that is up.
+    /// Segments and tables with no replica on a server that is up.
     pub unreadable: u64,
-    /// Those of them that have no copy at all. Their keys answer `DATALOSS` until the loss is accepted.
+    /// Those of them that have no replica at all. Their keys answer `DATALOSS` until the loss is accepted.
     pub lost: u64,
     /// Shards with a table that fell behind while its server was down.
     pub shards_stale: u64,
-    /// Segments that were short of a copy and have been emptied, since the cluster was created.
+    /// Segments that were short of a replica and have been emptied, since the cluster was created.
     pub segments_repaired: u64,
     pub evictions: u64,
     /// Cleaning rounds that were finished, and the segments that they freed.
@@ -52,13 +52,13 @@ pub struct Status {
     pub space: Space,
     pub segment_bytes: u32,
     pub segments: u64,
-    /// The size of the servers that are up, and what is allocated on them, both copies counted.
+    /// The size of the servers that are up, and what is allocated on them, both replicas counted.
     pub pool_bytes: u64,
     pub pool_used_bytes: u64,
-    /// The live records that the last survey found, one copy counted.
+    /// The live records that the last survey found, one replica counted.
     pub live_bytes: Option<u64>,
     /// How many more bytes of records the pool could take and still do without its largest server,
-    /// one copy counted. It is negative if it holds too many already.
+    /// one replica counted. It is negative if it holds too many already.
     pub room_after_loss_bytes: Option<i64>,
     pub node_list: Vec<NodeStatus>,
     pub server_list: Vec<ServerStatus>,

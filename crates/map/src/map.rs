@@ -130,7 +130,7 @@ impl Map {
 
     /// The side that a server or a seat with this number is on, in a pool large enough to have two.
     ///
-    /// A segment's copies go to different sides if they can, and a node reads from its own side. So
+    /// A segment's replicas go to different sides if they can, and a node reads from its own side. So
     /// it has half as many servers to send to.
     #[inline]
     pub fn side(&self, number: usize) -> Option<usize> {

@@ -19,7 +19,7 @@ const REPAIR_TICKS: usize = 2;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Repairing {
     pub tick: u32,
-    /// Segments and tables that were short of a copy.
+    /// Segments and tables that were short of a replica.
     pub short: u64,
 }
 

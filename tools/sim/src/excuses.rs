@@ -26,11 +26,11 @@ pub enum Trouble {
 pub struct Excuses {
     troubles: Vec<(Trouble, Nanos, Nanos)>,
     wall_steps: Vec<(Host, i64)>,
-    /// A memory server is lost, and something that it held is still short of a copy.
+    /// A memory server is lost, and something that it held is still short of a replica.
     pub unrepaired_loss: bool,
     /// A second server was lost during such a time. One that is only away is no excuse.
     pub double_loss: bool,
-    /// After such a double loss, the map had something with no copy left.
+    /// After such a double loss, the map had something with no replica left.
     pub data_lost: bool,
 }
 
@@ -80,7 +80,7 @@ impl Excuses {
         };
         let short = any(|trouble| matches!(trouble, Trouble::Short(space) if !space.has_room()));
         let ever_crashed = self.troubles.iter().any(|each| matches!(each.0, Trouble::Crash(_)));
-        // The promises cover one crash of each role, even all at once, given room for two copies.
+        // The promises cover one crash of each role, even all at once, given room for two replicas.
         let roles = [Hosts::NODES, Hosts::SERVERS, Hosts::COORDINATORS];
         let beyond_promise = any(|trouble| trouble == Trouble::Other)
             || roles.into_iter().any(|role| crashes(role).count() > 1);

@@ -1,4 +1,4 @@
-//! What only the simulator can see: who serves each shard right now, and which copies really exist.
+//! What only the simulator can see: who serves each shard right now, and which replicas really exist.
 
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_map::{Delta, Extents, MemberState};
@@ -45,7 +45,7 @@ impl World {
         })
     }
 
-    /// The fewest surviving copies that any table or segment has. A stale table is a copy.
+    /// The fewest surviving replicas that any table or segment has. A stale table is a replica.
     fn fewest_copies(&self) -> usize {
         let surviving: Vec<ServerId> =
             self.map().servers.keys().copied().filter(|&id| self.survives(id)).collect();

@@ -206,8 +206,8 @@ pub enum Fault {
     StepWall {
         millis: i64,
     },
-    /// Bits flip in a memory server's copies of sealed segments. Only the first server that this
-    /// befalls is damaged, and from then on none is lost, so each record keeps a good copy.
+    /// Bits flip in a memory server's replicas of sealed segments. Only the first server that this
+    /// befalls is damaged, and from then on none is lost, so each record keeps a good replica.
     Damage,
     /// A coordinator applies nothing.
     Lag(Nanos),

@@ -12,7 +12,7 @@ use crate::dice::Nanos;
 pub enum Check {
     /// Each key's history is linearizable, the last reads of all keys included.
     Linearizable,
-    /// One lost memory server takes the last copy of nothing.
+    /// One lost memory server takes the last replica of nothing.
     Durable,
     /// While one node takes a shard's writes, no other serves it.
     Exclusive,

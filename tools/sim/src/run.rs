@@ -116,7 +116,7 @@ impl World {
         })
     }
 
-    /// Shows that the pool holds what the nodes' memories did, in either copy.
+    /// Shows that the pool holds what the nodes' memories did, in either replica.
     fn lose_every_node(&mut self) -> Phase {
         self.trace(format_args!("PHASE every node is lost"));
         self.wait_until(Self::unhealed)?;

@@ -413,7 +413,7 @@ pub fn troubled_catch_up(a: &mut Author, at: Nanos) -> Vec<Scene> {
     scenes
 }
 
-/// Records are damaged in one copy, and their keys are then written.
+/// Records are damaged in one replica, and their keys are then written.
 pub fn damage(a: &mut Author, at: Nanos) -> Vec<Scene> {
     [vec![befall(at, Who::AnyServer, Fault::Damage)], flood(a, at)].concat()
 }

@@ -29,7 +29,7 @@ impl Add {
 pub struct Remove {
     /// The memory server's HOST:PORT. For one that still runs, use `hotshard drain` first
     address: String,
-    /// Go on even if it holds the last copy of something. Those keys then answer DATALOSS
+    /// Go on even if it holds the last replica of something. Those keys then answer DATALOSS
     #[arg(long)]
     lose_data: bool,
     #[command(flatten)]

@@ -132,7 +132,7 @@ fn a_drain_that_would_do_harm_is_refused_until_a_server_is_added() {
     succeeds(&mut local.command("drain memory-server-0"));
     local.cluster.kill(Role::MemoryServer, 0).unwrap();
 
-    // Only the new server is left, so it must have a copy of everything.
+    // Only the new server is left, so it must have a replica of everything.
     local.cluster.kill(Role::MemoryServer, 1).unwrap();
     succeeds(&mut local.command("remove memory-server-1"));
     fails(&mut local.command("remove memory-server-2"), "last replica");

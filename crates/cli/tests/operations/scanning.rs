@@ -74,7 +74,7 @@ fn a_scan_goes_on_where_it_was_in_a_table_that_was_repaired() {
     let (store, content) = (local.embed(), local.fill(4000));
     let mut killed = 0;
     let keys = scan(&store, |listed| {
-        // One of the two servers that die in turn has a copy of the table.
+        // One of the two servers that die in turn has a replica of the table.
         if killed < 2 && listed > (killed + 1) * content.len() / 3 {
             local.lose_server(killed);
             killed += 1;

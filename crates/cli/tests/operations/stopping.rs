@@ -1,4 +1,4 @@
-//! A memory server that is told to stop takes no needed copy with it.
+//! A memory server that is told to stop takes no needed replica with it.
 
 use std::fs;
 use std::process::{Command, Stdio};

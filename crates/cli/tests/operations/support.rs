@@ -154,7 +154,7 @@ impl Local {
         self.cluster.wait_serving(PATIENCE).unwrap_or_else(|error| panic!("{error}"));
     }
 
-    /// Restarts a memory server without a drain, and waits until its copies have been made again.
+    /// Restarts a memory server without a drain, and waits until its replicas have been made again.
     /// The cluster is called healthy until the loss is seen, so that alone would not show it.
     pub fn lose_server(&mut self, index: usize) {
         let address = self.cluster.process(Role::MemoryServer, index).address.to_string();

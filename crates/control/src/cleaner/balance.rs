@@ -21,7 +21,7 @@ const UNEVEN: (f64, f64) = (0.8, 0.95);
 const LEAST_LACK: f64 = 2.0;
 /// The most that a round moves for each steward. Repair would have to wait for the round to end.
 const STEWARD_BYTES: f64 = (128 << 20) as f64;
-/// The favoured server gets an extra copy of one in this many new segments. With a copy of every one,
+/// The favoured server gets an extra replica of one in this many new segments. With a replica of every one,
 /// it would take all the appends of the cluster.
 const FAVOUR_EVERY: u64 = 2;
 
@@ -77,7 +77,7 @@ impl Balance {
         let size: u64 = map.servers.values().map(|row| row.region_bytes).sum();
         let mut lacking = Vec::new();
         for (&id, row) in &map.servers {
-            // No server can hold both copies of a record.
+            // No server can hold both replicas of a record.
             let share = live * (row.region_bytes as f64 / size as f64).min(0.5);
             let (has, own_sealed) = held.get(&id).copied().unwrap_or_default();
             self.excess.insert(id, has - share);
@@ -103,7 +103,7 @@ impl Balance {
                 left > 0.0 && !each.homes.include(favoured) && has_too_much(each.homes, &excess);
             if takes {
                 left -= each.live;
-                // One of its two copies goes to the favoured server, and the other to any.
+                // One of its two replicas goes to the favoured server, and the other to any.
                 each.homes
                     .servers()
                     .for_each(|id| *excess.entry(id).or_default() -= each.live / 2.0);

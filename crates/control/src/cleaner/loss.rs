@@ -6,7 +6,7 @@ use super::{Cleaner, DENSE};
 use crate::leader::View;
 
 impl Cleaner {
-    /// Whether the other servers hold two copies of everything, with room to clean. If only a survey
+    /// Whether the other servers hold two replicas of everything, with room to clean. If only a survey
     /// can tell, one is begun.
     pub fn fits_without(&mut self, server: ServerId, view: View) -> Option<bool> {
         if let Some(fits) = self.is_plain(server, view) {

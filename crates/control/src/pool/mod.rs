@@ -17,7 +17,7 @@ use holes::Holes;
 use site::Site;
 pub(crate) use supply::Supply;
 
-/// Whether a server gets new extents, and its copies count.
+/// Whether a server gets new extents, and its replicas count.
 pub(crate) fn usable(server: &Server) -> bool {
     server.up && !server.draining
 }

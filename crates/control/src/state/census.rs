@@ -1,4 +1,4 @@
-//! Running counts of where copies lie, so that no question about them needs a scan of the map.
+//! Running counts of where replicas lie, so that no question about them needs a scan of the map.
 
 use std::collections::BTreeMap;
 
@@ -49,7 +49,7 @@ impl Homes {
 pub(crate) struct Census(BTreeMap<(Kind, Homes), u64>);
 
 impl Census {
-    /// Counts one row's change from `old` copies to `new` ones.
+    /// Counts one row's change from `old` replicas to `new` ones.
     pub fn replace(&mut self, kind: Kind, old: Option<&Extents>, new: Option<&Extents>) {
         if let Some(new) = new {
             *self.0.entry((kind, Homes::of(new))).or_default() += 1;
@@ -84,7 +84,7 @@ impl Census {
         self.0.iter().filter(|&(&(kind, homes), _)| wanted(kind, homes)).map(|(_, n)| n).sum()
     }
 
-    /// The segments and tables that have no copy left.
+    /// The segments and tables that have no replica left.
     pub fn lost(&self) -> u64 {
         self.count(|_, homes| homes.servers().next().is_none())
     }

@@ -122,7 +122,7 @@ impl Client {
         self.until_done(Question::Request(Request::AddServer(address.into())))
     }
 
-    /// Gives up a dead memory server. Without `lose_data`, it is refused if it has a last copy.
+    /// Gives up a dead memory server. Without `lose_data`, it is refused if it has a last replica.
     pub fn remove_server(&self, address: &str, lose_data: bool) -> Result<(), Error> {
         let request = Request::RemoveServer { address: address.into(), lose_data };
         self.until_done(Question::Request(request))

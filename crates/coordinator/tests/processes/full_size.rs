@@ -19,7 +19,7 @@ const NODES: usize = 40;
 const SERVERS: usize = 12;
 const SHARDS: u32 = 65_536;
 const KEYS: u64 = 4_000_000_000;
-/// 3 TB, both copies counted. The model's segments are the smallest, which makes the largest map.
+/// 3 TB, both replicas counted. The model's segments are the smallest, which makes the largest map.
 const SEGMENTS: u64 = 3_000_000_000_000 / 2 / SEGMENT;
 const LOOKUPS_PER_SECOND: f64 = 25e6;
 /// 3M updates of 400 bytes with their heads, and two relocations for every three of them.

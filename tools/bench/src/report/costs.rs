@@ -137,7 +137,7 @@ pub struct Pool {
     pub bytes: u64,
     /// The share that was allocated when measuring began.
     pub used_share: f64,
-    /// The share that both copies of the live records and their slots take, by arithmetic.
+    /// The share that both replicas of the live records and their slots take, by arithmetic.
     pub live_share: f64,
     /// Whether the cleaner freed a segment in the measured time.
     pub cleaner_at_work: bool,

@@ -56,11 +56,11 @@ pub struct Kill {
 pub struct Repair {
     /// What was allocated on the servers that went down.
     pub lost_bytes: u64,
-    /// The share of the segments and tables short of a copy that got one within the run.
+    /// The share of the segments and tables short of a replica that got one within the run.
     pub done_share: f64,
     /// From the kill. `None` if the run ended first.
     pub ended_after_s: Option<f64>,
-    /// From when a copy was first seen to be missing, so any wait for the server's return counts.
+    /// From when a replica was first seen to be missing, so any wait for the server's return counts.
     pub bytes_per_s: f64,
     /// For a server with 250 GB, at that rate.
     pub full_size_minutes: Option<f64>,
@@ -172,7 +172,7 @@ impl Stretch {
     }
 }
 
-/// The tick from which nothing was short of a copy any more, if something had been.
+/// The tick from which nothing was short of a replica any more, if something had been.
 fn repair_end(samples: &[Repairing]) -> Option<u32> {
     let last_short = samples.iter().rposition(|sample| sample.short > 0)?;
     samples.get(last_short + 1).map(|sample| sample.tick)

@@ -19,7 +19,7 @@ const RECORD_BYTES: u64 = 24;
 /// The keys for which a first table has one bucket.
 pub const KEYS_PER_BUCKET: u64 = 12;
 
-/// The size of one copy of the index.
+/// The size of one replica of the index.
 fn index_bytes(dataset: &Dataset) -> u64 {
     let cluster = dataset.workload.cluster;
     let shards = cluster.shards.unwrap_or(Config::default().shards);
@@ -27,7 +27,7 @@ fn index_bytes(dataset: &Dataset) -> u64 {
     cluster.table_bytes.unwrap_or_else(fitted).saturating_mul(shards.into())
 }
 
-/// Both copies of every record and table.
+/// Both replicas of every record and table.
 pub fn live_bytes(dataset: &Dataset) -> u64 {
     let records = dataset.bytes() + u64::from(dataset.keys) * RECORD_BYTES;
     records.saturating_add(index_bytes(dataset)).saturating_mul(2)

@@ -142,7 +142,7 @@ impl Stage {
         Ok(())
     }
 
-    /// Waits until every process serves and everything has two copies. A pool that was `filled` on
+    /// Waits until every process serves and everything has two replicas. A pool that was `filled` on
     /// purpose may stay full, but have no other problem.
     ///
     /// For a moment after a quick restart, the status still describes the process before. So each
