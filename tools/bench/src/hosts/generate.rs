@@ -1,30 +1,25 @@
-//! A benchmark across machines. Someone starts a generator on each; they share nothing but their
-//! arguments, the clock and the store. Each writes a file, and `merge` makes the report from those.
+//! `hotshard bench generator`: one machine's part of the load.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
 use hotshard_client::Secret;
-use hotshard_control::Status;
 use hotshard_coordinator::admin::WallClock;
-use serde::{Deserialize, Serialize};
 
+use super::results::{Observed, Results};
 use crate::args::{Access, Load, Via};
-use crate::check::{Offset, best_reference};
+use crate::check::Offset;
 use crate::generator::{
     Dataset, Generator, Incident, Meeting, Part, Plan, Route, Setup, TICK, unix_now,
 };
 use crate::limits::Limits;
-use crate::observer::{Observer, Repairing};
-use crate::report::{Conditions, FORMAT, Purpose, Raw, Report, Rules, Run};
+use crate::observer::Observer;
 use crate::rig::valkey;
 use crate::target::Endpoints;
 use crate::units::Count;
 use crate::worker::JOIN_PATIENCE;
-use crate::{machine, units};
 
 /// From a run's end until every generator's requests have ended, so that budgets can be audited.
 const DRAIN: Duration = Duration::from_secs(4);
@@ -80,93 +75,6 @@ pub struct GeneratorArgs {
     advertise: Option<String>,
     #[command(flatten, next_help_heading = "Target")]
     access: Access,
-}
-
-#[derive(Debug, clap::Args)]
-pub struct MergeArgs {
-    /// The generators' result files
-    #[arg(required = true)]
-    files: Vec<PathBuf>,
-    /// Trust the hosts' clocks to be this close, instead of using the offsets that were measured
-    #[arg(long = "clock-skew-ms", value_name = "MS", value_parser = units::millis)]
-    clock_skew: Option<Duration>,
-    /// How many generators may be missing from a run, because they were killed on purpose
-    #[arg(long, default_value_t = 0)]
-    lost: usize,
-    /// Judge without the limit on the updates' latency
-    #[arg(long)]
-    waive_update_limit: bool,
-    /// Print the report as one JSON object
-    #[arg(long)]
-    json: bool,
-}
-
-/// A result file.
-#[derive(Serialize, Deserialize)]
-struct Results {
-    format: u32,
-    dataset: Dataset,
-    index: u32,
-    target: String,
-    embedded: bool,
-    hardware: String,
-    load_time: Duration,
-    /// It has none until it has loaded its keys.
-    plans: Vec<Plan>,
-    /// For the plans that it has carried out.
-    runs: Vec<(Part, Observed)>,
-    /// The keys that it has read back, and how long that took.
-    read_back: Option<(u64, Duration)>,
-}
-
-/// What the coordinators told the first generator.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Observed {
-    status: Option<[Status; 2]>,
-    repair: Vec<Repairing>,
-}
-
-impl Results {
-    fn new(dataset: Dataset, index: u32, access: &Access) -> Result<Self> {
-        Ok(Self {
-            format: FORMAT,
-            dataset,
-            index,
-            target: access.given_target(),
-            embedded: access.via == Via::Library,
-            hardware: machine::describe()?,
-            load_time: Duration::ZERO,
-            plans: Vec::new(),
-            runs: Vec::new(),
-            read_back: None,
-        })
-    }
-
-    /// Wrong answers count against the last run.
-    fn read_back(&mut self, generator: &Generator, readers: u32) -> Result<()> {
-        let began = Instant::now();
-        let (keys, wrongs) = generator.read_back(readers)?;
-        eprintln!("Read back {keys} keys: {} wrong.", wrongs.count);
-        self.read_back = Some((keys, began.elapsed()));
-        self.runs.last_mut().context("there was no run")?.0.audit.wrongs.merge(&wrongs);
-        Ok(())
-    }
-
-    /// Replaces the file in one step, since its generator may be killed at any time.
-    fn write(&self, path: &Path) -> Result<()> {
-        let draft = path.with_added_extension("new");
-        let written = std::fs::write(&draft, serde_json::to_vec(self)?);
-        written
-            .and_then(|()| std::fs::rename(draft, path))
-            .with_context(|| format!("write {path:?}"))
-    }
-
-    fn read(path: &Path) -> Result<Self> {
-        let read = || anyhow::Ok(serde_json::from_slice::<Self>(&std::fs::read(path)?)?);
-        let results = read().with_context(|| format!("read the result file {path:?}"))?;
-        ensure!(results.format == FORMAT, "{path:?} has format {}, not {FORMAT}", results.format);
-        Ok(results)
-    }
 }
 
 fn sleep_until(unix: Duration) {
@@ -336,76 +244,4 @@ fn carry_out(
     });
     sleep_until(edges[1] + DRAIN);
     Ok((Part { audit: generator.audit()?, clocks, ..part? }, observed))
-}
-
-/// Puts all parts' events on one clock. Returns the greatest doubt in any generator's times.
-fn align(parts: &mut [Part], trusted: Option<Duration>) -> Option<Duration> {
-    let offsets = match trusted {
-        Some(skew) => vec![Offset::trusted(skew); parts.len()],
-        None => best_reference(&parts.iter().map(|part| &part.clocks[..]).collect::<Vec<_>>())?,
-    };
-    for (part, offset) in parts.iter_mut().zip(&offsets) {
-        part.offered.events.iter_mut().for_each(|event| offset.apply(event));
-    }
-    offsets.into_iter().map(Offset::doubt).max()
-}
-
-/// How the stages went that are in no run, each by its slowest generator.
-fn stages(files: &[Results]) -> String {
-    let loading = files.iter().map(|file| file.load_time).max().unwrap_or_default();
-    let read = files.iter().filter_map(|file| file.read_back);
-    let read = read.reduce(|(all, most), (keys, time)| (all + keys, most.max(time)));
-    let read = read.map(|(keys, time)| format!(" At the end {keys} were read back in {time:.1?}."));
-    format!("The keys were loaded in {loading:.1?}.{}", read.unwrap_or_default())
-}
-
-pub fn merge(args: &MergeArgs) -> Result<()> {
-    let mut files =
-        args.files.iter().map(|path| Results::read(path)).collect::<Result<Vec<_>>>()?;
-    let leader = files.iter().position(|file| !file.plans.is_empty());
-    let leader = leader.context("no generator got as far as a run")?;
-    let Results { dataset, plans, target, embedded, .. } = &files[leader];
-    let (dataset, plans, target) = (dataset.clone(), plans.clone(), target.clone());
-    let generator_kind = if *embedded { "nodes" } else { "generators" };
-    let mut indexes = BTreeSet::new();
-    for (file, path) in files.iter().zip(&args.files) {
-        let agrees = file.plans.is_empty() || file.plans == plans;
-        let same = file.dataset == dataset && agrees && file.index < dataset.generators;
-        let other = &args.files[leader];
-        ensure!(same, "{path:?} is from a generator with other arguments than {other:?}");
-        ensure!(indexes.insert(file.index), "generator {} is given twice", file.index);
-    }
-    files.sort_by_key(|file| file.index);
-    let rules = Rules { waive_update_limit: args.waive_update_limit, separate_machines: true };
-    let (mut runs, mut doubt) = (Vec::new(), Duration::ZERO);
-    for (at, plan) in plans.into_iter().enumerate() {
-        let (mut parts, observed): (Vec<_>, Vec<Observed>) =
-            files.iter().filter_map(|file| file.runs.get(at).cloned()).unzip();
-        let missing = dataset.generators as usize - parts.len();
-        ensure!(missing <= args.lost, "run {} lacks {missing} generators; see --lost", at + 1);
-        let aligned = align(&mut parts, args.clock_skew).with_context(|| {
-            format!("in run {}, no server's clock was read by all; see --clock-skew-ms", at + 1)
-        });
-        doubt = doubt.max(aligned?);
-        let (cpu, observed) =
-            (BTreeMap::new(), observed.into_iter().find(|it| it.status.is_some()));
-        let Observed { status, repair } = observed.unwrap_or_default();
-        let raw = Raw { plan, parts, generator_kind, cpu, status, repair, running_share: 1.0 };
-        runs.push(Run::new(&raw, &dataset, rules, Purpose::Full));
-    }
-    let stages = stages(&files);
-    let hardware: BTreeSet<_> = files.into_iter().map(|file| file.hardware).collect();
-    let known = if args.clock_skew.is_some() { "trusted to" } else { "measured to" };
-    let notes = [
-        Some(stages),
-        Some("CPU time covers the generators' processes only.".to_owned()),
-        Some(format!(
-            "Order across machines was checked on a sample, with clocks {known} {doubt:.1?}."
-        )),
-        args.waive_update_limit.then(|| "The limit on the updates' latency was waived.".to_owned()),
-        (args.lost > 0).then(|| "A lost generator is in none of its run's figures.".to_owned()),
-    ];
-    let (hardware, notes) = (hardware.into_iter().collect(), notes.into_iter().flatten().collect());
-    let conditions = Conditions { target, hardware, notes, ..Conditions::default() };
-    Report::new(dataset, conditions, runs)?.deliver(args.json)
 }

@@ -1,0 +1,102 @@
+//! `hotshard coordinator`.
+
+mod metrics;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::ArgAction;
+use hotshard_coordinator::{ClusterConfig, Config, Monitor, Policy};
+use serde::de::{Deserialize, IntoDeserializer, value};
+
+use self::metrics::Measured;
+use super::{Common, Process};
+use crate::settings;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// This coordinator's place in --coordinators, from 0
+    #[arg(long, value_name = "N")]
+    id: usize,
+    /// All 1, 3 or 5 coordinators, in the same order on each
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', action = ArgAction::Set, required = true)]
+    coordinators: Vec<String>,
+    /// Where to listen [default: its own entry in --coordinators, if that is an IP address]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The folder for the map's log and snapshot
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The memory servers. One that is new to the cluster is added
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', action = ArgAction::Set, required = true)]
+    memory_servers: Vec<String>,
+    /// Start without hearing from enough other coordinators. Only if --data is just as this one left it
+    #[arg(long)]
+    vouch: bool,
+    #[command(flatten)]
+    common: Common,
+    #[command(flatten)]
+    creation: Creation,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Read only when the cluster is created")]
+struct Creation {
+    /// How many nodes must join before the cluster forms, not counting any with --no-shards
+    #[arg(long, value_name = "N", default_value_t = ClusterConfig::default().nodes)]
+    nodes: u32,
+    /// How many shards the index has. It never changes
+    #[arg(long, value_name = "N", default_value_t = ClusterConfig::default().shards)]
+    shards: u32,
+    /// The size of the log's segments, from 4MiB to 16MiB
+    #[arg(long, value_name = "SIZE", default_value = "4MiB", value_parser = settings::bytes)]
+    segment_size: u64,
+    /// How many keys to size the first tables for. Tables grow when there are more
+    #[arg(long, value_name = "N")]
+    expected_keys: Option<u64>,
+    /// How shards are placed: planner, or for comparison static, rank or pooled
+    #[arg(long, default_value = "planner", value_parser = parse_policy)]
+    policy: Policy,
+}
+
+fn parse_policy(name: &str) -> Result<Policy, value::Error> {
+    Policy::deserialize(name.into_deserializer())
+}
+
+impl Creation {
+    fn config(&self, servers: Vec<String>) -> Result<ClusterConfig> {
+        let buckets = self.expected_keys.map(|keys| ClusterConfig::buckets_for(keys, self.shards));
+        Ok(ClusterConfig {
+            shards: self.shards,
+            segment_bytes: self.segment_size.try_into().context("--segment-size is too large")?,
+            first_buckets: buckets.unwrap_or(ClusterConfig::default().first_buckets),
+            servers,
+            nodes: self.nodes,
+            policy: self.policy,
+        })
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let own = args.coordinators.get(args.id).context("--id is past the end of --coordinators")?;
+    let listen = args.listen.or(own.parse().ok());
+    let listen =
+        listen.with_context(|| format!("{own:?} is not an IP and a port; give --listen"))?;
+    let mut process = Process::start(&args.common, listen)?;
+    let config = Config {
+        id: args.id as u64,
+        coordinators: args.coordinators,
+        listen,
+        data: args.data,
+        secret: process.secret.clone(),
+        vouch: args.vouch,
+        cluster: args.creation.config(args.memory_servers)?,
+    };
+    let monitor = Monitor::default();
+    process.serve_metrics(Measured(monitor.clone()))?;
+    tracing::info!(id = args.id, %listen, "coordinator started");
+    hotshard_coordinator::run(config, monitor, process.stop.requested())?;
+    tracing::info!("stopped");
+    Ok(())
+}
