@@ -9,7 +9,7 @@ with a 10 ms timeout took 4,000 from a budget. The store already applied each *r
 resend is a new request, perhaps through another node. So a spend now has an id, which must be known
 for 60 s through moves, failover and the double failure, in bounded memory.
 
-At the brief's peak that is about 1M ids a second, 60M at a time, and the hottest budget alone takes
+At the [main job](main-job.md)'s peak that is about 1M ids a second, 60M at a time, and the hottest budget alone takes
 140,000 a second. An id has to commit with the change that it stands for, or a crash between the two
 charges twice or not at all.
 

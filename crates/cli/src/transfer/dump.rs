@@ -147,12 +147,12 @@ impl Shards {
 }
 
 /// The next page of a shard, and since when it has been failing.
-struct Place {
+struct Bookmark {
     cursor: u64,
     failing_since: Option<Instant>,
 }
 
-impl Place {
+impl Bookmark {
     fn at(cursor: u64) -> Self {
         Self { cursor, failing_since: None }
     }
@@ -168,21 +168,21 @@ fn scan(
 ) -> Result<Counts> {
     let mut pipeline = pipeline(store);
     // By shard, which is also the request's token.
-    let mut asked = FxHashMap::<u64, Place>::default();
+    let mut asked = FxHashMap::<u64, Bookmark>::default();
     let (mut due, mut results) = (Vec::new(), Vec::new());
     loop {
         while asked.len() + due.len() < PAGES_IN_FLIGHT
             && let Some(shard) = shards.take()
         {
-            due.push((shard.into(), Place::at(Page::cursor_of_shard(shard))));
+            due.push((shard.into(), Bookmark::at(Page::cursor_of_shard(shard))));
         }
-        if due.iter().any(|(_, place)| place.failing_since.is_some()) {
+        if due.iter().any(|(_, bookmark)| bookmark.failing_since.is_some()) {
             thread::sleep(PAUSE);
         }
-        for (shard, place) in due.drain(..) {
-            let job = Job::Scan { cursor: place.cursor, count: PAGE_KEYS };
+        for (shard, bookmark) in due.drain(..) {
+            let job = Job::Scan { cursor: bookmark.cursor, count: PAGE_KEYS };
             pipeline.submit(shard, job, REQUEST_LIMIT);
-            asked.insert(shard, place);
+            asked.insert(shard, bookmark);
         }
         if asked.is_empty() {
             return Ok(sieve.census.counts());
@@ -190,18 +190,18 @@ fn scan(
         flush_and_wait(&mut pipeline);
         pipeline.drain(&mut results);
         for (shard, done) in results.drain(..) {
-            let (Done::Scan(result), Some(mut place)) = (done, asked.remove(&shard)) else {
+            let (Done::Scan(result), Some(mut bookmark)) = (done, asked.remove(&shard)) else {
                 unreachable!("only scans are submitted")
             };
             let entries = match result {
                 Ok(Page { entries, cursor }) => {
                     bar.inc((cursor == 0).into());
-                    due.extend((cursor != 0).then(|| (shard, Place::at(cursor))));
+                    due.extend((cursor != 0).then(|| (shard, Bookmark::at(cursor))));
                     Ok(sieve.pass(entries))
                 }
                 Err(error) => {
-                    let allowed = allow_retry(error, &mut place.failing_since);
-                    due.push((shard, place));
+                    let allowed = allow_retry(error, &mut bookmark.failing_since);
+                    due.push((shard, bookmark));
                     let entries = allowed.map(|()| Vec::new());
                     entries.with_context(|| format!("cannot read shard {shard}"))
                 }

@@ -170,15 +170,15 @@ fn load(args: &Args) -> Result<Summary> {
     let stop = Stop::on_signal()?;
     let guests = args.membership.join()?;
     thread::scope(|scope| {
-        let (mut lanes, mut streams) = (Vec::new(), Vec::new());
+        let (mut feeders, mut streams) = (Vec::new(), Vec::new());
         for store in &guests.0 {
             let (sender, batches) = mpsc::sync_channel(QUEUED_BATCHES);
-            lanes.push(Lane { sender, batch: Batch::default() });
+            feeders.push(Feeder { sender, batch: Batch::default() });
             let census = Census::new(guests.0.len());
             streams.push(scope.spawn(|| writer::run(store, batches, args.if_absent, census)));
         }
         source.bar.reset_elapsed();
-        let mut dealer = Dealer { lanes, rate: args.rate, start: Instant::now() };
+        let mut dealer = Dealer { feeders, rate: args.rate, start: Instant::now() };
         let dealt = source.read(true, |number, row| {
             ensure!(!stop.is_requested(), "interrupted");
             dealer.deal(number, row)
@@ -196,17 +196,17 @@ fn load(args: &Args) -> Result<Summary> {
 
 /// Gives each row to the stream that its key belongs to, which keeps a key's rows in order.
 struct Dealer {
-    lanes: Vec<Lane>,
+    feeders: Vec<Feeder>,
     rate: Option<NonZeroU64>,
     start: Instant,
 }
 
-struct Lane {
+struct Feeder {
     sender: SyncSender<Batch>,
     batch: Batch,
 }
 
-impl Lane {
+impl Feeder {
     fn flush(&mut self) -> Result<()> {
         if self.batch.weight() == 0 {
             return Ok(());
@@ -217,11 +217,11 @@ impl Lane {
 
 impl Dealer {
     fn deal(&mut self, number: u64, row: &Row) -> Result<()> {
-        let (hash, count) = (Census::hash(&row.key), self.lanes.len());
-        let lane = &mut self.lanes[(hash >> 32) as usize % count];
-        lane.batch.push(hash, row);
-        if lane.batch.weight() >= BATCH_BYTES {
-            lane.flush()?;
+        let (hash, count) = (Census::hash(&row.key), self.feeders.len());
+        let feeder = &mut self.feeders[(hash >> 32) as usize % count];
+        feeder.batch.push(hash, row);
+        if feeder.batch.weight() >= BATCH_BYTES {
+            feeder.flush()?;
         }
         if let Some(rate) = self.rate.map(NonZeroU64::get)
             && number.is_multiple_of(rate.div_ceil(PACE_STEPS))
@@ -234,6 +234,6 @@ impl Dealer {
     }
 
     fn flush(&mut self) -> Result<()> {
-        self.lanes.iter_mut().try_for_each(Lane::flush)
+        self.feeders.iter_mut().try_for_each(Feeder::flush)
     }
 }

@@ -37,7 +37,7 @@ const EPISODE: u32 = 5;
 /// The most that one turn adds if no hot set explains the excess, so that it has to last for 2 s.
 const EVIDENCE_WITHOUT_HEAT: f64 = 0.015;
 /// A node has a hot set if its shards' loads differ by this share of their mean, and by this many
-/// times the jitter more. Real nodes showed 1.1 with a hot set, and mostly under 0.4 in a bulk load.
+/// times the jitter more. Real nodes have 1.1 with a hot set, and mostly under 0.4 in a bulk load.
 const SKEW: f64 = 0.2;
 const SKEW_JITTERS: f64 = 2.0;
 /// With fewer shards than this, each has many of the hot keys, and they differ too little to tell.

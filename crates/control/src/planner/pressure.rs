@@ -30,10 +30,10 @@ const STRAIN_WEIGHT: f64 = 0.4;
 const JITTER_WEIGHTS: (f64, f64) = (0.1, 0.05);
 /// The turns of traffic after which there have been two whole reports to compare.
 const ONSET: u32 = 3;
-/// With less jitter than this, a node's load shows what is asked of it. Forty real nodes had 0.06 while
-/// they kept up, and 0.25 to 0.6 in a bulk load or an overload.
+/// With less jitter than this, a node's load shows what is asked of it. Forty real nodes have 0.06 while
+/// they keep up, and 0.25 to 0.6 in a bulk load or an overload.
 const STEADY: f64 = 0.12;
-/// A bulk load can look steady for a while. It has not done so for this many turns.
+/// A bulk load can look steady for a while, but not for this many turns.
 const SHAKEN: u32 = 50;
 /// Once the typical node is this busy, a move mostly chooses whose requests are refused.
 const SATURATED: f64 = 0.75;

@@ -15,13 +15,13 @@ use super::pressure::{Gauge, Strain};
 use super::ration::Ration;
 
 /// A node is swamped if it is twice as busy as the typical one, and busier by this share of its time.
-/// On a crowded host the busiest of 40 was up to 0.3 over the median for a second, under even load.
+/// On a crowded host the busiest of 40 is up to 0.3 over the median for a second, under even load.
 const GAP: f64 = 0.35;
 /// So is one that has no time left, while the typical one has and the traffic is steady.
 const FULL: f64 = 0.9;
 /// So is one that keeps requests waiting this many times as long as the typical one, and this many
-/// seconds, which is two fifths of an auction. Real nodes showed up to 3 times by chance, and 6 to 15
-/// times when they ran for only a fifth of the time.
+/// seconds, which is two fifths of an auction. Real nodes reach up to 3 times by chance, and 6 to 15
+/// times when they run for only a fifth of the time.
 const SLOWER: f64 = 5.0;
 const LONG_WAIT: f64 = 0.004;
 /// One node is clearly less busy than another by this share of its time.
@@ -37,7 +37,7 @@ const ROUND: u32 = 3;
 
 fn is_swamped(node: &Node, gauge: &Gauge) -> bool {
     let (Strain { busy, wait }, typical) = (node.strain, gauge.typical);
-    // A node with little to do sleeps between its laps, which is no wait for anyone.
+    // A node with little to do sleeps between its pool rounds, which is no wait for anyone.
     let is_slow = wait >= (SLOWER * typical.wait).max(LONG_WAIT) && busy >= typical.busy / 2.0;
     let is_full = busy >= FULL && gauge.is_steady() && typical.busy <= FULL - 2.0 * CLEARLY;
     is_slow || is_full || is_far_busier(node, gauge)
