@@ -49,6 +49,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [thrash](thrash.md) | 2027-01-06 | Why shards moved back and forth under a bulk load, and how a swamped node is rescued. |
 | [fewer-stewards](fewer-stewards.md) | 2027-01-06 | Why only some nodes of a large cluster hold shards. |
 | [group](group.md) | 2027-01-06 | How one rule settles the cluster under any cut links. |
+| [largest-group](largest-group.md) | 2027-01-06 | Why the group is found by a search, and not by a rule of thumb. |
 | [heavy-shards](heavy-shards.md) | 2027-01-05 | When a shard of 300 MB is worth moving. |
 | [failure-detection](failure-detection.md) | 2027-01-05 | How a node's silence is timed. |
 | [stalled-owners](stalled-owners.md) | 2027-01-06 | Why a short deadline does not wait for a silent owner. |

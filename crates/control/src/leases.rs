@@ -12,7 +12,7 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{LEASE, Moment};
 use hotshard_map::{Map, MemberState, Renewal, SUSPECT};
 
-use crate::clock::Awake;
+use crate::clock::{Awake, Streak};
 use crate::leader::group::Standing;
 use crate::{Gossip, LinkId, Output, Seed};
 
@@ -52,6 +52,9 @@ pub(crate) struct Leases {
     /// Each other coordinator's newest gossip.
     opinions: BTreeMap<u64, (Awake, Gossip)>,
     said: Option<(Awake, Gossip)>,
+    in_touch: Streak,
+    /// It has been in touch with a majority for long enough to have learnt of a newer leader.
+    pub has_news: bool,
 }
 
 impl Leases {
@@ -67,6 +70,8 @@ impl Leases {
             callers: BTreeMap::new(),
             opinions: BTreeMap::new(),
             said: None,
+            in_touch: Streak::default(),
+            has_news: false,
         }
     }
 
@@ -148,6 +153,7 @@ impl Leases {
         if self.most_are_silent(awake) {
             self.stragglers_until = awake + RECENT;
         }
+        self.has_news = self.in_touch.lasted(self.is_in_touch(awake), RECENT, awake);
         if self.voters == 1 {
             return;
         }

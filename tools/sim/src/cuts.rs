@@ -29,6 +29,20 @@ impl Cuts {
         self
     }
 
+    /// About half of the links between nodes, and a few of those to each coordinator. The first node
+    /// keeps the latter.
+    pub fn dense(setup: &Setup, seed: u64) -> Self {
+        let (mut cuts, mut dice) = (Self::default(), Dice::new(seed));
+        for n in 1..setup.nodes {
+            let peers = (0..n).map(Host::Node).map(|peer| (peer, 50));
+            let others = peers.chain(Hosts::COORDINATORS.iter().map(|host| (host, 15)));
+            let far = others.filter(|(_, percent)| dice.percent(*percent));
+            let far = far.map(|(host, _)| Hosts::only(host)).fold(Hosts(0), Hosts::and);
+            cuts = cuts.between(Hosts::only(Host::Node(n)), far);
+        }
+        cuts
+    }
+
     /// Any links at all, as long as some steward keeps two coordinators that keep each other, and all
     /// servers but one.
     pub(crate) fn draw(setup: &Setup, dice: &mut Dice) -> Self {

@@ -132,7 +132,10 @@ impl Plan {
         scenes.sort_by_key(|scene| scene.at);
         let troubled_start = theme == Theme::Mixed && author.dice.percent(25);
         let prologue = if troubled_start { scenes::prologue(&mut author) } else { Vec::new() };
-        let cuts = (theme == Theme::Cuts).then(|| Cuts::draw(&setup, &mut author.dice));
+        let cuts = (theme == Theme::Cuts).then(|| {
+            let is_dense = setup.nodes > 8 && author.dice.percent(30);
+            if is_dense { Cuts::dense(&setup, seed) } else { Cuts::draw(&setup, &mut author.dice) }
+        });
         Self { seed, setup, load, prologue, scenes, cuts: Vec::from_iter(cuts) }
     }
 }

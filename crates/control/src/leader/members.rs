@@ -66,6 +66,9 @@ pub(super) fn finish_evictions(view: View) -> impl Iterator<Item = Step> {
 impl MemberWatch {
     /// While the lead is `changing_hands`, it is for the next leader to say who is left out.
     pub(super) fn decide(&mut self, view: View, changing_hands: bool, steps: &mut Vec<Step>) {
+        if !view.leases.has_news {
+            return;
+        }
         let lapsed = view.leases.lapsed(view.awake);
         let verdict = |id| match view.group.left_out(id) {
             _ if lapsed.contains(&id) => Some("it stopped renewing".to_owned()),

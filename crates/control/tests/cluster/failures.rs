@@ -292,6 +292,23 @@ fn a_leader_that_misses_nodes_hands_over_and_evicts_none() {
     }
 }
 
+/// The node has no shards, and the new leader hears it, so it is in nobody's way.
+#[test]
+fn a_deposed_leader_evicts_nobody_as_it_comes_back_in_touch() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.nodes.push(Node::new(4, 0));
+    cluster.run(ms(2000));
+    (cluster.cut_off, cluster.leader, cluster.nodes[4].cut_from) = (Some(0), 2, vec![0, 1]);
+    cluster.coordinators[2].control.set_leading(true, cluster.now);
+    cluster.run(ms(5000));
+    cluster.cut_off = None;
+    cluster.run(ms(150));
+    cluster.coordinators[0].control.set_leading(false, cluster.now);
+    cluster.nodes[4].cut_from.clear();
+    cluster.run(ms(3000));
+    assert!(cluster.status().healthy && cluster.status().evictions == 0);
+}
+
 #[test]
 fn a_new_node_that_misses_the_leader_gets_to_join() {
     let mut cluster = Cluster::formed(&Shape::default());

@@ -2,7 +2,7 @@
 
 use hotshard_sim::*;
 
-use crate::script::{SEGMENT, assert_passes, at, crash, plan};
+use crate::script::{SEGMENT, assert_passes, assert_reaches, at, crash, plan};
 
 const RUNS: u64 = 6;
 
@@ -63,6 +63,33 @@ fn a_server_that_most_miss_is_given_up_and_its_return_evicts_nobody() {
 fn when_each_node_misses_some_server_the_fewest_are_left_out() {
     let each = |cuts: Cuts, n| cuts.between(nodes(&[n]), server(n % 4));
     assert_eq!(outcome(|_| (0..5).fold(Cuts::default(), each)), [3.0, 3.0, 1.0]);
+}
+
+/// The leader gives up two servers before it learns of the one node that reaches the second.
+#[test]
+fn the_lead_stays_with_the_coordinator_whose_group_reaches_all_data() {
+    assert_reaches(&["shards with only stale tables", "hand-overs of the lead"], 6, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.servers, plan.setup.shards, plan.load.span) = (4, 8, SECOND);
+        let first = Host::Coordinator(0);
+        plan.scenes = vec![at(0, Who::Host(first), &[(0, Who::Subject, Fault::Elect { lag: 0 })])];
+        let cuts = Cuts::default().between(nodes(&[2]), nodes(&[0, 1]).and(Hosts::only(first)));
+        let second = server(1 + seed as usize % 3);
+        plan.cuts = vec![cuts.between(Hosts::NODES, server(0)).between(nodes(&[0, 1]), second)];
+        plan
+    });
+}
+
+/// Many groups are of nearly one size, and each coordinator has others to choose from.
+#[test]
+fn forty_nodes_with_half_their_links_cut_settle_once() {
+    assert_reaches(&["hand-overs of the lead", "evictions for cuts"], 3, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.nodes, plan.setup.shards, plan.setup.region_bytes) = (40, 40, 1024 * SEGMENT);
+        (plan.load.span, plan.load.rate) = (SECOND, 100);
+        plan.cuts = vec![Cuts::dense(&plan.setup, seed)];
+        plan
+    });
 }
 
 #[test]

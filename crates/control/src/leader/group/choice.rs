@@ -1,15 +1,17 @@
 //! The rule that picks the group from the links that are silent. It knows nothing of time.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::ServerId;
 use serde::{Deserialize, Serialize};
 
+use super::search;
+
 pub(super) type Servers = BTreeSet<ServerId>;
 
 /// A member that the coordinators hear. Its place in the list breaks ties.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Candidate {
     /// It can take shards. Two members that cannot have no need to reach each other.
     pub is_steward: bool,
@@ -21,7 +23,7 @@ pub(super) struct Candidate {
 }
 
 /// What doing without some servers would cost. Less is better.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Damage {
     /// Segments and tables that only those servers have.
     pub unreadable: u64,
@@ -39,54 +41,55 @@ impl Worth {
     }
 }
 
-/// The places of members that reach one another and every server but those that are `down`.
-///
-/// It takes the member that is cut from the fewest of those still open, closes those, and repeats.
-/// A group is of no use without a steward, so it begins with one. Of a steward and another member
-/// it keeps the other, since the steward's shards can move and the other's callers cannot.
-pub(super) fn gather(all: &[Candidate], down: &Servers, incumbents_first: bool) -> Vec<usize> {
-    let mut open: BTreeSet<usize> =
-        (0..all.len()).filter(|at| all[*at].misses.is_subset(down)).collect();
-    let mut cuts: Vec<usize> = (all.iter())
-        .map(|one| one.cut_from.iter().filter(|other| open.contains(other)).count())
-        .collect();
-    let mut group = Vec::new();
-    loop {
-        let rank =
-            |&at: &usize| (incumbents_first && !all[at].is_incumbent, cuts[at], all[at].is_steward);
-        let eligible = open.iter().copied().filter(|at| all[*at].is_steward || !group.is_empty());
-        let Some(next) = eligible.min_by_key(rank) else { return group };
-        open.remove(&next);
-        group.push(next);
-        for closed in all[next].cut_from.iter().filter(|other| open.remove(other)) {
-            all[*closed].cut_from.iter().for_each(|other| cuts[*other] -= 1);
-        }
-        group.extend(open.extract_if(.., |at| cuts[*at] == 0));
-    }
+/// The candidates, and the groups that have been found among them. Reports seldom change, so most
+/// reviews search for nothing.
+#[derive(Debug, Default)]
+pub(super) struct Choice {
+    pub all: Vec<Candidate>,
+    found: BTreeMap<(Servers, bool), Vec<usize>>,
 }
 
-/// The servers to do without, and the largest group that it finds with the rest. `None` if no steward
-/// is among the candidates.
-///
-/// Each member proposes the servers that it misses. The proposal that does the least damage wins.
-/// Among those, giving up one more server has to at least double the group.
-pub(super) fn choose(
-    all: &[Candidate],
-    down_now: &Servers,
-    damage: impl Fn(&Servers) -> Damage,
-) -> Option<(Servers, Vec<usize>)> {
-    let proposals = all.iter().flat_map(|one| [one.misses.clone(), &one.misses | down_now]);
-    let options = proposals.collect::<BTreeSet<Servers>>().into_iter().map(|down| {
-        let group = gather(all, &down, false);
-        (down, group)
-    });
-    options.filter(|(_, group)| !group.is_empty()).max_by_key(|(down, group)| {
-        (Reverse(damage(down)), Worth::of(group, down), down == down_now)
-    })
+impl Choice {
+    pub fn update(&mut self, all: Vec<Candidate>) {
+        if all != self.all {
+            *self = Self { all, ..Self::default() };
+        }
+    }
+
+    /// The places of members that reach one another and every server but those that are `down`.
+    pub fn gather(&mut self, down: &Servers, incumbents_first: bool) -> Vec<usize> {
+        let all = &self.all;
+        let open = || (0..all.len()).filter(|at| all[*at].misses.is_subset(down)).collect();
+        let found = self.found.entry((down.clone(), incumbents_first));
+        found.or_insert_with(|| search::largest(all, open(), incumbents_first)).clone()
+    }
+
+    /// The servers to do without, and the largest group with the rest. `None` if no steward is among
+    /// the candidates.
+    ///
+    /// Each member proposes the servers that it misses. The proposal that does the least damage wins.
+    /// Among those, giving up one more server has to at least double the group.
+    pub fn choose(
+        &mut self,
+        down_now: &Servers,
+        damage: impl Fn(&Servers) -> Damage,
+    ) -> Option<(Servers, Vec<usize>)> {
+        let proposals = self.all.iter().flat_map(|it| [it.misses.clone(), &it.misses | down_now]);
+        let options = proposals.collect::<BTreeSet<Servers>>().into_iter().map(|down| {
+            let group = self.gather(&down, false);
+            (down, group)
+        });
+        options.filter(|(_, group)| !group.is_empty()).max_by_key(|(down, group)| {
+            (Reverse(damage(down)), Worth::of(group, down), down == down_now)
+        })
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
     fn stewards(count: usize, cuts: &[(usize, usize)]) -> Vec<Candidate> {
@@ -99,8 +102,12 @@ mod tests {
         all
     }
 
+    fn gather(all: &[Candidate], incumbents_first: bool) -> Vec<usize> {
+        Choice { all: all.to_vec(), ..Choice::default() }.gather(&Servers::new(), incumbents_first)
+    }
+
     fn left_out(all: &[Candidate], incumbents_first: bool) -> Vec<usize> {
-        let group = gather(all, &Servers::new(), incumbents_first);
+        let group = gather(all, incumbents_first);
         (0..all.len()).filter(|at| !group.contains(at)).collect()
     }
 
@@ -114,23 +121,54 @@ mod tests {
             unreadable: down.len().saturating_sub(1) as u64,
             stops_writes: false,
         };
-        let (down, group) = choose(&all, &Servers::new(), damage).unwrap();
+        let mut choice = Choice { all, ..Choice::default() };
+        let (down, group) = choice.choose(&Servers::new(), damage).unwrap();
         (down.iter().map(|id| id.0 as _).collect(), group.len())
     }
 
     #[test]
-    fn on_every_graph_of_six_the_group_is_whole_and_within_one_of_the_largest() {
+    fn on_every_graph_of_six_the_group_is_whole_and_the_largest() {
         let pairs: Vec<_> = (0..6).flat_map(|a| (0..a).map(move |b| (a, b))).collect();
         for graph in 0..1u32 << pairs.len() {
             let cut = (0..).zip(&pairs).filter(|(bit, _)| graph >> bit & 1 == 1);
             let cuts: Vec<(usize, usize)> = cut.map(|(_, pair)| *pair).collect();
             let whole = |set: &u32| cuts.iter().all(|(a, b)| set >> a & set >> b & 1 == 0);
-            let group = gather(&stewards(6, &cuts), &Servers::new(), false);
+            let group = gather(&stewards(6, &cuts), false);
             let set: u32 = group.iter().map(|at| 1 << at).sum();
             assert!(whole(&set), "{cuts:?}");
-            assert!((0..6).all(|at| group.contains(&at) || !whole(&(set | 1 << at))), "{cuts:?}");
             let largest = (0..64).filter(whole).map(u32::count_ones).max().unwrap();
-            assert!(set.count_ones() + 1 >= largest, "{cuts:?}");
+            assert_eq!(set.count_ones(), largest, "{cuts:?}");
+        }
+    }
+
+    /// Links among `count` members, each cut with this chance.
+    fn random_cuts(count: usize, chance: f64, random: &mut impl RngExt) -> Vec<(usize, usize)> {
+        let pairs = (0..count).flat_map(|a| (0..a).map(move |b| (a, b)));
+        pairs.filter(|_| random.random_bool(chance)).collect()
+    }
+
+    #[test]
+    fn among_forty_the_going_of_a_member_never_reveals_a_larger_group() {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+        for percent in (5..80).step_by(3) {
+            let mut all = stewards(40, &random_cuts(40, f64::from(percent) / 100.0, &mut random));
+            let size = gather(&all, false).len();
+            for gone in left_out(&all, false) {
+                all[gone].misses.insert(ServerId(1));
+                assert_eq!(gather(&all, false).len(), size, "with {percent}% cut");
+            }
+        }
+    }
+
+    #[test]
+    fn a_search_that_is_cut_short_leaves_out_nobody_who_would_fit() {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+        for chance in [0.02, 0.1, 0.5] {
+            let all = stewards(300, &random_cuts(300, chance, &mut random));
+            let group = gather(&all, false);
+            for (at, one) in all.iter().enumerate() {
+                assert_eq!(group.contains(&at), group.iter().all(|it| !one.cut_from.contains(it)));
+            }
         }
     }
 

@@ -5,7 +5,9 @@
 //! wait for evidence, and a leader can tell when another would do better.
 
 mod choice;
+mod search;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -19,7 +21,7 @@ use crate::State;
 use crate::clock::{Awake, Streak, TICK};
 use crate::leases::Leases;
 use crate::state::Kind;
-use choice::{Candidate, Damage, Servers, Worth};
+use choice::{Candidate, Choice, Damage, Servers, Worth};
 
 /// How long a member stays out of the group before it is left out.
 const CONFIRM: Duration = Duration::from_millis(500);
@@ -75,9 +77,9 @@ impl fmt::Display for Reason {
 /// How well the cluster would serve under one coordinator. More is better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Standing {
-    /// Whether the group could read and write every key, and its worth. It is the order in which each
+    /// What the group does without, and its worth, if there is one. It is the order in which each
     /// coordinator chooses its own group, or hearing fewer nodes could make one seem better.
-    service: (bool, Worth),
+    service: Option<(Reverse<Damage>, Worth)>,
     /// The nodes that it hears. Only the leader can admit those that are not members.
     callers: usize,
 }
@@ -106,6 +108,7 @@ impl Entry {
 pub(crate) struct Group {
     /// The members that are not being evicted, as of the last review.
     entries: BTreeMap<Incarnation, Entry>,
+    choice: Choice,
     /// The servers that the group does without. `None` while there is no group.
     unused: Option<Servers>,
     /// Those that the map has as down.
@@ -258,20 +261,21 @@ impl Group {
 
     /// Applies the rule to the members that are heard, and says for each why it is out, if it is.
     fn select(&mut self, ids: &[Incarnation], state: &State, now: Awake) -> Vec<Option<Reason>> {
-        let all = self.candidates(ids, state);
+        self.choice.update(self.candidates(ids, state));
         let servers = &state.map.servers;
         self.down = servers.iter().filter(|(_, row)| !row.up).map(|(id, _)| *id).collect();
-        let Some((unused, largest)) = choice::choose(&all, &self.down, |down| damage(down, state))
+        let Some((unused, largest)) = self.choice.choose(&self.down, |down| damage(down, state))
         else {
             (self.unused, self.standing.service) = Default::default();
             self.healing_until = now + LASTING;
             return vec![Some(Reason::NoSteward); ids.len()];
         };
-        self.standing.service =
-            (damage(&unused, state) == Damage::default(), Worth::of(&largest, &unused));
         self.returning_until.retain(|_, until| now < *until);
 
-        let mut group = choice::gather(&all, &unused, true);
+        let mut group = self.choice.gather(&unused, true);
+        // A search that was cut short may have found fewer than the incumbents.
+        let worth = Worth::of(&largest, &unused).max(Worth::of(&group, &unused));
+        self.standing.service = Some((Reverse(damage(&unused, state)), worth));
         if self.could_be_larger.lasted(largest.len() > group.len(), LASTING, now) {
             group = largest;
             self.entries.values_mut().for_each(|entry| entry.is_incumbent = false);
@@ -284,7 +288,7 @@ impl Group {
             let peer = peers.map(|at| ids[*at]).min_by_key(|id| self.entries[id].stall(now));
             server.map(Reason::Server).or(peer.map(Reason::Peer))
         };
-        let reasons = all.iter().map(reason).collect();
+        let reasons = self.choice.all.iter().map(reason).collect();
         self.unused = Some(unused);
         reasons
     }
@@ -328,7 +332,7 @@ impl Group {
     fn compare(&mut self, leases: &Leases, now: Awake) {
         let own = self.standing;
         let mut better: Vec<_> = leases.neighbours(now).filter(|it| it.standing > own).collect();
-        better.sort_by_key(|gossip| std::cmp::Reverse(gossip.standing));
+        better.sort_by_key(|gossip| Reverse(gossip.standing));
         let outdone = self.outdone.lasted(!better.is_empty(), OUTDONE, now);
         self.successors = better.iter().filter(|_| outdone).map(|gossip| gossip.from).collect();
     }
@@ -346,7 +350,6 @@ fn unheard(id: Incarnation, entry: &Entry, leases: &Leases, now: Awake) -> Optio
 }
 
 fn damage(down: &Servers, state: &State) -> Damage {
-    // A stale table counts as a copy, since it can catch up from the log.
     let only_there = |wanted| {
         state.census.count(|kind, homes| {
             kind == wanted
@@ -354,8 +357,14 @@ fn damage(down: &Servers, state: &State) -> Damage {
                 && homes.servers().all(|id| down.contains(&id))
         })
     };
+    // A stale table counts as a copy, since it can catch up from the log. Its shard is also counted
+    // under `Tables`, with only its first copy.
+    let counted_twice = state.census.count(|kind, homes| {
+        kind == Kind::Stale && homes.servers().next().is_some_and(|id| down.contains(&id))
+    });
+    let all: u64 = [Kind::Segment, Kind::Tables, Kind::Stale].map(only_there).iter().sum();
     Damage {
-        unreadable: [Kind::Segment, Kind::Tables, Kind::Stale].map(only_there).iter().sum(),
+        unreadable: all - counted_twice,
         stops_writes: state.map.servers.len() < down.len() + 2,
     }
 }

@@ -102,6 +102,8 @@ pub struct Cluster {
     uncommitted: VecDeque<Command>,
     /// Nothing is committed while this is set.
     pub disks_stall: bool,
+    /// A coordinator that is cut from the others, and so from the log.
+    pub cut_off: Option<usize>,
     /// How often a leader has offered the lead, and whether it is then left with it.
     pub hand_overs: u32,
     pub hand_overs_fail: bool,
@@ -149,6 +151,7 @@ impl Cluster {
             log: Vec::new(),
             uncommitted: VecDeque::new(),
             disks_stall: false,
+            cut_off: None,
             hand_overs: 0,
             hand_overs_fail: false,
             config,
@@ -237,7 +240,8 @@ impl Cluster {
     fn step_coordinator(&mut self, id: usize) {
         let (now, mut outputs) = (self.now, Vec::new());
         let coordinator = &mut self.coordinators[id];
-        for command in &self.log[std::mem::replace(&mut coordinator.applied, self.log.len())..] {
+        let known = if self.cut_off == Some(id) { coordinator.applied } else { self.log.len() };
+        for command in &self.log[std::mem::replace(&mut coordinator.applied, known)..known] {
             coordinator.timed(|control| control.apply(command.clone(), now));
         }
         let next: Moment = coordinator.timed(|control| control.poll(now, &mut outputs));
@@ -262,10 +266,13 @@ impl Cluster {
                     self.coordinators[from].control.closed(link);
                 }
             }
+            Output::Propose(_) | Output::Gossip(_) if self.cut_off == Some(from) => {}
             Output::Propose(command) => self.uncommitted.push_back(command),
             Output::Gossip(gossip) => {
-                for other in self.coordinators.iter_mut().filter(|other| other.running) {
-                    other.timed(|control| control.gossip(gossip.clone(), now));
+                for (id, other) in self.coordinators.iter_mut().enumerate() {
+                    if other.running && self.cut_off != Some(id) {
+                        other.timed(|control| control.gossip(gossip.clone(), now));
+                    }
                 }
             }
             Output::HandOver(successors) => {
