@@ -37,8 +37,8 @@ impl Request {
     /// The bytes of its values if it is a large write, or else zero.
     #[inline]
     fn large_bytes(&self) -> usize {
-        let bytes = if let Job::Write { write, .. } = &self.job { write.payload() } else { 0 };
-        if bytes >= LARGE { bytes } else { 0 }
+        let (Job::Write { write, .. } | Job::BulkWrite { write, .. }) = &self.job else { return 0 };
+        Some(write.payload()).filter(|&bytes| bytes >= LARGE).unwrap_or(0)
     }
 
     /// Ends a request that the node never saw.
@@ -68,7 +68,7 @@ impl Kind {
     fn of(job: &Job) -> Self {
         match job {
             Job::Lookups(lookups) => Self::Lookups { keys: lookups.len() },
-            Job::Write { .. } => Self::Write,
+            Job::Write { .. } | Job::BulkWrite { .. } => Self::Write,
             Job::Scan { .. } => Self::Scan,
             Job::Count => Self::Count,
         }

@@ -26,6 +26,7 @@
 mod config;
 mod endpoint;
 mod engine;
+mod flow;
 mod hashes;
 mod helm;
 #[cfg(all(test, feature = "loom"))]
@@ -44,6 +45,7 @@ mod sync;
 mod workers;
 
 pub use config::{Config, JoinError};
+pub use flow::Flow;
 pub use hotshard_format::fields::{Fields, FieldsBuf};
 pub use hotshard_format::record::{Content, Kind};
 pub use hotshard_format::time::{LEAST_WRITE_TIME, REMEMBER_IDS_FOR, REQUEST_LIMIT, UnixMillis};

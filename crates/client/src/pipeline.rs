@@ -9,12 +9,15 @@ use hotshard_format::write::Error;
 use hotshard_link::clock;
 use hotshard_node::{Done, Job};
 
-use crate::Store;
 use crate::jobs::Request;
 use crate::mailbox::Mailbox;
+use crate::{Flow, Store};
 
 /// Lets one thread keep many requests in flight, with one hand-off to the node for each
 /// [`flush`](Self::flush). Requests run in no particular order, even on one key.
+///
+/// A pipeline that keeps many writes in flight and looks little up is taken for a bulk job, whose
+/// writes yield to live requests.
 ///
 /// ```no_run
 /// # use std::{thread, time::Duration};
@@ -46,6 +49,7 @@ pub struct Pipeline {
     /// Jobs that have ended without the node.
     answered: Vec<(u64, Done)>,
     drove: bool,
+    flow: Option<Flow>,
 }
 
 struct Callback<F>(F);
@@ -66,7 +70,16 @@ impl Pipeline {
             unsent: Vec::new(),
             answered: Vec::new(),
             drove: false,
+            flow: Some(Flow::default()),
         }
+    }
+
+    /// Makes it a pipeline for many callers, which takes no write for bulk work by itself. Keep a
+    /// [`Flow`] for each caller instead.
+    #[must_use]
+    pub fn shared(mut self) -> Self {
+        self.flow = None;
+        self
     }
 
     /// Queues a job until the next flush. It ends after `within` at the latest, or after
@@ -74,7 +87,9 @@ impl Pipeline {
     /// A write gets at least [`LEAST_WRITE_TIME`], so that it is final when it ends.
     #[inline]
     pub fn submit(&mut self, token: u64, job: Job, within: Duration) {
-        self.queue(token, job, Moment(clock::boot_nanos()), within);
+        let now = Moment(clock::boot_nanos());
+        let job = self.begin(job, now);
+        self.queue(token, job, now, within);
     }
 
     /// As [`submit`](Self::submit), but nothing moves `deadline`, not even a pause of this thread. A
@@ -84,10 +99,17 @@ impl Pipeline {
         // In this order, time that passes between the two readings only shortens the job's life.
         let now = Moment(clock::boot_nanos());
         let within = deadline.saturating_duration_since(Instant::now());
-        if matches!(job, Job::Write { .. }) && within < LEAST_WRITE_TIME {
+        let job = self.begin(job, now);
+        if job.is_write() && within < LEAST_WRITE_TIME {
             return self.answered.push((token, Done::Write(Err(Error::TryAgain))));
         }
         self.queue(token, job, now, within);
+    }
+
+    #[inline]
+    fn begin(&mut self, job: Job, now: Moment) -> Job {
+        let Some(flow) = &mut self.flow else { return job };
+        flow.begin_at(job, now)
     }
 
     #[inline]
@@ -97,8 +119,7 @@ impl Pipeline {
         {
             return self.answered.push((token, Done::Lookups(std::mem::take(lookups))));
         }
-        let least =
-            if matches!(job, Job::Write { .. }) { LEAST_WRITE_TIME } else { Duration::ZERO };
+        let least = if job.is_write() { LEAST_WRITE_TIME } else { Duration::ZERO };
         let deadline = now + within.clamp(least, crate::REQUEST_LIMIT);
         self.unsent.push(Request {
             job,
@@ -139,8 +160,12 @@ impl Pipeline {
     /// Appends the results that are ready to `out`. It never blocks, and is nearly free if none is.
     #[inline]
     pub fn drain(&mut self, out: &mut Vec<(u64, Done)>) {
+        let before = out.len();
         out.append(&mut self.answered);
         self.mailbox.drain(out);
+        if let Some(flow) = &mut self.flow {
+            out[before..].iter().for_each(|(_, done)| flow.end(done));
+        }
     }
 
     /// Call this before sleeping. It returns false if results wait already. Otherwise the

@@ -74,6 +74,8 @@ pub enum Message<'a> {
     Write {
         request: RequestId,
         limit: Moment,
+        /// It may be held back for the sake of other requests.
+        is_bulk: bool,
         #[serde(with = "serde_bytes")]
         key: &'a [u8],
         write: Cow<'a, Write>,

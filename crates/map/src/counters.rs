@@ -49,6 +49,8 @@ counters! {
     writes_unknown,
     /// Writes that this node ordered as a steward
     writes_served,
+    /// Bulk writes that this node, as their steward, held back for live requests
+    writes_yielded,
     /// Requests sent again after a steward turned them away
     retries,
     /// Records and deletions appended to the log

@@ -21,6 +21,12 @@ pub enum Job {
         key: Vec<u8>,
         write: Write,
     },
+    /// A write that yields to lookups and to other writes, for up to two fifths of the time that it has
+    /// beyond the [least](hotshard_format::time::LEAST_WRITE_TIME).
+    BulkWrite {
+        key: Vec<u8>,
+        write: Write,
+    },
     /// Lists about `count` keys from `cursor` on. A scan starts at cursor zero.
     Scan {
         cursor: u64,
@@ -30,7 +36,15 @@ pub enum Job {
     Count,
 }
 
-/// The end of the [`Job`] of the same name.
+impl Job {
+    /// Whether it is a write, bulk or not.
+    #[inline]
+    pub fn is_write(&self) -> bool {
+        matches!(self, Self::Write { .. } | Self::BulkWrite { .. })
+    }
+}
+
+/// The end of the [`Job`] of the same name. A bulk write ends as any other write.
 #[derive(Debug)]
 pub enum Done {
     Lookups(Lookups),

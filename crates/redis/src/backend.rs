@@ -51,7 +51,7 @@ pub struct Embedded {
 impl Embedded {
     pub fn new(store: Store, wake: impl Fn() + Send + Sync + 'static) -> Self {
         Self {
-            pipeline: store.pipeline(wake),
+            pipeline: store.pipeline(wake).shared(),
             store,
             shares_core: std::thread::available_parallelism().is_ok_and(|cores| cores.get() == 1),
             driving: Driving::default(),

@@ -184,7 +184,7 @@ impl Flight {
         // If the earlier try applied, this one finds the key there, and only its value tells whose it is.
         let asks_value = if_absent && self.is_in_doubt;
         let write = if asks_value { Write::Atomic(vec![Write::Inspect, write]) } else { write };
-        pipeline.submit(hash, Job::Write { key: key.to_vec(), write }, REQUEST_LIMIT);
+        pipeline.submit(hash, Job::BulkWrite { key: key.to_vec(), write }, REQUEST_LIMIT);
     }
 
     fn fate(&self, outcome: &Outcome) -> Fate {

@@ -44,8 +44,14 @@ impl Node {
                 self.origin.prefetch(request);
                 self.found.push((request, slot));
             }
-            Message::Write { request, limit, key, write } => {
-                steward.write(ctx, Asker { peer, request }, limit, key, write.into_owned());
+            Message::Write { request, limit, is_bulk, key, write } => {
+                steward.write(
+                    ctx,
+                    Asker { peer, request },
+                    (limit, is_bulk),
+                    key,
+                    write.into_owned(),
+                );
             }
             Message::Scan { request, cursor, count } => {
                 steward.scan(ctx, Asker { peer, request }, cursor, count)

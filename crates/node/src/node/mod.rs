@@ -112,7 +112,7 @@ impl Node {
     /// Takes a job, which will end through [`Io::complete`] by its deadline, and within 2 s. A
     /// write with much less than [`hotshard_format::time::LEAST_WRITE_TIME`] is refused.
     pub fn submit(&mut self, ticket: Ticket, job: Job, deadline: Moment, now: Now) {
-        if let Job::Write { key, .. } = &job {
+        if let Job::Write { key, .. } | Job::BulkWrite { key, .. } = &job {
             self.sharer.written(key);
         }
         self.input_at(now);

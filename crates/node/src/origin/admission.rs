@@ -45,9 +45,10 @@ pub struct Quota(usize);
 
 impl Quota {
     /// The next poll's, for each class. Puts get less, since they make work for a cleaner too.
-    pub fn next(&mut self, behind: bool) -> [usize; 2] {
+    /// Bulk writes get the least while the thread is `shared` with lookups.
+    pub fn next(&mut self, behind: bool, shared: bool) -> [usize; 3] {
         self.0 = if behind { self.0 / 2 } else { self.0 + self.0 / 4 }.clamp(LEAST_QUOTA, WINDOW);
-        [self.0, self.0 / 2]
+        [self.0, self.0 / 2, if shared { LEAST_QUOTA } else { self.0 / 2 }]
     }
 }
 
@@ -188,9 +189,12 @@ mod tests {
     #[test]
     fn polls_start_less_while_the_steward_is_behind_and_then_recover() {
         let mut quota = Quota(WINDOW);
-        let behind: Vec<_> = (0..6).map(|_| quota.next(true)[0]).collect();
+        let behind: Vec<_> = (0..6).map(|_| quota.next(true, false)[0]).collect();
         assert_eq!(behind, [4096, 2048, 1024, 512, LEAST_QUOTA, LEAST_QUOTA]);
-        assert_eq!((0..20).map(|_| quota.next(false)).max(), Some([WINDOW, WINDOW / 2]));
+        assert_eq!(
+            (0..20).map(|_| quota.next(false, true)).max(),
+            Some([WINDOW, WINDOW / 2, LEAST_QUOTA])
+        );
     }
 
     #[test]

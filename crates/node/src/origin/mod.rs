@@ -74,8 +74,8 @@ enum Work {
 pub struct Origin {
     jobs: SlabMap<Running>,
     last_job: u64,
-    /// For jobs that need no space in the pool, and for those that may.
-    admissions: [Admission; 2],
+    /// For jobs that need no space in the pool, for those that may, and for bulk writes.
+    admissions: [Admission; 3],
     quota: Quota,
     /// No job's deadline comes before this.
     next_deadline: Moment,
@@ -121,7 +121,7 @@ impl Origin {
         open: bool,
     ) {
         let deadline = deadline.min(ctx.now + REQUEST_LIMIT);
-        let mut oversized = None;
+        let (mut oversized, is_bulk) = (None, matches!(job, Job::BulkWrite { .. }));
         let (weight, work) = match job {
             Job::Lookups(lookups) if lookups.unanswered() == 0 => {
                 return self.done.push((ticket, Done::Lookups(lookups)));
@@ -131,11 +131,14 @@ impl Origin {
                 lookups.prefetch_shards(&ctx.map);
                 (lookups.unanswered(), Work::Lookups(lookups))
             }
-            Job::Write { key, write } => {
+            Job::Write { key, write } | Job::BulkWrite { key, write } => {
                 ctx.counters.writes += 1;
                 oversized = (key.len() > MAX_KEY).then_some(Error::KeyTooLong);
                 oversized = oversized.or(write.check().err());
-                (4 + (key.len() + write.payload()) / 512, Work::Write(Writing::new(key, write)))
+                // Deletes must not wait with the puts for the space that they would free.
+                let is_bulk = is_bulk && (write.stores() || ctx.map.globals.space != Space::Tight);
+                let weight = 4 + (key.len() + write.payload()) / 512;
+                (weight, Work::Write(Writing::new(key, write, is_bulk)))
             }
             Job::Scan { cursor, count } => (256, Work::Scan(Scanning::page(cursor, count))),
             Job::Count => (256, Work::Scan(Scanning::count())),
@@ -177,11 +180,12 @@ impl Origin {
     pub fn start_round(&mut self, ctx: &mut Context, behind: bool) -> bool {
         let mut any = false;
         // Waiting here costs nothing, while a steward would have to keep trying each write.
-        let [others, stores] = &mut self.admissions;
+        let [others, stores, bulk] = &mut self.admissions;
         others.hold_back(ctx.pool.is_congested(ctx.now), false, ctx.now);
         let shared = others.is_busy_and_prompt(ctx.now);
         stores.hold_back(ctx.map.globals.space == Space::Tight, shared, ctx.now);
-        for (class, mut left) in self.quota.next(behind).into_iter().enumerate() {
+        bulk.hold_back(ctx.map.globals.space == Space::Tight, false, ctx.now);
+        for (class, mut left) in self.quota.next(behind, shared).into_iter().enumerate() {
             while left > 0
                 && let Some(id) = self.admissions[class].next(ctx.now)
             {
@@ -391,7 +395,8 @@ impl Origin {
 
 impl Work {
     fn class(&self) -> usize {
-        usize::from(matches!(self, Self::Write(writing) if writing.write.stores()))
+        let Self::Write(writing) = self else { return 0 };
+        if writing.is_bulk { 2 } else { usize::from(writing.write.stores()) }
     }
 
     fn may_have_applied(&self) -> bool {

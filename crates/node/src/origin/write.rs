@@ -29,13 +29,14 @@ pub struct Writing {
     pub write: Write,
     /// The steward that has the request. While there is one, the write may have been applied.
     pub steward: Option<Incarnation>,
+    pub is_bulk: bool,
     /// It was sent before, or had to wait.
     delayed: bool,
 }
 
 impl Writing {
-    pub fn new(key: Vec<u8>, write: Write) -> Self {
-        Self { key, write, steward: None, delayed: false }
+    pub fn new(key: Vec<u8>, write: Write, is_bulk: bool) -> Self {
+        Self { key, write, steward: None, is_bulk, delayed: false }
     }
 
     /// Returns false if the steward is out of reach. If the steward is swamped, or it is too late to
@@ -61,8 +62,8 @@ impl Writing {
             return Err(Error::TryAgain);
         }
         let limit = Moment(end.0.saturating_sub(PAIR_LEASE.as_nanos() as u64));
-        let write = Cow::Borrowed(&self.write);
-        session.send(&Message::Write { request, limit, key: &self.key, write });
+        let (is_bulk, write) = (self.is_bulk, Cow::Borrowed(&self.write));
+        session.send(&Message::Write { request, limit, is_bulk, key: &self.key, write });
         self.steward = Some(steward);
         Ok(true)
     }

@@ -34,11 +34,13 @@ impl Steward {
         &mut self,
         ctx: &mut Context,
         asker: Asker,
-        limit: Moment,
+        (limit, is_bulk): (Moment, bool),
         key: &[u8],
         write: Write,
     ) {
-        self.writes.accept(ctx, &self.shards, (asker, limit), key, write);
+        self.live_writes += u64::from(!is_bulk);
+        let yields = is_bulk && self.spare.rate().is_some();
+        self.writes.accept(ctx, &self.shards, (asker, limit, yields), key, write);
     }
 
     pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {

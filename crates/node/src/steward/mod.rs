@@ -9,6 +9,7 @@ mod inputs;
 mod log;
 mod read;
 mod shard;
+mod spare;
 mod upkeep;
 mod write;
 
@@ -28,6 +29,7 @@ use self::shard::Shards;
 use self::shard::load::Loader;
 use self::shard::rebuild::Rebuilder;
 use self::shard::reshape::Reshaper;
+use self::spare::{Reading, Spare};
 use self::upkeep::clean::Cleaner;
 use self::upkeep::reap::Reaper;
 use self::write::{Parts, Writes};
@@ -54,6 +56,9 @@ pub struct Steward {
     cleaner: Cleaner,
     reaper: Reaper,
     budget: Budget,
+    spare: Spare,
+    /// The writes that it was sent, less the bulk ones.
+    live_writes: u64,
     review: Every,
     evict: Every,
     /// The place in the list of shards that the evictor visited last.
@@ -77,7 +82,7 @@ impl Steward {
 
     /// Whether every write that it took has been replied to, and the reply confirmed.
     pub fn is_idle(&self) -> bool {
-        self.writes.queues.is_empty() && self.log.is_empty()
+        self.writes.queues.is_empty() && self.writes.bulk.is_empty() && self.log.is_empty()
     }
 
     /// Whether a write that is logged and not yet published may be past its limit.
@@ -146,6 +151,7 @@ impl Steward {
         self.write_back.poll(ctx, &mut self.log, &self.shards.ids);
         self.cleaner.poll(ctx, &mut self.shards, &self.log, &mut self.writes.queues);
         self.reaper.poll(ctx, &mut self.shards, &mut self.writes.queues);
+        self.writes.release_bulk(ctx, &self.spare);
         self.serve(ctx);
         self.log.append(ctx);
         self.log.poll(ctx, self.has_shards());
@@ -155,6 +161,7 @@ impl Steward {
         self.reshaper.poll(ctx, &mut self.shards, self.log.finished);
         if self.evict.due(ctx.now, EVICT) {
             self.evict(ctx);
+            self.measure_spare(ctx);
         }
         if self.reshaper.free_some()
             || self.reshaper.is_busy()
@@ -191,6 +198,16 @@ impl Steward {
         self.reads.set_room(self.budget.cache_room());
     }
 
+    fn measure_spare(&mut self, ctx: &Context) {
+        self.spare.follow(Reading {
+            now: ctx.now,
+            busy_micros: ctx.counters.busy_micros,
+            lookups: ctx.counters.lookups_served,
+            live_writes: self.live_writes,
+            queueing: ctx.pool.queueing(),
+        });
+    }
+
     fn evict(&mut self, ctx: &mut Context) {
         self.writes.queues.shrink();
         self.reads.set_horizon(ctx, self.shards.ids.len());
@@ -220,6 +237,7 @@ impl Steward {
     pub fn audit(&self) {
         let queues = &self.writes.queues;
         queues.audit();
+        self.writes.bulk.audit();
         let (changes, in_upkeep) =
             (Vec::from_iter(queues.unpublished()), Vec::from_iter(queues.in_upkeep()));
         let mut busy = changes.iter().map(|(of, ..)| of).chain(&in_upkeep);

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use foldhash::fast::RandomState;
-use hotshard_client::{Done, Error, Job, Lookups, Page, REQUEST_LIMIT, Write};
+use hotshard_client::{Done, Error, Flow, Job, Lookups, Page, REQUEST_LIMIT, Write};
 
 pub use self::merge::put;
 use self::reads::Reads;
@@ -63,6 +63,7 @@ pub struct Schedule {
     value_bytes: usize,
     /// The last time at which lookups waited for the client to take earlier replies.
     renewed: Option<Instant>,
+    flow: Flow,
 }
 
 struct Step {
@@ -79,6 +80,7 @@ struct Step {
     charged: usize,
     returned_bytes: usize,
     blockers: usize,
+    was_blocked: bool,
     dependents: Vec<Place>,
 }
 
@@ -179,6 +181,7 @@ impl Schedule {
 
     /// Takes in the result of a job.
     pub fn complete(&mut self, tag: u32, done: Done, now: Instant) {
+        self.flow.end(&done);
         let place = self.first + u64::from(tag.wrapping_sub(self.first as u32) % ROUND);
         match done {
             Done::Lookups(lookups) if tag == ROUND => {
@@ -286,6 +289,7 @@ impl Schedule {
             charged: 0,
             returned_bytes: 0,
             blockers,
+            was_blocked: blockers > 0,
             dependents: Vec::new(),
         });
     }

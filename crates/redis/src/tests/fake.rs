@@ -108,7 +108,7 @@ impl Backend for Fake {
                 state.lookups += keys.len();
                 (0..keys.len()).any(|index| stalls(keys.key(index)))
             }
-            Job::Write { key, .. } => stalls(key),
+            Job::Write { key, .. } | Job::BulkWrite { key, .. } => stalls(key),
             _ => false,
         };
         let takes = if matches!(job, Job::Count) { state.counting } else { Duration::ZERO };
@@ -163,7 +163,9 @@ impl State {
         self.ended += 1;
         match job {
             Job::Lookups(lookups) => Done::Lookups(self.look_up(lookups)),
-            Job::Write { key, write } => Done::Write(self.write(key, write)),
+            Job::Write { key, write } | Job::BulkWrite { key, write } => {
+                Done::Write(self.write(key, write))
+            }
             Job::Count => Done::Count(Ok(self.keys.len() as u64)),
             Job::Scan { cursor, .. } => Done::Scan(Ok(self.page(cursor as usize))),
         }

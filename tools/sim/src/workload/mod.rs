@@ -20,6 +20,8 @@ const MOST_OPEN_WRITES: u32 = 5;
 const MOST_DOUBTFUL_WRITES: u32 = 8;
 /// Enough keys for a batch to be worth handing to a fetcher.
 const WIDE_BATCH: u64 = 60;
+/// The clients of this node are bulk jobs.
+const BULK_NODE: usize = 1;
 const FLOOD_GAP: Nanos = 40 * MICRO;
 const BURST_GAP: Nanos = 150 * MICRO;
 
@@ -288,6 +290,10 @@ impl World {
             _ => PATIENT,
         };
         let stall = if self.dice.percent(1) { self.dice.spread(10 * MICRO, SECOND) } else { 0 };
+        let job = match job {
+            Job::Write { key, write } if n == BULK_NODE => Job::BulkWrite { key, write },
+            job => job,
+        };
         self.call(n, job, within, stall);
     }
 }

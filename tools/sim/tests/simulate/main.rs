@@ -7,3 +7,4 @@ mod sabotage;
 mod script;
 mod seeds;
 mod space;
+mod untidy;

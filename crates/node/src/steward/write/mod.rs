@@ -2,6 +2,7 @@
 //! Once that is committed, and nobody can read the old value any more, it is published.
 
 mod apply;
+mod bulk;
 pub mod ids;
 pub mod key_queue;
 mod publish;
@@ -15,6 +16,7 @@ use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Write};
 
 use self::apply::put_length;
+use self::bulk::BulkQueue;
 use self::ids::{Done, Ids};
 use self::key_queue::{KeyQueue, KeyQueues, Wait};
 use self::step::{Fresh, Pause, WriteStep, longest_entry};
@@ -24,6 +26,7 @@ use super::log::Log;
 use super::log::write_back::WriteBack;
 use super::read::Reads;
 use super::shard::{ShardState, Shards};
+use super::spare::Spare;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
 
@@ -41,6 +44,7 @@ pub struct Parts<'a> {
 #[derive(Default)]
 pub struct Writes {
     pub queues: KeyQueues,
+    pub bulk: BulkQueue,
     pub ids: Ids,
     behind: bool,
 }
@@ -57,7 +61,7 @@ impl Writes {
         &mut self,
         ctx: &mut Context,
         shards: &Shards,
-        (asker, limit): (Asker, Moment),
+        (asker, limit, yields): (Asker, Moment, bool),
         key: &[u8],
         write: Write,
     ) {
@@ -71,8 +75,21 @@ impl Writes {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
         let length = key.len() + write.payload();
-        self.queues
-            .push_write(of, Queued { asker, key: Key::from_slice(key), write, limit, length });
+        let queued = Queued { asker, key: Key::from_slice(key), write, limit, length };
+        match yields {
+            true => self.bulk.push(ctx, of, queued),
+            false => self.queues.push_write(of, queued),
+        }
+    }
+
+    /// Lets the bulk writes whose turn has come join their keys' queues.
+    pub fn release_bulk(&mut self, ctx: &mut Context, spare: &Spare) {
+        while let Some((of, queued)) = self.bulk.next(ctx, spare) {
+            match self.queues.is_full() {
+                true => queued.asker.turn_away(ctx, Unreadable::ForNow),
+                false => self.queues.push_write(of, queued),
+            }
+        }
     }
 
     /// Publishes what may be, and runs the key queues that can go on.

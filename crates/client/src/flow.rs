@@ -1,0 +1,234 @@
+//! Tells a caller's bulk writes from its live ones, by how it responds to being kept waiting.
+//!
+//! A bulk job keeps a fixed number of writes in flight, so holding them back only slows it. Live
+//! writes come at their own pace, so holding them back makes their number grow.
+
+use std::time::Duration;
+
+use hotshard_format::time::Moment;
+use hotshard_link::clock::boot_nanos;
+use hotshard_node::{Done, Job};
+
+/// Fewer writes than this are too few to hold up anyone.
+const MANY: u32 = 64;
+/// A caller with a lookup for this many writes would only be yielding to itself.
+const WRITES_FOR_LOOKUP: u32 = 4;
+/// The least time that a bulk job is given to fill its window.
+const ONSET: Duration = Duration::from_millis(5);
+/// The time over which the peak of the writes in flight is taken.
+const SPAN: Duration = Duration::from_millis(20);
+/// The spans in a row with the same peak that show a fixed window. Live writes can do that by chance,
+/// so the number doubles with each wrong verdict, up to this many times.
+const LEVEL_SPANS: u32 = 2;
+const MOST_DOUBLINGS: u32 = 6;
+
+#[derive(Clone, Copy, Debug, Default)]
+enum Verdict {
+    #[default]
+    Few,
+    /// Taken for bulk, until the first result after its onset.
+    Filling {
+        ripe_at: Moment,
+        is_ripe: bool,
+    },
+    Bulk {
+        window: u32,
+    },
+    /// Its peaks have been about `level` for `spans` in a row.
+    Live {
+        level: u32,
+        spans: u32,
+    },
+}
+
+/// One caller's stream of jobs, such as a pipeline's or a connection's.
+///
+/// Every [`Pipeline`](crate::Pipeline) has one. A server whose clients
+/// [share a pipeline](crate::Pipeline::shared) keeps one for each client.
+#[derive(Debug, Default)]
+pub struct Flow {
+    verdict: Verdict,
+    wrong_verdicts: u32,
+    in_flight: u32,
+    span_ends: Moment,
+    /// In this span: the most writes in flight, and the writes that its lookups make up for.
+    peak: u32,
+    writes: u32,
+    excused: u32,
+}
+
+impl Flow {
+    /// Takes note of a job that is about to be submitted, and makes a write a
+    /// [`Job::BulkWrite`] if this caller's writes are bulk work.
+    #[inline]
+    pub fn begin(&mut self, job: Job) -> Job {
+        self.begin_at(job, Moment(boot_nanos()))
+    }
+
+    #[inline]
+    pub(crate) fn begin_at(&mut self, job: Job, now: Moment) -> Job {
+        match job {
+            Job::Write { key, write } => match self.add_write(now) {
+                true => Job::BulkWrite { key, write },
+                false => Job::Write { key, write },
+            },
+            Job::BulkWrite { .. } => {
+                self.add_write(now);
+                job
+            }
+            Job::Lookups(ref lookups) => {
+                self.excused =
+                    self.excused.saturating_add(WRITES_FOR_LOOKUP * lookups.len() as u32);
+                job
+            }
+            _ => job,
+        }
+    }
+
+    /// Takes note of a job's result, as the caller gets it.
+    #[inline]
+    pub fn end(&mut self, done: &Done) {
+        if let Done::Write(_) = done {
+            if let Verdict::Filling { is_ripe: true, .. } = self.verdict {
+                self.verdict = Verdict::Bulk { window: self.peak.max(self.in_flight) };
+            }
+            self.in_flight = self.in_flight.saturating_sub(1);
+        }
+    }
+
+    /// Says whether the write is bulk work.
+    fn add_write(&mut self, now: Moment) -> bool {
+        if now >= self.span_ends && !matches!(self.verdict, Verdict::Filling { .. }) {
+            self.end_span();
+            self.span_ends = now + SPAN;
+        }
+        (self.in_flight, self.writes) = (self.in_flight + 1, self.writes.saturating_add(1));
+        self.peak = self.peak.max(self.in_flight);
+        self.verdict = match self.verdict {
+            Verdict::Few if self.in_flight >= MANY && self.writes > self.excused => {
+                Verdict::Filling { ripe_at: now + ONSET, is_ripe: false }
+            }
+            Verdict::Filling { ripe_at, .. } => {
+                Verdict::Filling { ripe_at, is_ripe: now >= ripe_at }
+            }
+            Verdict::Bulk { window } if self.in_flight > window + window / 4 => {
+                self.wrong_verdicts = (self.wrong_verdicts + 1).min(MOST_DOUBLINGS);
+                Verdict::Live { level: 0, spans: 0 }
+            }
+            same => same,
+        };
+        matches!(self.verdict, Verdict::Filling { .. } | Verdict::Bulk { .. })
+    }
+
+    fn end_span(&mut self) {
+        let peak = std::mem::take(&mut self.peak);
+        let may_be_bulk = peak >= MANY && self.writes > self.excused;
+        // Half is kept, so that the first writes of a span are not judged by no lookups at all.
+        (self.writes, self.excused) = (self.writes / 2, self.excused / 2);
+        self.verdict = match self.verdict {
+            Verdict::Bulk { window } if may_be_bulk => Verdict::Bulk { window: window.min(peak) },
+            // Chance moves a count by about its square root.
+            Verdict::Live { level, spans }
+                if may_be_bulk && peak.abs_diff(level) <= level.isqrt() / 2 =>
+            {
+                match spans + 1 < LEVEL_SPANS << self.wrong_verdicts.saturating_sub(1) {
+                    true => Verdict::Live { level, spans: spans + 1 },
+                    false => Verdict::Bulk { window: peak },
+                }
+            }
+            Verdict::Live { .. } => Verdict::Live { level: peak, spans: 0 },
+            _ => Verdict::Few,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use hotshard_format::write::{Outcome, Write};
+    use hotshard_node::Lookups;
+
+    use super::*;
+
+    /// A store in steps of a millisecond. A write takes `latency`, after its turn if it is bulk work.
+    #[derive(Default)]
+    struct Model {
+        flow: Flow,
+        now: u64,
+        latency: u64,
+        held: usize,
+        ends: VecDeque<u64>,
+    }
+
+    impl Model {
+        const TURNS: usize = 20;
+
+        /// Returns the share of the writes that were taken for bulk work. The caller `makes` so many
+        /// in each step, given the time and the number in flight.
+        fn run(&mut self, millis: u64, lookups: usize, makes: impl Fn(u64, usize) -> usize) -> f64 {
+            let (mut all, mut bulk) = (0, 0);
+            for _ in 0..millis {
+                self.now += 1;
+                while self.ends.pop_front_if(|end| *end <= self.now).is_some() {
+                    self.flow.end(&Done::Write(Ok(Outcome::default())));
+                }
+                let (now, mut batch) = (Moment(self.now * 1_000_000), Lookups::new());
+                (0..lookups).for_each(|_| batch.push(b"key").unwrap());
+                self.flow.begin_at(Job::Lookups(batch), now);
+                let writes = makes(self.now, self.held + self.ends.len());
+                let write = || Job::Write { key: Vec::new(), write: Write::Increment(1) };
+                let jobs = (0..writes).map(|_| self.flow.begin_at(write(), now));
+                let held = jobs.filter(|job| matches!(job, Job::BulkWrite { .. })).count();
+                let turns = (self.held + held).min(Self::TURNS);
+                self.held = self.held + held - turns;
+                self.ends.extend((0..writes - held + turns).map(|_| self.now + self.latency));
+                (all, bulk) = (all + writes, bulk + held);
+            }
+            bulk as f64 / all as f64
+        }
+    }
+
+    fn model(latency: u64) -> Model {
+        Model { latency, ..Model::default() }
+    }
+
+    /// About `mean` writes in each step, as chance might bring them.
+    fn live(mean: usize) -> impl Fn(u64, usize) -> usize {
+        move |now, _| {
+            mean / 2 + (now.wrapping_mul(now).wrapping_mul(0x9E37_79B9) >> 16) as usize % mean
+        }
+    }
+
+    #[test]
+    fn a_full_window_and_one_batch_after_another_are_bulk_from_the_start() {
+        for window in [256, 8192] {
+            assert!(model(2).run(1000, 0, |_, open| window - open) > 0.99);
+            assert!(model(2).run(1000, 0, |_, open| if open == 0 { window } else { 0 }) > 0.99);
+        }
+    }
+
+    #[test]
+    fn a_window_that_fills_slowly_or_follows_live_writes_is_soon_found() {
+        let mut model = model(10);
+        let slowly = |_, open: usize| (2048 - open).min(300);
+        model.run(100, 0, slowly);
+        assert_eq!(model.run(1000, 0, slowly), 1.0);
+        model.run(2000, 0, live(60));
+        model.run(3000, 0, |_, open| 4096_usize.saturating_sub(open));
+        assert_eq!(model.run(1000, 0, |_, open| 4096 - open), 1.0);
+    }
+
+    #[test]
+    fn live_writes_are_seldom_held_however_many_are_in_flight() {
+        for (latency, mean) in [(2, 10), (2, 75), (20, 30), (20, 75), (50, 300)] {
+            let share = model(latency).run(20_000, 0, live(mean));
+            assert!(share < 0.01, "{share} of {mean} a millisecond that take {latency} ms");
+        }
+    }
+
+    #[test]
+    fn a_caller_that_also_looks_up_is_never_held() {
+        assert_eq!(model(2).run(1000, 300, |_, open| 512 - open), 0.0);
+    }
+}

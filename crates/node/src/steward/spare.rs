@@ -1,0 +1,100 @@
+//! How much bulk work a steward can do beside its live requests without making them late.
+
+use std::time::Duration;
+
+use hotshard_format::time::Moment;
+
+/// Live requests are counted in spans of this length.
+const SPAN: Duration = Duration::from_millis(100);
+/// Writes a second: while the node and the pool have nothing else to do, and however busy they are.
+const RATES: (f64, f64) = (100_000.0, 1000.0);
+/// Nothing is to spare once the node is this busy, or requests queue for this long in the pool.
+const BUSY: f64 = 0.6;
+const QUEUEING: Duration = Duration::from_millis(1);
+/// The time over which those two are averaged.
+const SMOOTHING: Duration = Duration::from_millis(50);
+
+/// A reading of the node's totals.
+#[derive(Clone, Copy, Default)]
+pub struct Reading {
+    pub now: Moment,
+    pub busy_micros: u64,
+    pub lookups: u64,
+    pub live_writes: u64,
+    pub queueing: Duration,
+}
+
+#[derive(Default)]
+pub struct Spare {
+    last: Reading,
+    /// The greater of the two shares that are used, of [`BUSY`] and of [`QUEUEING`].
+    strain: f64,
+    /// When the present run of live writes began, and when its last one came.
+    writing: (Moment, Moment),
+    live_until: Moment,
+}
+
+impl Spare {
+    pub fn follow(&mut self, reading: Reading) {
+        let (before, now) = (std::mem::replace(&mut self.last, reading), reading.now);
+        let passed = (now - before.now).as_secs_f64().max(1e-6);
+        let busy = (reading.busy_micros - before.busy_micros) as f64 / 1e6 / passed;
+        let strain = (busy.min(1.0) / BUSY).max(reading.queueing.div_duration_f64(QUEUEING));
+        self.strain +=
+            (strain.min(2.0) - self.strain) * passed / (passed + SMOOTHING.as_secs_f64());
+        if reading.live_writes > before.live_writes {
+            let (began, last) = self.writing;
+            self.writing = (if now - last > SPAN { now } else { began }, now);
+        }
+        // A bulk job's first writes pass for live ones, so writes count only if they keep coming.
+        let keep_coming = self.writing.1 == now && now - self.writing.0 >= SPAN;
+        if keep_coming || reading.lookups > before.lookups {
+            self.live_until = now + 2 * SPAN;
+        }
+    }
+
+    /// The writes a second that bulk work may have, or `None` if there is nobody to yield to.
+    pub fn rate(&self) -> Option<u64> {
+        // Latency rises ever faster with the strain, so the rate falls faster than in proportion.
+        let rate = RATES.0 * (1.0 - self.strain).max(0.0).powi(2);
+        (self.last.now < self.live_until).then_some(rate.max(RATES.1) as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rate after a second in which each review has `step` change the totals.
+    fn rate(step: impl Fn(u64, &mut Reading)) -> Option<u64> {
+        let (mut spare, mut reading) = (Spare::default(), Reading::default());
+        for review in 1..=100 {
+            reading.now = Moment((1000 + review * 10) * 1_000_000);
+            step(review, &mut reading);
+            spare.follow(reading);
+        }
+        spare.rate()
+    }
+
+    #[test]
+    fn bulk_work_yields_only_to_lookups_and_to_writes_that_keep_coming() {
+        assert_eq!(rate(|_, it| it.busy_micros += 10_000), None);
+        assert_eq!(rate(|review, it| it.live_writes += u64::from(review == 99) * 64), None);
+        assert_eq!(rate(|review, it| it.lookups += u64::from(review < 50)), None);
+        assert!(rate(|review, it| it.live_writes += u64::from(review % 5 == 0)).is_some());
+        assert!(rate(|review, it| it.lookups += u64::from(review == 99)).is_some());
+    }
+
+    #[test]
+    fn a_busy_node_or_a_queue_in_the_pool_leaves_less_but_never_nothing() {
+        let with = |busy: u64, queueing: u64| {
+            let step = |_, it: &mut Reading| {
+                (it.lookups, it.busy_micros) = (it.lookups + 1, it.busy_micros + busy * 100);
+                it.queueing = Duration::from_micros(queueing);
+            };
+            rate(step).unwrap()
+        };
+        assert!(with(0, 0) > with(30, 0) && with(30, 0) > with(30, 600));
+        assert_eq!([with(100, 0), with(0, 5000)], [RATES.1 as u64; 2]);
+    }
+}
