@@ -35,6 +35,8 @@ counters! {
     lookups_shared,
     /// Lookups whose records another thread of this node read
     lookups_handed_off,
+    /// Lookups that found an expired key before its steward had deleted it
+    lookups_expired,
     /// Lookups that got no answer in time
     lookups_unavailable,
     /// Lookups that this node answered as a steward

@@ -35,6 +35,29 @@ impl Every {
     }
 }
 
+/// How often something has lately happened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rate {
+    counted: Moment,
+    per_second: u64,
+}
+
+impl Rate {
+    /// The time over which it is averaged.
+    const SMOOTHING: Duration = Duration::from_millis(200);
+
+    /// Takes in how often it has happened since the last call.
+    pub fn count(&mut self, times: u64, now: Moment) {
+        let passed = (now - std::mem::replace(&mut self.counted, now)).as_micros() as u64;
+        let span = Self::SMOOTHING.as_micros() as u64;
+        self.per_second = (self.per_second * span + times * 1_000_000) / (span + passed);
+    }
+
+    pub fn per_second(&self) -> u64 {
+        self.per_second
+    }
+}
+
 /// Spreads background work over time, so that it never takes a whole turn from requests.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pace {

@@ -275,6 +275,7 @@ impl Origin {
             }
             return;
         }
+        ctx.counters.lookups_expired += 1;
         let shard = lookups.fingerprint(part, &ctx.map.settings).shard();
         let Some(steward) = inspect(ctx, shard, request, record.key) else {
             return self.retry(ctx, request);

@@ -1,4 +1,4 @@
-//! How the node's memory is divided: tables first, then ids, and what is left for values.
+//! How the node's memory is divided: tables and timers first, then ids, and what is left for values.
 
 use super::shard::ShardState;
 
@@ -6,6 +6,7 @@ use super::shard::ShardState;
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub index: u64,
+    pub timers: u64,
     pub ids: u64,
     pub cache: u64,
 }
@@ -31,10 +32,11 @@ pub struct Budget {
 impl Budget {
     /// Of `all`, the tables that stay in memory will take `kept`, and with their rebuilds `planned`.
     pub fn divide(all: u64, (kept, planned): (u64, u64), used: Usage) -> Self {
+        let left = all.saturating_sub(used.timers);
         // A tenth is kept free, for tables that arrive between reviews.
-        let values = (all - all / 10).saturating_sub(planned.max(used.index) + used.ids);
+        let values = left.saturating_sub(all / 10 + planned.max(used.index) + used.ids);
         // Ids come before values, since a write is refused for want of room for them.
-        let ids = all.saturating_sub(kept).min(all / 2);
+        let ids = left.saturating_sub(kept).min(all / 2);
         Self { used, ids, cache: values / 3, copies: values - values / 3 }
     }
 

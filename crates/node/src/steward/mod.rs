@@ -101,8 +101,9 @@ impl Steward {
         self.reshaper.advice_waited(&self.shards, now)
     }
 
+    /// Timers count too, as an index by time.
     pub fn index_bytes(&self) -> u64 {
-        self.budget.used.index
+        self.budget.used.index + self.budget.used.timers
     }
 
     /// The memory that finding ids in chunks takes.
@@ -150,7 +151,7 @@ impl Steward {
     pub fn poll(&mut self, ctx: &mut Context) {
         self.write_back.poll(ctx, &mut self.log, &self.shards.ids);
         self.cleaner.poll(ctx, &mut self.shards, &self.log, &mut self.writes.queues);
-        self.reaper.poll(ctx, &mut self.shards, &mut self.writes.queues);
+        self.reaper.poll(ctx, &mut self.shards, &mut self.writes, self.spare.rate());
         self.writes.release_bulk(ctx, &self.spare);
         self.serve(ctx);
         self.log.append(ctx);
@@ -185,7 +186,8 @@ impl Steward {
         }
         let kept = self.loader.begin_review(ctx, &mut self.shards);
         self.rebuilder.begin_review();
-        let (mut planned, mut used) = (kept, Usage::default());
+        let (mut planned, mut used) =
+            (kept, Usage { timers: self.writes.timers.bytes(), ..Usage::default() });
         self.shards.for_each(|shard| {
             planned += self.rebuilder.review(ctx, shard, planned);
             self.loader.review(shard, self.log.finished);

@@ -7,35 +7,26 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
+use crate::pace::Rate;
+
 /// Rebuilding a table takes 72 bytes of work for each slot. At this many for each insert, all tables
 /// have grown before 3% more of their slots are taken.
 const BYTES_FOR_INSERT: u64 = 2400;
 /// The pace is never under the full one divided by this.
 const SLOWEST: u64 = 5;
-/// The time over which inserts are averaged.
-const SMOOTHING: Duration = Duration::from_millis(200);
 /// With no lookup for this long, there is nobody to spare.
 const LULL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Growth {
     pub looked_up: Moment,
-    counted: Moment,
-    inserts_per_second: u64,
+    pub inserts: Rate,
 }
 
 impl Growth {
-    /// Takes in the inserts since the last call.
-    pub fn count(&mut self, inserts: u64, now: Moment) {
-        let passed = (now - std::mem::replace(&mut self.counted, now)).as_micros() as u64;
-        let span = SMOOTHING.as_micros() as u64;
-        self.inserts_per_second =
-            (self.inserts_per_second * span + inserts * 1_000_000) / (span + passed);
-    }
-
     /// The pace in bytes a second, if it may be less than the `full` one.
     pub fn gentle_rate(&self, full: u64, now: Moment) -> Option<u64> {
-        let rate = (self.inserts_per_second * BYTES_FOR_INSERT).max(full / SLOWEST);
+        let rate = (self.inserts.per_second() * BYTES_FOR_INSERT).max(full / SLOWEST);
         (rate < full && now - self.looked_up <= LULL).then_some(rate)
     }
 }
@@ -51,7 +42,7 @@ mod tests {
         let mut growth = Growth::default();
         for review in 1..=200 {
             growth.looked_up = Moment(review * 10_000_000);
-            growth.count(inserts / 100, growth.looked_up);
+            growth.inserts.count(inserts / 100, growth.looked_up);
         }
         growth.gentle_rate(FULL, growth.looked_up + idle)
     }

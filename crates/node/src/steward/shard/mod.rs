@@ -53,8 +53,8 @@ pub struct ShardState {
     pub cleaning: Cleaning,
     /// Key queues that are to relocate or expire a record.
     pub in_upkeep: u32,
-    /// A slot may be expiring.
-    pub may_expire: bool,
+    /// A record may have an expiry time and no timer.
+    pub lacks_timers: bool,
     pub load: ShardLoad,
 }
 
@@ -107,7 +107,7 @@ impl ShardState {
             histories: Histories::default(),
             cleaning: Cleaning::default(),
             in_upkeep: 0,
-            may_expire: true,
+            lacks_timers: true,
             load: ShardLoad { shard: id, ..ShardLoad::default() },
         }
     }
@@ -189,7 +189,6 @@ impl ShardState {
     #[inline]
     pub fn publish(&mut self, logged: &Logged) {
         self.index.set(logged.position, logged.new);
-        self.may_expire |= logged.new.is_expiring();
         self.unpublished.exposed -= u32::from(logged.exposed);
         if logged.old.is_empty() {
             self.unpublished.reserved.remove(&logged.position);

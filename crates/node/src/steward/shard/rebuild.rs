@@ -285,7 +285,7 @@ impl Rebuilder {
     }
 
     pub fn end_review(&mut self, now: Moment) {
-        self.growth.count(std::mem::take(&mut self.inserts), now);
+        self.growth.inserts.count(std::mem::take(&mut self.inserts), now);
     }
 
     /// Takes each rebuild as far as the pace allows, the oldest first.

@@ -4,3 +4,4 @@ pub mod clean;
 mod damage;
 mod effort;
 pub mod reap;
+pub mod timers;

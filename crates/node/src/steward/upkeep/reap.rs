@@ -1,56 +1,125 @@
-//! Deletes expired keys that nobody asks for, by walking the shards that may have any.
+//! Deletes keys as they expire. Most have a [timer](super::timers). A walk finds those that have
+//! none, because their shard has come from another node or there was no room.
 
 use std::time::Duration;
 
 use hotshard_format::ids::ShardId;
+use hotshard_format::time::UnixMillis;
 
+use super::timers::Timers;
 use crate::context::Context;
-use crate::pace::Every;
+use crate::pace::{Every, Pace, Rate};
 use crate::steward::Waiter;
-use crate::steward::shard::ShardState;
-use crate::steward::shard::Shards;
 use crate::steward::shard::walk::{Next, Walk, has_come};
+use crate::steward::shard::{ShardState, Shards};
+use crate::steward::write::Writes;
 use crate::steward::write::key_queue::KeyQueues;
 
 const TICK: Duration = Duration::from_millis(10);
-/// The records checked in a tick, when the last tick found few that had expired, and at most.
-const CHECKS: (usize, usize) = (32, 256);
-const PAGES: usize = 4;
-/// The pause after a walk over all shards.
+/// The least and the most deletions a second that time to spare allows. More are allowed if keys
+/// that expire are written at over half that rate.
+const SPEEDS: (u64, u64) = (25_000, 250_000);
+/// The records that a walk checks in a second: at least, and for each key that expires. It so leaves
+/// at most a quarter of them expired.
+const LEAST_CHECKS: u64 = 3200;
+const CHECKS_FOR_EXPIRY: u64 = 4;
+/// A page counts as this many checks.
+const PAGE_CHECKS: u64 = 8;
+/// The most checks of one shard that are under way, and the most pages.
+const CHECKS_AT_ONCE: u32 = 256;
+const PAGES_AT_ONCE: usize = 4;
+/// The least time between the starts of two walks over all shards. One starts this long before a
+/// key that has no timer is due.
 const REST: Duration = Duration::from_secs(1);
+/// A node that is otherwise idle waits this long, so that its frames are worth sending.
+const GATHER: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Reaper {
+    tick: Every,
+    written: Rate,
+    expired: Rate,
+    expirations: u64,
+    /// The deletions and the walk's checks that a second may have, and their paces.
+    speeds: [u64; 2],
+    firing: Pace,
+    checking: Pace,
     walking: Option<(ShardId, Walk)>,
     fetching: usize,
     queue: Vec<ShardId>,
     /// The tags of expiring records in the last pages.
     found: Vec<u32>,
-    checks: usize,
-    expirations: u64,
-    tick: Every,
     rest: Every,
 }
 
 impl Reaper {
-    pub fn poll(&mut self, ctx: &mut Context, shards: &mut Shards, queues: &mut KeyQueues) {
-        if !self.tick.due(ctx.now, TICK) {
-            return;
+    /// `spare` is [the rate](crate::steward::spare::Spare::rate) that bulk work may have.
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        Writes { queues, timers, .. }: &mut Writes,
+        spare: Option<u64>,
+    ) {
+        if self.tick.due(ctx.now, TICK) {
+            self.set_speeds(ctx, timers, spare);
+            self.plan_walk(ctx, shards, timers);
         }
-        let expirations = ctx.counters.expirations + ctx.counters.id_records_expired;
-        let expired = expirations - std::mem::replace(&mut self.expirations, expirations);
-        self.checks = (expired as usize * 4).clamp(CHECKS.0, CHECKS.1);
-        if self.queue.is_empty() && self.walking.is_none() && self.rest.due(ctx.now, REST) {
-            self.queue.extend(shards.all().filter(|shard| shard.may_expire).map(|shard| shard.id));
-        }
-        for _ in 0..PAGES {
-            if self.reap_page(ctx, shards, queues).is_none() {
-                break;
-            }
+        while self.fire(ctx, shards, queues, timers).is_some() {}
+        while self.checking.free_at() <= ctx.now && self.walk(ctx, shards, queues).is_some() {}
+        if self.walking.is_some() && self.speeds[1] > LEAST_CHECKS {
+            ctx.wake_at(ctx.now + GATHER);
         }
     }
 
-    fn reap_page(
+    fn set_speeds(&mut self, ctx: &Context, timers: &mut Timers, spare: Option<u64>) {
+        let expirations = ctx.counters.expirations + ctx.counters.id_records_expired;
+        let expired = expirations - std::mem::replace(&mut self.expirations, expirations);
+        self.expired.count(expired, ctx.now);
+        self.written.count(std::mem::take(&mut timers.written), ctx.now);
+        let speed = spare.unwrap_or(SPEEDS.1).max(SPEEDS.0).max(2 * self.written.per_second());
+        let checks = (CHECKS_FOR_EXPIRY * self.expired.per_second()).clamp(LEAST_CHECKS, 2 * speed);
+        self.speeds = [speed, checks];
+    }
+
+    fn plan_walk(&mut self, ctx: &Context, shards: &mut Shards, timers: &mut Timers) {
+        if self.queue.is_empty() && self.walking.is_none() && self.rest.due(ctx.now, REST) {
+            if timers.take_dropped(UnixMillis(ctx.wall.0 + REST.as_millis() as u64)) {
+                shards.for_each(|shard| shard.lacks_timers = true);
+            }
+            self.queue.extend(shards.all().filter(|it| it.lacks_timers).map(|shard| shard.id));
+        }
+    }
+
+    /// Acts on the first timer, or else asks for a poll when it can.
+    fn fire(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        queues: &mut KeyQueues,
+        timers: &mut Timers,
+    ) -> Option<()> {
+        let (at, of) = timers.first()?;
+        let due = ctx.now + Duration::from_millis(at.0.saturating_sub(ctx.wall.0));
+        let due = due.max(self.firing.free_at());
+        // A shard that is held up must not hold up the others' timers.
+        let is_busy = |it: &ShardState| it.in_upkeep >= CHECKS_AT_ONCE && it.takes_writes(ctx);
+        if due > ctx.now || shards.get(of.shard()).is_some_and(is_busy) {
+            ctx.wake_at(due.max(ctx.now + GATHER));
+            return None;
+        }
+        timers.cancel(at, of);
+        self.firing.spend(ctx.last_pool_round, 1, self.speeds[0]);
+        match shards.get_mut(of.shard()) {
+            Some(shard) if shard.in_upkeep < CHECKS_AT_ONCE => queues.ask_upkeep(shard, of.tag()),
+            Some(shard) => shard.lacks_timers = true,
+            None => {}
+        }
+        Some(())
+    }
+
+    /// Takes one step of the walk, if it can.
+    fn walk(
         &mut self,
         ctx: &mut Context,
         shards: &mut Shards,
@@ -63,24 +132,25 @@ impl Reaper {
             self.found.clear();
             return Some(());
         };
-        // The walk, and any write that becomes visible during it, will set this again if need be.
-        shard.may_expire &= begun;
+        // A walk that misses a page sets this again.
+        shard.lacks_timers &= begun;
         self.walking = Some((id, walk));
-        while let Some(&tag) = self.found.last() {
-            self.checks =
-                self.checks.checked_sub(1).filter(|_| shard.in_upkeep < CHECKS.1 as u32)?;
+        if let Some(tag) = self.found.pop_if(|_| shard.in_upkeep < CHECKS_AT_ONCE) {
             queues.ask_upkeep(shard, tag);
-            self.found.pop();
+            self.checking.spend(ctx.last_pool_round, 1, self.speeds[1]);
+            return Some(());
         }
-        if self.fetching == PAGES || self.fetching > 0 && walk.pages_left(shard) == 0 {
+        let is_last = self.fetching > 0 && walk.pages_left(shard) == 0;
+        if !self.found.is_empty() || self.fetching == PAGES_AT_ONCE || is_last {
             return None;
         }
         let next = walk.next(ctx, shard, Waiter::Reaper);
         self.walking = Some((id, walk));
+        self.checking.spend(ctx.last_pool_round, PAGE_CHECKS, self.speeds[1]);
         match next {
             Next::Page(page) => self.visit(shard, page),
             Next::Fetching(_) => self.fetching += 1,
-            Next::Blocked => (shard.may_expire, self.walking) = (true, None),
+            Next::Blocked => (shard.lacks_timers, self.walking) = (true, None),
             Next::End => self.walking = None,
         }
         Some(())
@@ -92,13 +162,12 @@ impl Reaper {
         let current = self.walking.is_some_and(|(walked, _)| walked == id);
         match page.filter(|&page| current && has_come(shard, page)) {
             Some(page) => self.visit(shard, page),
-            None => shard.may_expire = true,
+            None => shard.lacks_timers = true,
         }
     }
 
-    fn visit(&mut self, shard: &mut ShardState, page: u32) {
+    fn visit(&mut self, shard: &ShardState, page: u32) {
         let expiring = shard.index.used_slots(page).filter(|slot| slot.is_expiring());
         self.found.extend(expiring.map(|slot| slot.tag()));
-        shard.may_expire |= !self.found.is_empty();
     }
 }

@@ -27,6 +27,7 @@ use super::log::write_back::WriteBack;
 use super::read::Reads;
 use super::shard::{ShardState, Shards};
 use super::spare::Spare;
+use super::upkeep::timers::Timers;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
 
@@ -46,6 +47,7 @@ pub struct Writes {
     pub queues: KeyQueues,
     pub bulk: BulkQueue,
     pub ids: Ids,
+    pub timers: Timers,
     behind: bool,
 }
 
@@ -156,10 +158,10 @@ impl Writes {
         of: Fingerprint,
         fresh: Fresh<'_>,
     ) {
-        let ids = &mut self.ids;
+        let (ids, timers) = (&mut self.ids, &mut self.timers);
         self.queues.run(of, ctx.now, |queue| {
             queue.refuse_due(ctx, ctx.now);
-            let wait = take_steps(ctx, parts, ids, (of, queue), fresh);
+            let wait = take_steps(ctx, parts, (ids, timers), (of, queue), fresh);
             if let Some((slot, record)) = fresh.filter(|_| wait.is_some()) {
                 queue.records.push((slot, Some(record.into())));
             }
@@ -176,7 +178,7 @@ impl Writes {
 fn take_steps(
     ctx: &mut Context,
     parts: &mut Parts<'_>,
-    ids: &mut Ids,
+    (ids, timers): (&mut Ids, &mut Timers),
     (of, queue): (Fingerprint, &mut KeyQueue),
     fresh: Fresh<'_>,
 ) -> Option<Wait> {
@@ -187,7 +189,7 @@ fn take_steps(
             return None;
         };
         let (log, sketch) = (&mut *parts.log, &mut parts.reads.sketch);
-        match (WriteStep { ctx, shard, log, sketch, ids, queue, of }).step(task, fresh) {
+        match (WriteStep { ctx, shard, log, sketch, ids, timers, queue, of }).step(task, fresh) {
             Ok(()) => {}
             Err(Pause::Reading) => return Some(Wait::Read),
             Err(Pause::Stalled) => return Some(Wait::Retry),

@@ -99,6 +99,9 @@ impl WriteStep<'_> {
             || self.sketch.sees(self.of);
         let is_alone = slots == usize::from(own.is_some());
         let cached = record.filter(|record| hot && is_alone && record.role == Role::Value);
+        if let Some(at) = own.and_then(|(.., record)| record?.expires).filter(|_| is_alone) {
+            self.timers.cancel(at, self.of);
+        }
         self.log(position, old, record, Change::Value(cached.map(Into::into)), (replies, limit));
         Ok(())
     }

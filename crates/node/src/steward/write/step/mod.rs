@@ -23,6 +23,7 @@ use crate::steward::read::sketch::Sketch;
 use crate::steward::shard::ShardState;
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::clean::footprint;
+use crate::steward::upkeep::timers::Timers;
 use crate::steward::write::apply::is_blind;
 use crate::steward::write::ids::Ids;
 use crate::steward::write::key_queue::KeyQueue;
@@ -55,6 +56,7 @@ pub struct WriteStep<'a> {
     pub log: &'a mut Log,
     pub sketch: &'a mut Sketch,
     pub ids: &'a mut Ids,
+    pub timers: &'a mut Timers,
     pub queue: &'a mut KeyQueue,
     pub of: Fingerprint,
 }
@@ -195,6 +197,10 @@ impl WriteStep<'_> {
         }
         self.log.close_if_long(ctx);
         ctx.counters.records += 1;
+        if let Some(at) = record.and_then(|record| record.expires) {
+            self.timers.set(at, self.of, ctx.config.memory_budget);
+            self.timers.written += u64::from(stream != Stream::Moved);
+        }
         let room = |slot: Slot| match slot.is_empty() {
             true => 0,
             false => i64::from(footprint(slot.size(), ctx.map.settings.segment_bytes)),

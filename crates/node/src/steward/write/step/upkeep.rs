@@ -33,6 +33,7 @@ impl WriteStep<'_> {
     }
 
     /// Logs the first relocation or expiry that is due. Either drops the ids whose time has come.
+    /// A record that is yet to expire gets a timer.
     pub(super) fn relocate_or_expire<'r>(
         &mut self,
         known: impl Iterator<Item = Known<'r>>,
@@ -40,6 +41,9 @@ impl WriteStep<'_> {
         for (position, slot, record) in known {
             let expired = record.is_some_and(|record| record.has_expired(self.ctx.wall));
             if !expired && !self.is_in_victim(slot) {
+                if let Some(at) = record.and_then(|record| record.expires) {
+                    self.timers.set(at, self.of, self.ctx.config.memory_budget);
+                }
                 continue;
             }
             let Some(record) = record else {
