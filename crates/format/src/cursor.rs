@@ -5,9 +5,11 @@ use serde::{Deserialize, Serialize};
 use crate::ids::ShardId;
 
 const BUCKET_BITS: u32 = 22;
-/// A table's size is kept as a small floating-point number, with five bits after the first.
+/// A table's size is kept as its power of two (5 bits), the bit after its first, and its generation.
 const SIZE_BITS: u32 = 10;
-const FRACTION_BITS: u32 = 5;
+const GENERATION_BITS: u32 = 4;
+/// No table shrinks below this. A smaller one has too few sizes to show a generation.
+const LEAST_SHRUNK: u32 = 64;
 const SHARD_SHIFT: u32 = BUCKET_BITS + SIZE_BITS;
 const SHARD_BITS: u32 = 20;
 const ONE_SHARD: u64 = 1 << (SHARD_SHIFT + SHARD_BITS);
@@ -19,13 +21,17 @@ const _: () = assert!(ONE_SHARD < 1 << f64::MANTISSA_DIGITS);
 /// the size of its table (10) and the bucket (22).
 ///
 /// The size says whether the bucket still means anything. Keys keep their places when a table is
-/// rebuilt at the same size, and any other rebuild makes it larger, so no size ever comes back.
+/// rebuilt at the same size, so it is enough that no size comes back. The remainder of a size by
+/// [`GENERATIONS`](Self::GENERATIONS) is the table's *generation*. Growing keeps it, and shrinking
+/// takes the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor(pub u64);
 
 impl Cursor {
     /// The most buckets in a table.
     pub const BUCKETS: u32 = 1 << BUCKET_BITS;
+    /// A size can come back only after its table has shrunk this many times.
+    pub const GENERATIONS: u32 = 1 << GENERATION_BITS;
     /// The most shards in a cluster.
     pub const SHARDS: u32 = 1 << SHARD_BITS;
 
@@ -53,22 +59,38 @@ impl Cursor {
         self.0 & ONE_SHARD != 0
     }
 
-    /// The bucket to go on from in a table of so many. If the table has grown, that is the first.
+    /// The bucket to go on from in a table of so many. If its size has changed, that is the first.
     pub fn bucket(self, buckets: u32) -> u32 {
         let bucket = self.0 as u32 % Self::BUCKETS;
         if self == self.at(bucket, buckets) && bucket < buckets { bucket } else { 0 }
     }
 
     /// Whether a scan can tell that a table of `old` buckets was replaced by one of `new`.
-    pub fn notices_growth(old: u32, new: u32) -> bool {
-        size(new) > size(old)
+    pub fn tells_apart(old: u32, new: u32) -> bool {
+        size(new) != size(old)
     }
+
+    /// The size for a table of `old` buckets that needs `wanted`, which is at least half as many more.
+    pub fn grown(old: u32, wanted: u32) -> u32 {
+        if old < LEAST_SHRUNK { wanted } else { in_generation(wanted, old).min(Self::BUCKETS) }
+    }
+
+    /// The size for a table of `old` buckets that needs only `wanted`. One of the greatest size has
+    /// lost its generation, and stays as it is.
+    pub fn shrunk(old: u32, wanted: u32) -> Option<u32> {
+        (old < Self::BUCKETS).then(|| in_generation(wanted.max(LEAST_SHRUNK), old + 1))
+    }
+}
+
+/// The first size from `least` on that is of the same generation as `other`.
+fn in_generation(least: u32, other: u32) -> u32 {
+    least + other.wrapping_sub(least) % Cursor::GENERATIONS
 }
 
 fn size(buckets: u32) -> u64 {
     let exponent = buckets.max(1).ilog2();
-    let fraction = (u64::from(buckets) << FRACTION_BITS >> exponent) % (1 << FRACTION_BITS);
-    u64::from(exponent) << FRACTION_BITS | fraction
+    let magnitude = exponent << 1 | (buckets << 1 >> exponent) & 1;
+    u64::from(magnitude << GENERATION_BITS | (buckets % Cursor::GENERATIONS))
 }
 
 #[cfg(test)]
@@ -90,7 +112,7 @@ mod tests {
             prop_assert!(cursor.0 < 1 << 53);
             prop_assert_eq!((cursor.shard().0, cursor.ends_with_shard()), (shard, only));
             prop_assert_eq!((start.bucket(buckets), cursor.bucket(buckets)), (0, bucket % buckets));
-            let grown = (buckets + buckets.div_ceil(32) + more % buckets).min(Cursor::BUCKETS);
+            let grown = Cursor::grown(buckets, buckets + buckets.div_ceil(2) + more % buckets);
             prop_assert!(grown == buckets || cursor.bucket(grown) == 0);
         }
     }

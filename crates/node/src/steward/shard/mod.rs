@@ -6,6 +6,7 @@ pub mod load;
 pub mod rebuild;
 pub mod reshape;
 mod set;
+mod size;
 mod stage;
 mod tally;
 pub mod walk;
@@ -21,6 +22,7 @@ use rustc_hash::FxHashSet;
 use self::index::Index;
 use self::rebuild::Rebuild;
 pub use self::set::Shards;
+use self::size::Sparseness;
 use self::stage::Stage;
 use super::Waiter;
 use super::read::cache::Cache;
@@ -68,7 +70,7 @@ struct Loading {
     forfeit: bool,
 }
 
-/// What inserts have shown of the room in the tables.
+/// What writes have shown of the room in the tables.
 #[derive(Default)]
 struct Fill {
     /// A bucket is full.
@@ -77,6 +79,7 @@ struct Fill {
     full: bool,
     /// The vacancies taken since the last review.
     inserts: u32,
+    sparse: Sparseness,
 }
 
 /// What the shard has in the log.

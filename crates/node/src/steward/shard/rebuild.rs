@@ -1,4 +1,4 @@
-//! Replaces a shard's tables, to grow them or to get back to two replicas.
+//! Replaces a shard's tables, to grow or shrink them or to get back to two replicas.
 //!
 //! The steward builds an image of the new table in memory and writes it to a draft, page by page,
 //! while writes go on. It mirrors each write in the image, so at the freeze only the buckets that
@@ -18,6 +18,7 @@ use super::growth::Growth;
 use super::index::{Index, PAGE_BYTES, page_of};
 use super::load::bulk_rate;
 use super::reshape::Reshaper;
+use super::size;
 use super::stage::Stage;
 use super::{ShardState, Shards};
 use crate::context::Context;
@@ -210,25 +211,17 @@ fn most_at_once(bytes: u64, urgent: bool) -> usize {
     if urgent { URGENT_AT_ONCE.max(small) } else { GENTLE_AT_ONCE }
 }
 
-/// Whether the shard's tables are too small or short of a replica, and new ones can be had.
+/// Whether the shard's tables are too small, far too large or short of a replica, and new ones can be had.
 fn is_due(ctx: &Context, shard: &ShardState) -> bool {
     let row = ctx.shard(shard.id);
     let readable = shard.index.keys().is_some()
         || shard.loading.forfeit
         || row.tables.copies.iter().any(|replica| ctx.pool.is_ready(replica.server));
     let grows = shard.fill.crowded && shard.index.buckets() < Cursor::BUCKETS;
-    (grows || lacks_a_replica(ctx, shard) || row.draft.is_some())
+    let shrinks = shard.fill.sparse.wanted.is_some() && ctx.map.globals.space.has_room();
+    (grows || shrinks || lacks_a_replica(ctx, shard) || row.draft.is_some())
         && readable
         && ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() >= 2
-}
-
-/// Small tables grow fast, so that a bulk load rebuilds them only a few times.
-fn next_size(buckets: u32) -> u32 {
-    match buckets {
-        ..64 => buckets * 4,
-        64..1024 => buckets * 2,
-        _ => (buckets + buckets / 2).min(Cursor::BUCKETS),
-    }
 }
 
 #[derive(Default)]
@@ -259,6 +252,7 @@ impl Rebuilder {
     /// `planned` bytes.
     pub fn review(&mut self, ctx: &Context, shard: &mut ShardState, planned: u64) -> u64 {
         self.inserts += u64::from(std::mem::take(&mut shard.fill.inserts));
+        shard.fill.sparse.follow(&shard.index, ctx.map.settings.first_buckets, ctx.now);
         let tables = &ctx.shard(shard.id).tables;
         if tables.copies.is_empty() && shard.index.keys().is_none() && !shard.loading.forfeit {
             // There is nothing left to rebuild from.
@@ -324,11 +318,9 @@ impl Rebuilder {
         let draft = ctx.shard(id).draft.clone();
         rebuild.image.take_if(|image| draft.as_ref() != Some(&image.draft));
         let Some(draft) = draft else {
-            let buckets = shard.index.buckets();
-            let buckets = if shard.fill.crowded || keys > buckets * ROOMY {
-                next_size(buckets)
-            } else {
-                buckets
+            let buckets = match shard.index.buckets() {
+                buckets if shard.fill.crowded || keys > buckets * ROOMY => size::larger(buckets),
+                buckets => shard.fill.sparse.wanted.unwrap_or(buckets),
             };
             if rebuild.asking.proposal_due(ctx.now) {
                 ctx.proposals.push(Proposal::Draft { shard: id, epoch: shard.epoch, buckets });
@@ -340,8 +332,8 @@ impl Rebuilder {
             let (made, copied, sent, in_flight) = Default::default();
             let (overflowed, keeps_places) = (false, draft.buckets == shard.index.buckets());
             assert!(
-                keeps_places || Cursor::notices_growth(shard.index.buckets(), draft.buckets),
-                "a table that changes its size grows by enough for scans to notice"
+                keeps_places || Cursor::tells_apart(shard.index.buckets(), draft.buckets),
+                "a table changes its size only in a way that scans notice"
             );
             Image { draft, index, made, copied, sent, dirty, in_flight, overflowed, keeps_places }
         });
@@ -353,7 +345,10 @@ impl Rebuilder {
             let Some(bytes) = image.step(ctx, id, &shard.index) else { break };
             pace.spend(ctx.last_pool_round, bytes, rate);
         }
-        shard.fill.crowded |= image.overflowed;
+        if image.overflowed {
+            shard.fill.crowded |= image.draft.buckets >= shard.index.buckets();
+            shard.fill.sparse = Default::default();
+        }
         Some(image.overflowed || image.is_sent() && image.dirty.len() <= LEFT_AT_FREEZE)
     }
 

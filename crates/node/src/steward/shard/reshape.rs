@@ -128,7 +128,7 @@ impl Reshaper {
             let index = image.unwrap_or_else(|| Index::new(row.tables.buckets));
             self.retired.add(std::mem::replace(&mut shard.index, index));
             (shard.born, shard.loading.cursor, shard.loading.forfeit) = (row.tables.born, 0, false);
-            (shard.fill.crowded, shard.fill.full) = (false, false);
+            (shard.fill.crowded, shard.fill.full, shard.fill.sparse) = Default::default();
         }
     }
 

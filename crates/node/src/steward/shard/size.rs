@@ -1,0 +1,83 @@
+//! What size a shard's next tables should have.
+
+use std::time::Duration;
+
+use hotshard_format::peer::Cursor;
+use hotshard_format::time::Moment;
+
+use super::index::Index;
+
+/// A table shrinks to this many keys for each bucket, which is half full, if that is at most
+/// two fifths of its size. It grows by half when it is full, so neither undoes the other.
+const KEYS_FOR_BUCKET: u32 = 8;
+const GAIN: (u32, u32) = (2, 5);
+/// A table must be that sparse for this long. One that is emptied to be loaded again keeps its size.
+const SPARSE_FOR: Duration = Duration::from_secs(10);
+
+/// Small tables grow fast, so that a bulk load rebuilds them only a few times.
+pub fn larger(buckets: u32) -> u32 {
+    let wanted = match buckets {
+        ..64 => buckets * 4,
+        64..1024 => buckets * 2,
+        _ => buckets + buckets.div_ceil(2),
+    };
+    Cursor::grown(buckets, wanted)
+}
+
+fn smaller(buckets: u32, keys: u32, least: u32) -> Option<u32> {
+    let shrunk = Cursor::shrunk(buckets, keys.div_ceil(KEYS_FOR_BUCKET).max(least))?;
+    (shrunk * GAIN.1 <= buckets * GAIN.0).then_some(shrunk)
+}
+
+/// Watches for a table that deletes have left far too large.
+#[derive(Default)]
+pub struct Sparseness {
+    since: Option<Moment>,
+    /// The slots that the tally leaves out, when the whole index was last in memory.
+    hidden: u32,
+    /// The size to shrink to, once it is time.
+    pub wanted: Option<u32>,
+}
+
+impl Sparseness {
+    /// No table shrinks below `least`, which is the size that the cluster was created with.
+    pub fn follow(&mut self, index: &Index, least: u32, now: Moment) {
+        let visible = index.tally.of_table();
+        if let (Some(all), Some(visible)) = (index.keys(), visible) {
+            self.hidden = all - visible;
+        }
+        let size = visible.and_then(|keys| smaller(index.buckets(), keys + self.hidden, least));
+        self.since = size.map(|_| self.since.unwrap_or(now));
+        self.wanted = size.filter(|_| self.since.is_some_and(|since| now - since >= SPARSE_FOR));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Each step grows the table, or else deletes down to that many keys.
+        #[test]
+        fn a_cursor_restarts_in_every_later_table(
+            first in 2u32..3000,
+            steps in proptest::collection::vec(proptest::option::weighted(0.3, 0u32..20_000), 1..80),
+        ) {
+            let (mut sizes, mut shrinks) = (vec![first], 1);
+            for step in steps {
+                let last = sizes[sizes.len() - 1];
+                let next = match step {
+                    None => Some(larger(last)).filter(|_| last < Cursor::BUCKETS),
+                    Some(keys) => smaller(last, keys, first).filter(|_| shrinks < Cursor::GENERATIONS),
+                };
+                let Some(next) = next else { continue };
+                shrinks += u32::from(next < last);
+                prop_assert!((first..=Cursor::BUCKETS).contains(&next));
+                prop_assert!(sizes.iter().all(|&old| Cursor(0).at(1, old).bucket(next) == 0));
+                sizes.push(next);
+            }
+        }
+    }
+}
