@@ -131,6 +131,7 @@ impl World {
             }
             (Fault::Burst { span }, _) => self.burst(span),
             (Fault::Flood(span), _) => self.flood(span),
+            (Fault::Bulk, Host::Node(n)) => self.workload.bulk_nodes.push(n),
             _ if !self.is_up(host) => {}
             (Fault::Rush { span, gap, batch, write_percent }, Host::Node(node)) => {
                 let until = self.trouble(Trouble::Overload, span);

@@ -228,6 +228,8 @@ pub enum Fault {
     Drain,
     /// Many writes on all keys.
     Flood(Nanos),
+    /// From now on, the node's clients are bulk jobs.
+    Bulk,
     /// One node's callers ask for more than it can carry: a job every `gap`, and up to `batch` keys
     /// in each lookup.
     Rush {

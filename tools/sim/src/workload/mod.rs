@@ -20,8 +20,6 @@ const MOST_OPEN_WRITES: u32 = 5;
 const MOST_DOUBTFUL_WRITES: u32 = 8;
 /// Enough keys for a batch to be worth handing to a fetcher.
 const WIDE_BATCH: u64 = 60;
-/// The clients of this node are bulk jobs.
-const BULK_NODE: usize = 1;
 const FLOOD_GAP: Nanos = 40 * MICRO;
 const BURST_GAP: Nanos = 150 * MICRO;
 
@@ -35,6 +33,8 @@ pub struct Workload {
     written: u64,
     /// Clients begin jobs at this rate, or not at all.
     pub rate: Option<u64>,
+    /// The nodes whose clients are bulk jobs.
+    pub bulk_nodes: Vec<usize>,
     next_job: Nanos,
     flood_until: Nanos,
     burst_until: Nanos,
@@ -94,6 +94,7 @@ impl Workload {
             hot_shard: ShardId(0),
             written: 0,
             rate: None,
+            bulk_nodes: Vec::new(),
             next_job: 0,
             flood_until: 0,
             burst_until: 0,
@@ -291,7 +292,9 @@ impl World {
         };
         let stall = if self.dice.percent(1) { self.dice.spread(10 * MICRO, SECOND) } else { 0 };
         let job = match job {
-            Job::Write { key, write } if n == BULK_NODE => Job::BulkWrite { key, write },
+            Job::Write { key, write } if self.workload.bulk_nodes.contains(&n) => {
+                Job::BulkWrite { key, write }
+            }
             job => job,
         };
         self.call(n, job, within, stall);

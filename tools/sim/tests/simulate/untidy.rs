@@ -12,6 +12,8 @@ fn bulk_writes_that_yield_survive_their_steward() {
         let mut plan = plan(seed);
         (plan.setup.cost, plan.load.rate) = (200 * MICRO, 4000);
         plan.scenes = vec![at(700, Who::Owner, &[(0, Who::Subject, crash(300))])];
+        let bulk = |n| at(0, Who::Host(Host::Node(n)), &[(0, Who::Subject, Fault::Bulk)]);
+        plan.scenes.extend([0, 1].map(bulk));
         plan
     });
 }
