@@ -24,7 +24,7 @@ use crate::Policy;
 use crate::clock::Awake;
 use crate::leader::{Reports, View};
 use balance::Balancer;
-use board::{Board, DWELL};
+use board::{Board, DWELL, Node};
 use division::Divider;
 use heat::Heat;
 pub(crate) use moves::Moves;
@@ -138,7 +138,11 @@ impl Planner {
             Policy::Rank if self.turns.is_multiple_of(RANK_TURNS) => self.ranker.plan(board),
             _ => {}
         }
-        self.filler.plan(board, by_pressure, &self.balancer.relieved);
+        let is_spared = |node: &Node| {
+            self.balancer.relieved.contains(&node.id)
+                || by_pressure && rescue::is_swamped(node, &self.gauge)
+        };
+        self.filler.plan(board, by_pressure, is_spared);
         match policy {
             Policy::Pooled => ownership::pool_all(board),
             Policy::Static => self.fitter.plan(board, false),

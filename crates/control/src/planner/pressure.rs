@@ -98,6 +98,8 @@ pub(super) struct Gauge {
     pub busy: f64,
     /// Whether there is enough traffic for pressure to mean anything.
     pub loaded: bool,
+    /// Whether lookups outnumber writes, as they do not in a bulk load.
+    pub is_live: bool,
     loaded_turns: u32,
     /// For how many more turns the traffic is remembered to have been unsteady.
     shaken: u32,
@@ -131,6 +133,8 @@ impl Gauge {
         let mean_busy = mean(shares.iter().map(|(_, strain)| strain.busy));
         self.busy += (mean_busy - self.busy) * 0.3;
         self.loaded = mean_load >= 1.0 && mean_busy >= IDLE;
+        let pieces = board.nodes.iter().flat_map(|node| &node.shards);
+        self.is_live = pieces.map(|it| it.rates.lookups - it.rates.writes).sum::<f32>() > 0.0;
         self.loaded_turns = if self.loaded { self.loaded_turns.saturating_add(1) } else { 0 };
         if !self.loaded {
             return;

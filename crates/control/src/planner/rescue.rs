@@ -27,20 +27,33 @@ const LONG_WAIT: f64 = 0.004;
 /// One node is clearly less busy than another by this share of its time.
 const CLEARLY: f64 = 0.12;
 /// For how many turns that must hold. It outlasts a stall and its backlog, which a lease bounds, and
-/// leaves time for three rounds within 2 s.
+/// leaves time for the rounds within 2 s.
 const LASTED: u32 = 8;
 /// The same when traffic comes in fits and starts. As it pauses, the nodes that are behind work off
 /// their backlog while the rest idle, which ends within the longest deadline.
 const OUTLASTS_BACKLOG: u32 = LASTED + (REQUEST_LIMIT.as_millis() / TURN.as_millis()) as u32;
 /// A round takes half of the node's load away. Reports show the effect this many turns later.
 const ROUND: u32 = 3;
+/// A node with up to this many times the mean load has no backlog or hot set to blame for long waits.
+const USUAL_LOAD: f64 = 1.5;
 
-fn is_swamped(node: &Node, gauge: &Gauge) -> bool {
+pub(super) fn is_swamped(node: &Node, gauge: &Gauge) -> bool {
+    let has_time = gauge.is_steady() && gauge.typical.busy <= FULL - 2.0 * CLEARLY;
+    keeps_waiting(node, gauge) || node.strain.busy >= FULL && has_time || is_far_busier(node, gauge)
+}
+
+fn keeps_waiting(node: &Node, gauge: &Gauge) -> bool {
     let (Strain { busy, wait }, typical) = (node.strain, gauge.typical);
-    // A node with little to do sleeps between its pool rounds, which is no wait for anyone.
-    let is_slow = wait >= (SLOWER * typical.wait).max(LONG_WAIT) && busy >= typical.busy / 2.0;
-    let is_full = busy >= FULL && gauge.is_steady() && typical.busy <= FULL - 2.0 * CLEARLY;
-    is_slow || is_full || is_far_busier(node, gauge)
+    // A node with little to do sleeps between its laps, which is no wait for anyone.
+    wait >= (SLOWER * typical.wait).max(LONG_WAIT) && busy >= typical.busy / 2.0
+}
+
+/// Whether the node itself makes auctions late, while the others are well. That needs no steady
+/// traffic, since such a node is enough to unsettle it.
+fn is_slow(node: &Node, gauge: &Gauge) -> bool {
+    let others_are_well = gauge.typical.wait < LONG_WAIT && !gauge.is_saturated();
+    let has_usual_load = node.load <= USUAL_LOAD * gauge.node_load;
+    gauge.is_live && others_are_well && has_usual_load && keeps_waiting(node, gauge)
 }
 
 fn is_far_busier(node: &Node, gauge: &Gauge) -> bool {
@@ -58,7 +71,19 @@ pub(super) fn takers(board: &Board, from: usize, piece: &Piece, gauge: &Gauge) -
 #[derive(Clone, Copy, Debug)]
 struct Spell {
     turns_to_round: u32,
-    began_steady: bool,
+    /// It began in steady, live traffic, or the node has been slow.
+    is_clear: bool,
+    rounds: u32,
+}
+
+impl Spell {
+    fn new(is_clear: bool) -> Self {
+        Self {
+            turns_to_round: if is_clear { LASTED } else { OUTLASTS_BACKLOG },
+            is_clear,
+            rounds: 0,
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -73,41 +98,54 @@ impl Rescuer {
         ration: &mut Ration,
     ) -> Vec<(Incarnation, bool)> {
         let (before, mut relieved) = (std::mem::take(&mut self.0), Vec::new());
-        let began_steady = gauge.has_been_steady();
-        let turns_to_round = if began_steady { LASTED } else { OUTLASTS_BACKLOG };
         for from in 0..board.nodes.len() {
             let (node, id) = (&board.nodes[from], board.nodes[from].id);
-            let spell = before.get(&id).copied().unwrap_or(Spell { turns_to_round, began_steady });
+            let (is_slow, is_hot) = (is_slow(node, gauge), is_hot(node, gauge));
+            // Callers that wait for their answers, as those of a bulk load do, make whichever node is
+            // slowest look swamped.
+            let begun = before.get(&id).copied().filter(|spell| spell.is_clear || !is_slow);
+            let mut spell = begun
+                .unwrap_or_else(|| Spell::new(is_slow || gauge.is_live && gauge.has_been_steady()));
             // Long waits are usual in a bulk load, and do harm only if they leave the others idle.
-            let counts = spell.began_steady || is_far_busier(node, gauge);
+            let counts = spell.is_clear || is_far_busier(node, gauge);
             if !gauge.loaded || !counts || !is_swamped(node, gauge) {
                 continue;
             }
-            let is_due = spell.turns_to_round == 1;
-            let turns_to_round = if is_due { ROUND } else { spell.turns_to_round - 1 };
-            self.0.insert(id, Spell { turns_to_round, ..spell });
-            // Callers that wait for their answers make whichever node is slowest look swamped.
-            let is_hot = is_hot(node, gauge);
-            let is_urgent = spell.began_steady || is_hot;
-            if is_due && halve(board, from, gauge, (!is_urgent).then_some(&mut *ration)) {
-                relieved.push((id, is_hot || !spell.began_steady));
+            spell.turns_to_round -= 1;
+            if spell.turns_to_round == 0 {
+                // Nearly every auction needs a node that has a few shards, so a slow one keeps none.
+                let empties = is_slow && spell.rounds > 0;
+                let ration = (!spell.is_clear && !is_hot).then_some(&mut *ration);
+                if relieve(board, from, gauge, empties, ration) {
+                    relieved.push((id, is_hot || !spell.is_clear));
+                }
+                (spell.turns_to_round, spell.rounds) =
+                    (if empties { 1 } else { ROUND }, spell.rounds + 1);
             }
+            self.0.insert(id, spell);
         }
         relieved
     }
 }
 
-/// Moves up to about half of a node's load, the hottest shards first, and says whether any moved.
-fn halve(board: &mut Board, from: usize, gauge: &Gauge, mut ration: Option<&mut Ration>) -> bool {
-    let whole = board.nodes[from].load;
+/// Moves all of a node's shards or up to about half of its load, the hottest first, and says whether
+/// any moved.
+fn relieve(
+    board: &mut Board,
+    from: usize,
+    gauge: &Gauge,
+    all: bool,
+    mut ration: Option<&mut Ration>,
+) -> bool {
+    let (whole, advised) = (board.nodes[from].load, board.advice.len());
     // A taker must end up clearly better off than the giver is, or the trouble only moves.
     let most = board.nodes[from].strain.busy.max(gauge.typical.busy + GAP).min(1.0) - CLEARLY;
     let mut pieces = board.nodes[from].shards.clone();
-    pieces.retain(|piece| !gauge.is_slight(piece));
+    pieces.retain(|piece| all || !gauge.is_slight(piece));
     pieces.sort_by(|a, b| b.load().total_cmp(&a.load()));
     for piece in pieces {
-        if !board.movable(&piece) || board.nodes[from].load - piece.load() / 2.0 < whole / 2.0 - 1.0
-        {
+        let is_past_half = board.nodes[from].load - piece.load() / 2.0 < whole / 2.0 - 1.0;
+        if !board.movable(&piece) || is_past_half && !all {
             continue;
         }
         let takers = takers(board, from, &piece, gauge).into_iter();
@@ -119,5 +157,5 @@ fn halve(board: &mut Board, from: usize, gauge: &Gauge, mut ration: Option<&mut 
             board.place(&piece, from, to, piece.owned);
         }
     }
-    board.nodes[from].load < whole
+    board.advice.len() > advised
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hotshard_format::ids::Incarnation;
 
-use super::board::Board;
+use super::board::{Board, Node};
 
 /// In how many turns a new node is given its fair number of shards.
 const FILL_TURNS: u32 = 16;
@@ -40,8 +40,13 @@ pub(super) struct Filler(BTreeSet<Incarnation>);
 
 impl Filler {
     /// With `by_pressure`, a node that is as pressed as the rest has enough, however few it has.
-    /// So has one that was `relieved`: the balancer would take its shards away again.
-    pub fn plan(&mut self, board: &mut Board, by_pressure: bool, relieved: &BTreeSet<Incarnation>) {
+    /// So has one that `is_spared`, whose shards would be taken away again.
+    pub fn plan(
+        &mut self,
+        board: &mut Board,
+        by_pressure: bool,
+        is_spared: impl Fn(&Node) -> bool,
+    ) {
         let open: Vec<usize> = board.open().collect();
         let total: u32 = open.iter().map(|at| board.nodes[*at].holding.shards()).sum();
         let fair = total.checked_div(open.len() as u32).unwrap_or(0);
@@ -53,7 +58,7 @@ impl Filler {
         for &to in &open {
             let id = board.nodes[to].id;
             let is_short = filling.contains(&id) || wants(board, to, (fair * 3).div_ceil(4), SLACK);
-            if !is_short || relieved.contains(&id) {
+            if !is_short || is_spared(&board.nodes[to]) {
                 continue;
             }
             for _ in 0..fair.div_ceil(FILL_TURNS) {

@@ -167,6 +167,26 @@ fn a_node_that_is_slowed_to_a_fifth_is_relieved_within_two_seconds() {
 }
 
 #[test]
+fn a_slow_node_keeps_no_shard_even_if_a_bulk_load_has_only_just_ended() {
+    let mut cluster = loaded(&forty(), 5e6);
+    cluster.world.traffic.recording = Some(Recording::bulk_load());
+    cluster.run(ms(6000));
+    (cluster.world.traffic.recording, cluster.world.traffic.demand) = (None, 0.1);
+    cluster.nodes[3].slowness = 5.0;
+    cluster.run(ms(2000));
+    assert!(!stewards(&cluster).contains(&3));
+}
+
+#[test]
+fn a_long_and_steady_bulk_load_on_unequal_nodes_moves_few_shards() {
+    let mut cluster = loaded(&forty(), 1e6);
+    let traffic = &mut cluster.world.traffic;
+    (traffic.only_writes, traffic.demand) = (true, 0.5);
+    cluster.nodes.iter_mut().step_by(4).for_each(|node| node.slowness = 2.0);
+    assert_moves_little_in_a_minute(&mut cluster);
+}
+
+#[test]
 fn hot_sets_are_followed_however_long_they_last() {
     for spell in [3000, 30_000] {
         let mut cluster = loaded(&shape(), 5e6);

@@ -89,6 +89,8 @@ pub struct Traffic {
     pub hot_set: HotSet,
     /// The share of lookups that stewards answer from their caches.
     pub cached: f64,
+    /// The lookups are left out of the reports.
+    pub only_writes: bool,
 }
 
 impl Traffic {
@@ -103,6 +105,7 @@ impl Traffic {
             recording: None,
             hot_set: HotSet::STORM,
             cached: 0.0,
+            only_writes: false,
         }
     }
 
@@ -156,6 +159,7 @@ impl Traffic {
         for (shard, row) in map.all_shards() {
             let (rate, mine) = (self.rates[shard.index()], row.placement.steward == id);
             let lookups = match (row.placement.owned, mine) {
+                (_, true) if self.only_writes => 0,
                 (true, true) => count(rate),
                 (true, false) => continue,
                 (false, _) => count(rate / map.members.len() as f64),
