@@ -104,7 +104,7 @@ impl Engine {
     fn try_step(&mut self, until: Moment) -> io::Result<bool> {
         let entered = Moment(clock::boot_nanos());
         let sleep = Sleep { requests: self.node.jobs_wanted(), until: until.min(self.wake()) };
-        let spins = (self.duty.is_busy() || !self.node.is_paced()) && self.spin.is_on(entered.0);
+        let spins = hotshard_wire::knob::get('e') == 0 && (self.duty.is_busy() || !self.node.is_paced()) && self.spin.is_on(entered.0);
         let may_sleep = !spins || self.idle && !self.spin.again();
         let sleeps = entered < sleep.until && may_sleep && self.shared.doze(sleep);
         let until = if sleeps { sleep.until } else { Moment(0) };
@@ -151,7 +151,7 @@ impl Engine {
     /// Gives the node all its input and then takes all its output, so that whatever is bound for
     /// one link or one caller goes in one piece. Returns when it ended.
     fn turn(&mut self, start: Moment) -> Moment {
-        self.node.hand_off(self.duty.is_busy() && self.outputs.workers.have_room());
+        self.node.hand_off(hotshard_wire::knob::get('h') == 0 && self.duty.is_busy() && self.outputs.workers.have_room());
         self.outputs.links.serve(&self.events, &mut self.node, start);
         let now = clock::now();
         while let Some((ticket, job, deadline)) = self.outputs.jobs.start_next(now.moment) {

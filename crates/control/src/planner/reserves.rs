@@ -42,6 +42,7 @@ impl Reserves {
             |id: &Incarnation| view.map.members.get(id).is_some_and(|it| it.takes_shards());
         let members = view.map.members.keys().filter(|id| can_steward(id)).count();
         let wanted = FEW.max(self.needed).max((2.0 * (members as f64).sqrt()).ceil() as usize);
+        let wanted = Some(hotshard_wire::knob::get('z') as usize).filter(|&it| it > 0).unwrap_or(wanted);
         let (mut stewards, mut reserves): (Vec<_>, Vec<_>) = view
             .group
             .fit()

@@ -16,6 +16,7 @@
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
+use hotshard_wire::knob;
 
 /// The period for each link that a round uses. An exchange of frames takes about 10 µs of the two
 /// ends' time together, so frames take about a quarter of a core for each node at any cluster size.
@@ -104,7 +105,7 @@ impl Scheduler {
     /// Whether waiting could only leave the node idle: no reply is on its way, or no caller is left
     /// to bring another job.
     fn would_idle(&self, jobs: Jobs, now: Moment) -> bool {
-        self.fixed.is_zero() && !jobs.any_started || jobs.under_way >= self.peak.callers(now)
+        knob::get('p') == 0 && (self.fixed.is_zero() && !jobs.any_started || jobs.under_way >= self.peak.callers(now))
     }
 
     /// When the next round may begin.
@@ -120,6 +121,7 @@ impl Scheduler {
         if now >= self.last_round + self.period || self.would_idle(jobs, now) {
             return 1;
         }
+        if knob::get('p') > 0 { return usize::MAX; }
         self.peak.callers(now) - jobs.under_way
     }
 
@@ -146,6 +148,10 @@ impl Scheduler {
         let least = PERIOD_FOR_LINK * self.links / 16;
         let own = least.max(QUEUE_GAIN * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
+        self.period = knob::micros('p').unwrap_or(self.period);
+        if knob::get('a') > 0 {
+            self.last_round.0 -= now.0 % self.period.as_nanos() as u64;
+        }
     }
 
     /// The period to tell peers: this node's own if its rounds are paced, or else zero.
@@ -183,7 +189,7 @@ impl Scheduler {
     /// before them, and after a period at the latest. The oldest such debt is from `asked_at`.
     pub fn reads_due(&mut self, asked_at: Moment, now: Moment) -> Moment {
         let since = *self.reads_since.get_or_insert(now);
-        if asked_at <= since { since + self.period } else { now }
+        if asked_at <= since { since + knob::micros('w').unwrap_or(self.period) } else { now }
     }
 
     pub fn reads_left(&mut self) {

@@ -67,7 +67,8 @@ impl Node {
         let (ctx, steward) = (&self.ctx, &self.life.steward);
         let expects_frames = steward.has_shards() || self.origin.has_started_lookups();
         if expects_frames {
-            ctx.scheduler.rest(ctx.now).min(self.longest_wait() / 2)
+            let set = hotshard_wire::knob::micros(if steward.has_shards() { 'r' } else { 'b' });
+            set.unwrap_or(ctx.scheduler.rest(ctx.now)).min(self.longest_wait() / 2)
         } else {
             Duration::ZERO
         }

@@ -1,0 +1,64 @@
+"""Runs one cluster through several settings: sweep.py BINARY 'ARGS' 'RATE KNOBS' ..."""
+import os, re, subprocess, sys, threading, time
+binary, args, cells = sys.argv[1], sys.argv[2].split(), [c.split() for c in sys.argv[3:]]
+fixed = [a for a in args if re.fullmatch("[a-z][0-9]+", a)]
+args = [a for a in args if a not in fixed]
+def threads():
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        try:
+            if os.readlink(f"/proc/{pid}/exe") == binary:
+                for tid in os.listdir(f"/proc/{pid}/task"):
+                    s = open(f"/proc/{pid}/task/{tid}/stat").read()
+                    f = s[s.rindex(")") + 2:].split()
+                    yield int(pid), int(tid), s[s.index("(") + 1:s.rindex(")")], int(f[11]) + int(f[12])
+        except OSError:
+            pass
+touched = False
+def apply(cell):
+    global touched
+    open("/tmp/knobs.new", "w").write(" ".join(fixed + cell[1:])); os.rename("/tmp/knobs.new", "/tmp/knobs")
+    big = {w[0]: int(w[1:]) for w in cell[1:] if w[0].isupper()}
+    if not big and not touched:
+        return
+    touched = True
+    all = list(threads())
+    nodes = sorted((t for t in all if t[2] == "hotshard-node"), key=lambda t: -t[3])
+    servers = [t for t in all if t[2] == "hotshard-memory"]
+    cpus = {}
+    if big.get("P"):
+        count = big["P"]
+        for i, t in enumerate(nodes):
+            cpus[t[0]] = {i} if i < count else {count + (i - count) % (32 - big.get("Q", 6) - count)}
+        for i, t in enumerate(servers):
+            cpus[t[0]] = {31 - i % big.get("Q", 6)}
+    for pid, tid, name, _ in all:
+        try:
+            os.sched_setaffinity(tid, cpus.get(pid, range(32)))
+            if name == "generator":
+                os.setpriority(os.PRIO_PROCESS, tid, big.get("N", 0))
+        except OSError:
+            pass
+def stat():
+    t = open("/proc/stat").read()
+    c = [int(x) for x in t.split()[1:9]]
+    return c[0] + c[1], c[2] + c[5] + c[6], int(re.search(r"ctxt (\d+)", t)[1]), c[7]
+seen = ""
+def sample():
+    global seen
+    time.sleep(1.8); a = stat(); time.sleep(1); b = stat()
+    seen = f"u{(b[0]-a[0])/100:.1f} k{(b[1]-a[1])/100:.1f} cs{(b[2]-a[2])//1000} st{b[3]-a[3]}"
+open("/tmp/knobs", "w").write(" ".join(fixed))
+line = [binary, "bench", "auction", *"--nodes 40 --memory-servers 12 --keys 5M --duration 2 --warm-up 1 --brief".split(), *args, "--rates", ",".join(c[0] for c in cells)]
+run = subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+print("#", *args, *fixed)
+at = 0
+for text in run.stdout:
+    m = re.search(r"done (\S+).*p50 (\S+) p99 (\S+) p99.9 (\S+).*update (\S+) ms \| (\S+) cores \((.*)\).*generator (\d+)(?:, frames (\S+) peer (\S+))?", text)
+    if m:
+        parts = re.sub(r"([a-z])[a-z_]* ", r"\1", m[7]).replace(",", "")
+        print(*cells[at], "|", m[2], m[3], m[4], "U" + m[5], "" if m[1] == "100.0%" else m[1], "|", m[6], parts, "g" + m[8], m[9], m[10], seen)
+        at += 1
+    elif not re.match("Start|Load|Overw", text):
+        print(text[:150].rstrip())
+    if at < len(cells) and (m or text.startswith("Overw") or "valkey" in args and text.startswith("Loaded")):
+        apply(cells[at]); threading.Thread(target=sample).start()
