@@ -1,5 +1,5 @@
 """Runs one cluster through several settings: sweep.py BINARY 'ARGS' 'RATE KNOBS' ..."""
-import os, re, subprocess, sys, threading, time
+import ctypes, struct, os, re, subprocess, sys, threading, time
 binary, args, cells = sys.argv[1], sys.argv[2].split(), [c.split() for c in sys.argv[3:]]
 fixed = [a for a in args if re.fullmatch("[a-z][0-9]+", a)]
 args = [a for a in args if a not in fixed]
@@ -14,6 +14,7 @@ def threads():
         except OSError:
             pass
 touched = False
+ALL = sorted(os.sched_getaffinity(0))
 def apply(cell):
     global touched
     open("/tmp/knobs.new", "w").write(" ".join(fixed + cell[1:])); os.rename("/tmp/knobs.new", "/tmp/knobs")
@@ -28,19 +29,29 @@ def apply(cell):
     if big.get("P"):
         count = big["P"]
         for i, t in enumerate(nodes):
-            cpus[t[0]] = {i} if i < count else {count + (i - count) % (32 - big.get("Q", 6) - count)}
+            cpus[t[0]] = {ALL[i]} if i < count else {ALL[count + (i - count) % (len(ALL) - big.get("Q", 6) - count)]}
         for i, t in enumerate(servers):
-            cpus[t[0]] = {31 - i % big.get("Q", 6)}
+            cpus[t[0]] = {ALL[-1 - i % big.get("Q", 6)]}
+    if big.get("C"):
+        width = big["C"]; groups = len(ALL) // width
+        order = nodes + servers
+        for i, t in enumerate(order):
+            g = i % groups if i // groups % 2 == 0 else groups - 1 - i % groups
+            cpus[t[0]] = set(ALL[g * width:(g + 1) * width])
+    first = {t[1] for t in (nodes[:big.get("K", 0)] + servers if big.get("K") else [])}
     for pid, tid, name, _ in all:
         try:
-            os.sched_setaffinity(tid, cpus.get(pid, range(32)))
+            os.sched_setaffinity(tid, cpus.get(pid, ALL))
+            if name in ("generator", "hotshard-node", "hotshard-memory"):
+                runtime = big.get({"generator": "G", "hotshard-node": "S", "hotshard-memory": "M"}[name], 100) * 1000
+                ctypes.CDLL(None).syscall(314, tid, struct.pack("IIQiIQQQ", 48, 3 if name == "hotshard-node" and big.get("B") else 0, 0, -10 if tid in first else 0, 0, runtime, 0, 0), 0)
             if name == "generator":
                 os.setpriority(os.PRIO_PROCESS, tid, big.get("N", 0))
         except OSError:
             pass
 def stat():
     t = open("/proc/stat").read()
-    c = [int(x) for x in t.split()[1:9]]
+    c = [sum(x) for x in zip(*([int(x) for x in l.split()[1:9]] for l in t.splitlines() if re.match("cpu\\d", l) and int(l.split()[0][3:]) in ALL))]
     return c[0] + c[1], c[2] + c[5] + c[6], int(re.search(r"ctxt (\d+)", t)[1]), c[7]
 seen = ""
 def sample():
