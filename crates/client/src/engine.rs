@@ -31,6 +31,8 @@ pub(crate) struct Engine {
     idle: bool,
     /// When the last step ended. Until the next, a caller that drives has the core.
     stepped: Moment,
+    /// When the last turn began, and so the sockets were last read.
+    looked: Moment,
     /// When the node wants to be polled again.
     node_due: Moment,
     /// When the status may next be published, and whether a turn has run since it last was.
@@ -75,6 +77,7 @@ impl Engine {
             duty: Duty::default(),
             idle: false,
             stepped: Moment(clock::boot_nanos()),
+            looked: Moment(0),
             node_due: Moment(0),
             next_status: Moment(0),
             status_is_stale: false,
@@ -109,7 +112,8 @@ impl Engine {
         let sleeps = entered < sleep.until && may_sleep && self.shared.doze(sleep);
         let until = if sleeps { sleep.until } else { Moment(0) };
         if sleeps && !self.idle {
-            std::thread::sleep(self.node.rest().min(until - entered));
+            let from = if hotshard_wire::knob::get('l') > 0 { entered } else { self.looked };
+            std::thread::sleep((from + self.node.rest()).min(until) - entered);
         }
         self.poller.wait(until.0, &mut self.events)?;
         let orders = self.shared.take(&mut self.outputs.jobs.arrived);
@@ -152,7 +156,9 @@ impl Engine {
     /// one link or one caller goes in one piece. Returns when it ended.
     fn turn(&mut self, start: Moment) -> Moment {
         self.node.hand_off(hotshard_wire::knob::get('h') == 0 && self.duty.is_busy() && self.outputs.workers.have_room());
-        self.outputs.links.serve(&self.events, &mut self.node, start);
+        self.looked = start;
+        let ends = self.node.longest_turn().map_or(Moment::NEVER, |span| start + span);
+        self.outputs.links.serve(&self.events, &mut self.node, (start, ends));
         let now = clock::now();
         while let Some((ticket, job, deadline)) = self.outputs.jobs.start_next(now.moment) {
             self.node.submit(ticket, job, deadline, now);

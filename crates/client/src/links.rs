@@ -1,5 +1,6 @@
 //! The node's connections: dialling, accepting, reading and sending.
 
+use std::collections::VecDeque;
 use std::fmt::Display;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -47,8 +48,11 @@ pub(crate) struct Links {
     resolving: Vec<Dial>,
     /// Inbound links that have not proved themselves, oldest first, with when they came.
     strangers: Vec<(usize, Moment)>,
-    /// Links to read in the next turn.
-    ready: Vec<usize>,
+    /// Links to serve in the next turn: those to memory servers, in the order of their turns, and the others.
+    ready_servers: VecDeque<usize>,
+    ready: VecDeque<usize>,
+    /// From this time on, the turn leaves the links to memory servers for a later one.
+    turn_ends: Moment,
     /// Links whose end the node has not heard of yet.
     ended: Vec<LinkId>,
     next_sweep: Moment,
@@ -64,6 +68,9 @@ struct Link {
     /// Kept by an outbound link until its handshake completes.
     dial: Option<Box<Dial>>,
     route: Option<RouteId>,
+    to_server: bool,
+    /// It is in one of the lists of links to serve.
+    is_ready: bool,
 }
 
 struct Dial {
@@ -98,7 +105,9 @@ impl Links {
             keys: FxHashMap::default(),
             resolving: Vec::new(),
             strangers: Vec::new(),
-            ready: Vec::new(),
+            ready_servers: VecDeque::new(),
+            ready: VecDeque::new(),
+            turn_ends: Moment::NEVER,
             ended: Vec::new(),
             next_sweep: Moment(0),
             next_warning: Moment(0),
@@ -108,34 +117,48 @@ impl Links {
 
     /// When [`Links::serve`] has something to do even without an event.
     pub fn due(&self) -> Moment {
-        if self.ready.is_empty() && self.ended.is_empty() && !self.has_datagrams {
+        let is_served = self.ready.is_empty() && self.ready_servers.is_empty();
+        if is_served && self.ended.is_empty() && !self.has_datagrams {
             self.next_sweep
         } else {
             Moment(0)
         }
     }
 
-    /// Gives the node everything that has happened on its links.
-    pub fn serve(&mut self, events: &[Ready], node: &mut impl Endpoint, now: Moment) {
+    /// Gives the node what has happened on its links. Once `turn_ends` has passed, reads from memory
+    /// servers and sends to them are left for the next call, which serves at least one.
+    pub fn serve(
+        &mut self,
+        events: &[Ready],
+        node: &mut impl Endpoint,
+        (now, turn_ends): (Moment, Moment),
+    ) {
+        self.turn_ends = turn_ends;
         let mut knocked = false;
         for event in events {
             knocked |= event.token == LISTENER;
             self.has_datagrams |= event.token == DATAGRAMS;
             if let Some(link) = self.links.get_mut(event.token.0) {
                 link.connection.note(event);
-                self.ready.push(event.token.0);
+                self.list(event.token.0);
             }
         }
-        let mut ready = mem::take(&mut self.ready);
-        ready.sort_unstable();
-        ready.dedup();
-        ready.retain(|&key| self.serve_one(key, node));
-        self.ready = ready;
+        for _ in 0..self.ready.len() {
+            let key = self.ready.pop_front().expect("it was counted");
+            self.serve_one(key, node);
+        }
         // After the streams, since a datagram that overtakes a frame there is dropped.
         if self.has_datagrams
             && let Some(node) = node.node()
         {
             self.read_datagrams(node);
+        }
+        for _ in 0..self.ready_servers.len() {
+            let key = self.ready_servers.pop_front().expect("it was counted");
+            self.serve_one(key, node);
+            if Moment(clock::boot_nanos()) >= turn_ends {
+                break;
+            }
         }
 
         // A failed accept raises no new event, so each sweep tries again.
@@ -151,13 +174,21 @@ impl Links {
         self.ended.drain(..).for_each(|id| node.closed(id, clock::now()));
     }
 
-    /// Returns whether the link has more to read.
-    fn serve_one(&mut self, key: usize, node: &mut impl Endpoint) -> bool {
-        if !self.links.contains(key) {
-            return false;
+    fn list(&mut self, key: usize) {
+        let link = &mut self.links[key];
+        if !mem::replace(&mut link.is_ready, true) {
+            (if link.to_server { &mut self.ready_servers } else { &mut self.ready }).push_back(key);
         }
+    }
+
+    fn serve_one(&mut self, key: usize, node: &mut impl Endpoint) {
+        let Some(link) = self.links.get_mut(key) else { return };
+        link.is_ready = false;
         let Err(error) = self.read(key, node) else {
-            return self.links[key].connection.has_input();
+            if self.links[key].connection.has_input() {
+                self.list(key);
+            }
+            return;
         };
         let Link { id, dial, .. } = self.remove(key);
         match dial {
@@ -166,7 +197,6 @@ impl Links {
             Some(dial) => self.try_next_address(*dial, &error),
             None => self.ended.extend(id),
         }
-        false
     }
 
     fn read(&mut self, key: usize, node: &mut impl Endpoint) -> Result<(), LinkError> {
@@ -182,7 +212,7 @@ impl Links {
             match (input, link.id) {
                 (Input::Frame(body), Some(id)) => node.received(id, body, now),
                 (Input::Established(remote), Some(id)) => {
-                    link.dial = None;
+                    (link.dial, link.to_server) = (None, remote.role == Role::MemoryServer);
                     node.connected(id, remote, now);
                 }
                 (Input::Established(remote), None) => {
@@ -259,7 +289,8 @@ impl Links {
 
     fn insert(&mut self, mut connection: Connection) -> io::Result<usize> {
         connection.register(&self.registry, Token(self.links.vacant_key()))?;
-        Ok(self.links.insert(Link { connection, id: None, dial: None, route: None }))
+        let (id, dial, route, to_server, is_ready) = Default::default();
+        Ok(self.links.insert(Link { connection, id, dial, route, to_server, is_ready }))
     }
 
     fn remove(&mut self, key: usize) -> Link {
@@ -336,9 +367,12 @@ impl Links {
 
     pub fn send(&mut self, id: LinkId, frames: &[u8]) {
         let began = Moment(clock::boot_nanos());
-        if let Some(&key) = self.keys.get(&id)
-            && self.links[key].connection.send(frames).is_err()
-        {
+        let Some(&key) = self.keys.get(&id) else { return };
+        let link = &mut self.links[key];
+        if link.to_server && began >= self.turn_ends {
+            link.connection.queue(frames);
+            self.list(key);
+        } else if link.connection.send(frames).is_err() {
             self.remove(key);
             self.ended.push(id);
         }

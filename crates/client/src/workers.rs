@@ -125,7 +125,7 @@ impl Worker {
                 self.fetcher.submit(fetch, now);
                 self.fetcher.poll(now, &mut self.outputs);
             }
-            self.outputs.links.serve(&events, &mut self.fetcher, now.moment);
+            self.outputs.links.serve(&events, &mut self.fetcher, (now.moment, Moment::NEVER));
             due = self.fetcher.poll(clock::now(), &mut self.outputs);
             self.batches.fetch_sub(self.outputs.jobs.finished(), Relaxed);
             let unfinished = self.outputs.jobs.take_unfinished(now.moment);

@@ -191,6 +191,12 @@ impl Connection {
         Ok(())
     }
 
+    /// Adds whole frames to the backlog. No event announces them, so the caller must [`flush`](Self::flush).
+    pub fn queue(&mut self, frames: &[u8]) {
+        assert!(self.is_established(), "nothing may be sent during the handshake");
+        self.backlog.extend(frames);
+    }
+
     /// Sends as much of the backlog as the socket takes, and returns the number of bytes.
     pub fn flush(&mut self) -> io::Result<usize> {
         let before = self.backlog.len();

@@ -126,7 +126,7 @@ impl Server {
         let mut events = Vec::new();
         hotshard_link::ask_for_short_slices();
         let (mut duty, mut spin, mut rested) = (Duty::default(), Spin::default(), true);
-        let mut sleep_until = 0;
+        let (mut sleep_until, mut looked) = (0, 0);
         loop {
             self.poller.wait(sleep_until, &mut events)?;
             if events.iter().any(|event| event.token == STOP) {
@@ -144,6 +144,7 @@ impl Server {
                 let end = boot_nanos();
                 self.counters.busy_nanos.add(end - start);
                 rested &= !input;
+                looked = if input { start } else { looked };
                 duty.worked(start, end);
                 if input
                     && (self.active <= SPIN_CONNECTIONS || duty.is_busy() && self.rest().is_zero())
@@ -152,7 +153,8 @@ impl Server {
                 }
             } else if departure - start > OVERSHOOT_NANOS && !spin.again() {
                 if !mem::replace(&mut rested, true) && departure == u64::MAX {
-                    thread::sleep(self.rest());
+                    let since = if hotshard_wire::knob::get('l') > 0 { 0 } else { start - looked };
+                    thread::sleep(self.rest().saturating_sub(Duration::from_nanos(since)));
                 }
                 sleep_until = self.next_sweep.min(departure - OVERSHOOT_NANOS);
             }

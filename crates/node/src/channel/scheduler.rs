@@ -29,6 +29,9 @@ pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
 /// The rests in a period. A sleep shorter than the least costs more than it saves.
 const RESTS: u32 = 8;
 const LEAST_REST: Duration = Duration::from_micros(100);
+/// A round waits for its slowest steward, so a steward's other work is cut into turns of this length.
+/// That is ten times what it costs to begin one.
+const TURN: Duration = Duration::from_micros(100);
 /// How long a peak of jobs, and the sign that a node is paced, are remembered at least.
 const MEMORY: Duration = Duration::from_millis(20);
 
@@ -146,7 +149,10 @@ impl Scheduler {
     pub fn round_began(&mut self, links: usize, queueing: Duration, now: Moment) {
         self.links = (3 * self.links + 16 * links as u32).div_ceil(4);
         let least = PERIOD_FOR_LINK * self.links / 16;
-        let own = least.max(QUEUE_GAIN * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
+        let own = least.max(Some(knob::get('q') as u32).filter(|&it| it > 0).unwrap_or(QUEUE_GAIN) * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
+        // One stall of a server is no reason to make the next rounds late too.
+        let smooth = knob::get('m').max(1) as u32;
+        let own = least.max((self.period * (smooth - 1) + own) / smooth);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
         self.period = knob::micros('p').unwrap_or(self.period);
         if knob::get('a') > 0 {
@@ -177,6 +183,11 @@ impl Scheduler {
     /// for each costs more than the frame does.
     pub fn rest(&self, now: Moment) -> Duration {
         Some(self.pace(now) / RESTS).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
+    }
+
+    /// How long a steward may keep peers' lookups waiting while it works on writes, if any are likely.
+    pub fn longest_turn(&self, now: Moment) -> Option<Duration> {
+        (now < self.heard.1).then(|| knob::micros('t').unwrap_or(TURN))
     }
 
     /// How long a link must have been quiet for patient messages to get a frame of their own. It is

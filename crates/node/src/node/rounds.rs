@@ -74,6 +74,11 @@ impl Node {
         }
     }
 
+    /// How long the driver should go on with the pool's links before it looks for peers' lookups again.
+    pub fn longest_turn(&self) -> Option<Duration> {
+        self.ctx.scheduler.longest_turn(self.ctx.now).filter(|_| self.life.steward.has_shards())
+    }
+
     fn next_poll(&mut self, peers: Outlook) -> Moment {
         if self.life.steward.is_behind()
             || self.life.steward.has_lookups()
