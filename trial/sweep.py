@@ -41,9 +41,9 @@ def apply(cell):
     first = {t[1] for t in (nodes[:big.get("K", 0)] + servers if big.get("K") else [])}
     for pid, tid, name, _ in all:
         try:
-            os.sched_setaffinity(tid, cpus.get(pid, ALL))
+            if pid in cpus: os.sched_setaffinity(tid, cpus[pid])
             if name in ("generator", "hotshard-node", "hotshard-memory"):
-                runtime = big.get({"generator": "G", "hotshard-node": "S", "hotshard-memory": "M"}[name], 100) * 1000
+                runtime = big.get({"generator": "G", "hotshard-node": "S", "hotshard-memory": "M"}[name], 1000) * 1000
                 ctypes.CDLL(None).syscall(314, tid, struct.pack("IIQiIQQQ", 48, 3 if name == "hotshard-node" and big.get("B") else 0, 0, -10 if tid in first else 0, 0, runtime, 0, 0), 0)
             if name == "generator":
                 os.setpriority(os.PRIO_PROCESS, tid, big.get("N", 0))

@@ -170,6 +170,7 @@ impl Engine {
         let end = Moment(clock::boot_nanos());
         let socket_time = std::mem::take(&mut self.outputs.links.socket_time);
         self.node.add_busy((end - start).saturating_sub(socket_time));
+        self.node.add_socket_time(socket_time);
         end
     }
 

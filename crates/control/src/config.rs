@@ -69,6 +69,13 @@ impl Config {
         fullest.div_ceil(KEYS_PER_BUCKET).clamp(2, Cursor::BUCKETS.into()) as u32
     }
 
+    /// How many of `members` are stewards, unless memory or load calls for more. Each node's frames
+    /// grow with that number and each steward's work falls with it, so the best grows as the root.
+    pub fn stewards_among(members: usize) -> usize {
+        const FEW: usize = 10;
+        FEW.max((1.5 * (members as f64).sqrt()).ceil() as usize).min(members)
+    }
+
     /// Checks an operator's choices. A simulation may skip this to use tiny segments.
     pub fn check(&self) -> Result<(), ConfigError> {
         let ranges = [

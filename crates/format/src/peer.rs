@@ -28,6 +28,8 @@ pub struct Head {
     pub lease_until: U64,
     /// The time between the sender's rounds in microseconds, while it paces them; else zero.
     pub period: U16,
+    /// The least such time that the sender needs of those who send to it.
+    pub needed_period: U16,
     pub flags: u8,
 }
 

@@ -212,6 +212,13 @@ pub struct Shape {
     /// Let this many nodes share those cores, to fit a large cluster on one machine evenly
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
     pub nodes_sharing: u32,
+    /// When there are too few cores for each process to have its own, keep each on a group of
+    /// this many. With 0 all share all
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    pub group_cores: usize,
+    /// Give all nodes the same memory. Otherwise, of over 10, those that are to steward get more
+    #[arg(long)]
+    pub even_memory: bool,
     /// Generator processes for --via redis or valkey [default: as many as --nodes]
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     pub generators: Option<u32>,

@@ -12,11 +12,10 @@ use hotshard_format::ids::Incarnation;
 
 use super::board::Board;
 use super::pressure::{Gauge, busy_share, mean};
+use crate::Config;
 use crate::clock::Streak;
 use crate::leader::{Reports, View};
 
-/// Up to this many members are all stewards.
-const FEW: usize = 12;
 /// The stewards have memory for this many thirds of the index, which leaves room for values and for
 /// tables that grow while more stewards are filled.
 const THIRDS: u128 = 4;
@@ -41,7 +40,7 @@ impl Reserves {
         let can_steward =
             |id: &Incarnation| view.map.members.get(id).is_some_and(|it| it.takes_shards());
         let members = view.map.members.keys().filter(|id| can_steward(id)).count();
-        let wanted = FEW.max(self.needed).max((2.0 * (members as f64).sqrt()).ceil() as usize);
+        let wanted = Config::stewards_among(members).max(self.needed);
         let wanted = Some(hotshard_wire::knob::get('z') as usize).filter(|&it| it > 0).unwrap_or(wanted);
         let (mut stewards, mut reserves): (Vec<_>, Vec<_>) = view
             .group

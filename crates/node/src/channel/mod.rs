@@ -25,6 +25,7 @@
 
 mod datagram_path;
 pub mod dial;
+mod frame_cost;
 pub mod io;
 pub mod pair_lease;
 pub mod peers;

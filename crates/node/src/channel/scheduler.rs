@@ -18,12 +18,16 @@ use std::time::Duration;
 use hotshard_format::time::Moment;
 use hotshard_wire::knob;
 
+use super::frame_cost::FrameCost;
+
 /// The period for each link that a round uses. An exchange of frames takes about 10 µs of the two
 /// ends' time together, so frames take about a quarter of a core for each node at any cluster size.
 const PERIOD_FOR_LINK: Duration = Duration::from_micros(40);
 /// The period for each unit of queueing at one hop, beyond what a round's own frames cause. A lookup
 /// queues at three hops after its wait for a round, and the two kinds of wait are kept about equal.
 const QUEUE_GAIN: u32 = 3;
+/// Queueing and peers' needs are averaged over about this many rounds or frames.
+const SMOOTHING: u32 = 16;
 /// A node's timers must run at least this often.
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
 /// The rests in a period. A sleep shorter than the least costs more than it saves.
@@ -86,6 +90,9 @@ pub struct Scheduler {
     own_paced_until: Moment,
     /// The period of the last paced peer that was heard, and until when it counts.
     heard: (Duration, Moment),
+    cost: FrameCost,
+    /// The period that peers need, on average over their last frames.
+    peers_need: Duration,
     last_pool_round: Moment,
     /// Since when reads for lookups have waited to leave.
     reads_since: Option<Moment>,
@@ -151,8 +158,8 @@ impl Scheduler {
         let least = PERIOD_FOR_LINK * self.links / 16;
         let own = least.max(Some(knob::get('q') as u32).filter(|&it| it > 0).unwrap_or(QUEUE_GAIN) * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
         // One stall of a server is no reason to make the next rounds late too.
-        let smooth = knob::get('m').max(1) as u32;
-        let own = least.max((self.period * (smooth - 1) + own) / smooth);
+        let own = least.max((self.period * (SMOOTHING - 1) + own) / SMOOTHING);
+        let own = own.max(self.cost.needed).max(self.peers_need).min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
         self.period = knob::micros('p').unwrap_or(self.period);
         if knob::get('a') > 0 {
@@ -165,9 +172,20 @@ impl Scheduler {
         if now < self.own_paced_until { self.period } else { Duration::ZERO }
     }
 
-    /// Takes note of the period in a peer's frame.
+    /// Takes note of time in socket calls. `sent` counts all frames so far.
+    pub fn spent_on_frames(&mut self, time: Duration, sent: u64, now: Moment) {
+        self.cost.add(time, sent, self.pace(now), now);
+    }
+
+    /// The period to ask of peers.
+    pub fn needed_period(&self) -> Duration {
+        self.cost.needed.min(LONGEST_PERIOD)
+    }
+
+    /// Takes note of the period that a peer keeps, and of the one that it needs.
     #[inline]
-    pub fn heard(&mut self, period: Duration, now: Moment) {
+    pub fn heard(&mut self, [period, needed]: [Duration; 2], now: Moment) {
+        self.peers_need = (self.peers_need * (SMOOTHING - 1) + needed) / SMOOTHING;
         if !period.is_zero() {
             self.heard = (period.min(LONGEST_PERIOD), now + MEMORY);
         }
@@ -182,12 +200,12 @@ impl Scheduler {
     /// How long input may be left unread after a turn. A round's frames come one by one, and waking
     /// for each costs more than the frame does.
     pub fn rest(&self, now: Moment) -> Duration {
-        Some(self.pace(now) / RESTS).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
+        Some(self.pace(now) / Some(knob::get('n') as u32).filter(|&it| it > 0).unwrap_or(RESTS)).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
     }
 
     /// How long a steward may keep peers' lookups waiting while it works on writes, if any are likely.
     pub fn longest_turn(&self, now: Moment) -> Option<Duration> {
-        (now < self.heard.1).then(|| knob::micros('t').unwrap_or(TURN))
+        (now < self.heard.1 && !self.rest(now).is_zero()).then(|| knob::micros('t').unwrap_or(TURN))
     }
 
     /// How long a link must have been quiet for patient messages to get a frame of their own. It is
@@ -297,8 +315,8 @@ mod tests {
     #[test]
     fn a_steward_is_patient_only_while_it_hears_of_paced_rounds() {
         let mut scheduler = Scheduler::default();
-        scheduler.heard(PERIOD, at(0));
-        scheduler.heard(Duration::ZERO, at(10));
+        scheduler.heard([PERIOD, Duration::ZERO], at(0));
+        scheduler.heard([Duration::ZERO; 2], at(10));
         assert!(scheduler.patience(at(20)) > PERIOD);
         assert!(scheduler.patience(at(0) + MEMORY).is_zero());
     }
@@ -307,8 +325,23 @@ mod tests {
     fn queues_lengthen_the_period_unless_it_is_set_by_hand() {
         for (fixed, expected) in [(Duration::ZERO, 3 * PERIOD), (PERIOD, PERIOD)] {
             let mut scheduler = Scheduler::new(fixed);
-            (0..40).for_each(|_| scheduler.round_began(LINKS, 3 * PERIOD / 2, at(0)));
-            assert_eq!(scheduler.round_due(started(0), at(1)), at(0) + expected);
+            (0..400).for_each(|_| scheduler.round_began(LINKS, 3 * PERIOD / 2, at(0)));
+            let period = scheduler.round_due(started(0), at(1)) - at(0);
+            assert!(period.abs_diff(expected) < expected / 100, "{period:?}");
         }
+    }
+
+    #[test]
+    fn the_period_follows_what_most_peers_need() {
+        let period_for = |needs: [u32; 4]| {
+            let mut scheduler = Scheduler::default();
+            for need in needs.repeat(100) {
+                scheduler.heard([Duration::ZERO, need * PERIOD], at(0));
+                scheduler.round_began(LINKS, Duration::ZERO, at(0));
+            }
+            (scheduler.round_due(started(0), at(1)) - at(0)).as_micros()
+        };
+        assert!((2990..=3000).contains(&period_for([3; 4])));
+        assert!((1000..1500).contains(&period_for([0, 5, 0, 0])));
     }
 }

@@ -18,7 +18,8 @@ impl Node {
         if !self.ctx.peers.session(peer)?.receive(head, way, self.ctx.now)? {
             return Some(());
         }
-        self.ctx.scheduler.heard(Duration::from_micros(head.period.get().into()), self.ctx.now);
+        let periods = [head.period, head.needed_period].map(|micros| micros.get().into());
+        self.ctx.scheduler.heard(periods.map(Duration::from_micros), self.ctx.now);
         while !messages.is_empty() && !head.has(Head::BARE) {
             // The frame now counts as acted on, so skipping a part could skip an invalidation.
             let (message, rest) = Message::decode(messages).expect("a member sends whole messages");

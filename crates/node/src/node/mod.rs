@@ -253,6 +253,7 @@ impl Node {
             lease: if withheld { Moment::default() } else { self.ctx.lease },
             wants_lease: open && self.sharer.has_copies(),
             period: self.ctx.scheduler.own_period(self.ctx.now),
+            needed_period: self.ctx.scheduler.needed_period(),
             patience: self.ctx.scheduler.patience(self.ctx.now),
         }
     }
@@ -282,6 +283,13 @@ impl Node {
     pub fn add_busy(&mut self, time: Duration) {
         self.reporter.busy += time;
         self.ctx.counters.busy_micros = self.reporter.busy.as_micros() as u64;
+    }
+
+    /// Accounts for the time in socket calls.
+    pub fn add_socket_time(&mut self, time: Duration) {
+        let ctx = &mut self.ctx;
+        let sent = ctx.counters.peer_frames + ctx.counters.pool_frames;
+        ctx.scheduler.spent_on_frames(time, sent, ctx.now);
     }
 
     /// Begins to hand the shards over and to leave. It is done when the phase is [`Phase::Left`].

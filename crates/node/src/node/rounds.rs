@@ -54,7 +54,7 @@ impl Node {
 
     /// Says whether the driver has a [`Fetcher`](crate::Fetcher) that should read records from now on.
     pub fn hand_off(&mut self, wanted: bool) {
-        self.origin.hand_off.wanted = wanted;
+        self.origin.hand_off.offer(wanted, &self.ctx);
     }
 
     /// Whether messages are being held for fuller frames. A driver then gains nothing by spinning.

@@ -1,22 +1,47 @@
 //! Gathers a round's batches for a [`Fetcher`](crate::Fetcher).
 
+use std::time::Duration;
+
 use hotshard_format::ids::RequestId;
 use hotshard_format::slot::Slot;
 
 use super::{Origin, Running, Work, split};
 use crate::context::Context;
 use crate::fetcher::{Fetch, Located, Read};
+use crate::pace::Every;
 use crate::purpose::Reader;
 
 /// Fewer reads are not worth waking another thread for.
 const LEAST_READS: usize = 32;
+/// A node that answers over this many lookups for each that it makes is busy as a steward. A fetcher
+/// would take little off its thread, and cost frames of its own.
+const MOST_SERVED: u64 = 2;
+const COMPARE_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct HandOff {
-    /// The driver has a fetcher with time to spare.
+    /// Batches are to go to a fetcher.
     pub wanted: bool,
     /// Slots whose records have not been asked for.
     pub slots: Vec<(RequestId, Slot)>,
+    /// The lookups made and answered up to the last comparison, and its result.
+    counts: [u64; 2],
+    comparing: Every,
+    mostly_stewards: bool,
+}
+
+impl HandOff {
+    /// Takes note whether the driver has a fetcher with time to spare.
+    #[inline]
+    pub fn offer(&mut self, offered: bool, ctx: &Context) {
+        if self.comparing.due(ctx.now, COMPARE_EVERY) {
+            let counters = &ctx.counters;
+            let now = [counters.lookups_owner + counters.lookups_direct, counters.lookups_served];
+            let [made, served] = std::mem::replace(&mut self.counts, now);
+            self.mostly_stewards = now[1] - served > MOST_SERVED * (now[0] - made);
+        }
+        self.wanted = offered && !self.mostly_stewards;
+    }
 }
 
 /// How far a batch is from being handed off.

@@ -10,7 +10,7 @@ use hotshard_control::Config;
 use hotshard_format::BUCKET_BYTES;
 use serde_json::json;
 
-use super::cores::Cores;
+use super::cores::{Cores, Load};
 use super::sizes;
 use crate::args::{Bench, Shape};
 use crate::generator::Dataset;
@@ -29,12 +29,21 @@ pub fn group_cores(shape: &Shape, dataset: &Dataset) -> Vec<u32> {
     node_cores(shape, dataset).into_iter().step_by(shape.nodes_sharing as usize).collect()
 }
 
-/// The budget of each node that takes requests, and of each that only stewards.
-pub fn node_memory(args: &Bench, dataset: &Dataset) -> [u64; 2] {
-    let Shape { nodes, stewards, .. } = args.shape;
+/// How many of the last nodes are to steward, if not all and no further nodes do.
+fn few_stewards(shape: &Shape) -> Option<usize> {
+    let nodes = shape.nodes as usize;
+    let uneven = shape.stewards == 0 && !shape.even_memory;
+    Some(Config::stewards_among(nodes)).filter(|&few| uneven && few < nodes)
+}
+
+/// The budget of each node, with those that only steward last.
+pub fn node_memory(args: &Bench, dataset: &Dataset) -> Vec<u64> {
+    let (nodes, stewards) = (args.shape.nodes as usize, args.shape.stewards as usize);
     let theirs = if stewards > 0 { sizes::stewards_share(dataset) } else { 0.0 };
-    [(1.0 - theirs, nodes), (theirs, stewards.max(1))]
-        .map(|(share, count)| args.access.node_memory(dataset, share / f64::from(count)))
+    let own = sizes::shares(nodes, few_stewards(&args.shape).unwrap_or(nodes));
+    let shares = own.into_iter().map(|share| share * (1.0 - theirs));
+    let shares = shares.chain(std::iter::repeat_n(theirs / stewards as f64, stewards));
+    shares.map(|share| args.access.node_memory(dataset, share)).collect()
 }
 
 /// The cluster to start. With `worker`, each node is a generator's process. Coordinators get the
@@ -59,8 +68,6 @@ pub fn spec(
     spec.expected_keys = Some(wishes.table_bytes.map_or(dataset.keys.into(), keys_for));
     let pool = sizes::pool(dataset, stewards, shape.segment_size);
     spec.memory = shape.memory.unwrap_or((pool / u64::from(shape.memory_servers)) >> 20 << 20);
-    let [node_memory, steward_memory] = node_memory(args, dataset);
-    spec.node_memory = node_memory;
     check_memory(&spec, dataset, pool)?;
     spec.add_flags(Role::MemoryServer, ["--delay-us".to_owned(), shape.delay_us.to_string()]);
     // The first touch of a huge page can stall a server for milliseconds.
@@ -74,23 +81,29 @@ pub fn spec(
         Role::Coordinator,
         ["--policy", &shape.policy, "--nodes", &stewards.to_string()],
     );
-    let groups: Vec<_> = group_cores(shape, dataset).into_iter().map(|n| cores.take(n)).collect();
-    for node in 0..spec.nodes {
+    let heavy = spec.nodes - few_stewards(shape).unwrap_or(shape.stewards as usize);
+    let mut groups = Vec::new();
+    // The heavy ones choose first, so that the others even the load out.
+    for (nth, count) in group_cores(shape, dataset).into_iter().enumerate().rev() {
+        let is_heavy = nth * shape.nodes_sharing as usize >= heavy;
+        groups.insert(0, cores.take(count, if is_heavy { Load::Heavy } else { Load::Usual }));
+    }
+    for (node, budget) in node_memory(args, dataset).into_iter().enumerate() {
         let (setup, only_stewards) = (spec.setup(Role::Node, node), node >= shape.nodes as usize);
         setup.cpus.clone_from(&groups[node / shape.nodes_sharing as usize]);
-        if only_stewards {
-            setup.flags.extend(["--memory".to_owned(), steward_memory.to_string()]);
-        } else if worker.is_some() {
+        if worker.is_some() && !only_stewards {
             continue;
-        } else if shape.stewards > 0 {
-            setup.flags.push("--no-shards".to_owned());
         }
+        setup.flags.extend(["--memory".to_owned(), budget.to_string()]);
+        setup
+            .flags
+            .extend((shape.stewards > 0 && !only_stewards).then(|| "--no-shards".to_owned()));
         let threads = args.access.threads.filter(|_| !only_stewards);
         setup.flags.extend(threads.map(|threads| format!("--threads={threads}")));
         setup.flags.extend(prefault.then(|| "--prefault".to_owned()));
     }
     for server in 0..spec.memory_servers {
-        spec.setup(Role::MemoryServer, server).cpus = cores.take(1);
+        spec.setup(Role::MemoryServer, server).cpus = cores.take(1, Load::Usual);
     }
     for coordinator in 0..COORDINATORS {
         spec.setup(Role::Coordinator, coordinator).cpus = cores.spare();
@@ -125,15 +138,14 @@ pub fn describe(spec: &Spec, args: &Bench, dataset: &Dataset, conditions: &mut C
     let more = if stewards > 0 { format!(" and {stewards} that only steward") } else { "".into() };
     conditions.target =
         format!("hotshard through {way}, {nodes} nodes{more}, {servers} memory servers");
-    let [each_node, each_steward] = node_memory(args, dataset);
-    let all = each_node * u64::from(nodes) + each_steward * u64::from(stewards);
-    let node_share = all as f64 / dataset.bytes() as f64;
+    let budgets = node_memory(args, dataset);
+    let node_share = budgets.iter().sum::<u64>() as f64 / dataset.bytes() as f64;
     let settings = [
         ("nodes", json!(nodes)),
         ("stewards", json!(stewards)),
         ("node_cores", json!(node_cores(&args.shape, dataset))),
         ("nodes_sharing", json!(args.shape.nodes_sharing)),
-        ("node_memory", json!(spec.node_memory)),
+        ("node_memory", json!(budgets)),
         ("node_memory_share_of_data", json!(node_share)),
         ("memory_servers", json!(servers)),
         ("memory", json!(spec.memory)),

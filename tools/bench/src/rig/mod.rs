@@ -28,7 +28,7 @@ use crate::report::{Conditions, SOMETHING_WRONG};
 use crate::target::NodeSetup;
 use crate::worker::Order;
 use children::Children;
-use cores::Cores;
+use cores::{Cores, Load};
 use crew::{Crew, Muster};
 use valkey::Valkey;
 
@@ -88,7 +88,8 @@ impl Rig {
         let dataset = args.load.dataset(seed, generators)?;
         args.access.check(&dataset.workload)?;
         let (logs, muster) = (Logs::new(args.dir.as_deref())?, Muster::new()?);
-        let mut cores = Cores::new(args.shape.cores, cores_wanted(args, &dataset))?;
+        let mut cores =
+            Cores::new(args.shape.cores, cores_wanted(args, &dataset), args.shape.group_cores)?;
         let limits = Limits::on_one_machine(generators, cores.all().len() as u32);
         let mut conditions = conditions(args, &dataset, &cores, &limits)?;
 
@@ -98,7 +99,7 @@ impl Rig {
         for index in (0..generators).filter(|_| !in_cluster) {
             let line = [muster.command()?, vec![index.to_string()]].concat();
             let log = logs.path.join(format!("generator-{index}.log"));
-            children.start(&line, &cores.take(each), &log)?;
+            children.start(&line, &cores.take(each, Load::Usual), &log)?;
         }
         let worker = in_cluster.then(|| muster.command()).transpose()?;
         let store =
@@ -230,15 +231,19 @@ impl Servers {
             }
             Self::Hotshard(cluster) => {
                 let manifest = cluster.manifest();
-                let node = |listen| NodeSetup {
+                let budgets = hotshard::node_memory(args, dataset);
+                let node = |listen, memory_budget| NodeSetup {
                     coordinators: manifest.coordinators(),
                     listen,
-                    memory_budget: hotshard::node_memory(args, dataset)[0],
+                    memory_budget,
                     no_shards: args.shape.stewards > 0,
                     ..access.node(dataset)
                 };
                 let nodes = manifest.of(Role::Node).take(args.shape.nodes as usize);
-                Ok(nodes.map(|it| Route::Library(node(it.address))).collect())
+                Ok(nodes
+                    .zip(budgets)
+                    .map(|(it, budget)| Route::Library(node(it.address, budget)))
+                    .collect())
             }
         }
     }
@@ -282,6 +287,7 @@ fn conditions(
         ("cadence_us", json!(args.load.cadence(limits).as_micros())),
         ("generator_threads", json!(dataset.threads)),
         ("tight_deadline", json!(args.load.tight_deadline)),
+        ("group_cores", json!(args.shape.group_cores)),
         ("threads", json!(args.access.threads)),
         ("caller", json!(args.access.caller)),
     ];
@@ -289,7 +295,7 @@ fn conditions(
     let servers = args.access.via == Via::Valkey || args.shape.memory_servers == FULL_SERVERS;
     let full_shape = dataset.generators == FULL_BIDDERS && servers;
     let notes = [
-        (!cores.pinned, "There were too few cores to pin processes, so all shared them."),
+        (!cores.pinned, "There were too few cores for each process to have its own."),
         (limits.full_shape, "Full shape is a test of scale, and no pass of the 2 ms limit."),
         (
             limits.full_shape && !full_shape,

@@ -45,6 +45,18 @@ pub fn node_memory(dataset: &Dataset, share: f64) -> u64 {
     ((all_node_memory(dataset) * share) as u64).max(LEAST_NODE_MEMORY)
 }
 
+/// Each node's share of that memory, when the last `stewards` are to hold the index. The planner
+/// chooses the nodes with the most, and a few more get enough to stand in for them.
+pub fn shares(nodes: usize, stewards: usize) -> Vec<f64> {
+    let parts = |from_last: usize| match from_last {
+        _ if from_last < stewards => 4.0,
+        _ if from_last < stewards + stewards.div_ceil(3) => 3.0,
+        _ => 1.0,
+    };
+    let all: f64 = (0..nodes).map(parts).sum();
+    (0..nodes).rev().map(|from_last| parts(from_last) / all).collect()
+}
+
 /// How much of its budget a generator's node is likely to use: room for twice its share of the index,
 /// or half a GiB. All of one machine's nodes touch theirs together.
 pub fn most_prefaulted(dataset: &Dataset) -> u64 {
@@ -74,5 +86,13 @@ mod tests {
         let dataset = Dataset { workload, keys: 20_000_000, seed: 0, generators: 10, threads: 1 };
         assert!(live_bytes(&dataset) as f64 / pool(&dataset, 10, 4 << 20) as f64 >= 0.6);
         assert!(node_memory(&dataset, 0.1) * 10 <= 20_000_000 * 375 / 5);
+    }
+
+    #[test]
+    fn uneven_shares_add_up_to_the_whole() {
+        let uneven = shares(40, 10);
+        assert!((uneven.iter().sum::<f64>() - 1.0).abs() < 1e-9);
+        assert!(uneven.is_sorted() && uneven[29] < uneven[30] && uneven[30] == uneven[39]);
+        assert_eq!(shares(4, 4), [0.25; 4]);
     }
 }

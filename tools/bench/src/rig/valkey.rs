@@ -13,7 +13,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 use serde_json::json;
 
 use super::children::Children;
-use super::cores::Cores;
+use super::cores::{Cores, Load};
 use crate::args::Shape;
 use crate::report::Conditions;
 use crate::target::SLOTS;
@@ -67,14 +67,21 @@ impl Valkey {
         found.context("--via valkey needs valkey-server on PATH")?;
         let ports = PortRange::reserve(4 * primaries as u16)?;
         let (mut children, mut pids) = (Children::default(), Vec::new());
-        let cpus = cores.take(server_cores(shape));
+        let cpus = match cores.pinned {
+            true => cores.take(server_cores(shape), Load::Heavy),
+            false => cores.all().to_vec(),
+        };
         let mut next_cpu = deal(&cpus, primaries * shape.io_threads as usize);
         for server in 0..2 * primaries {
             let threads = if server < primaries { shape.io_threads } else { 1 };
-            let own: Vec<_> = next_cpu.by_ref().take(threads as usize).collect();
+            let own = match cores.pinned {
+                true => next_cpu.by_ref().take(threads as usize).collect(),
+                false if server < primaries => cores.take(threads, Load::Heavy),
+                false => cores.take(threads, Load::Light),
+            };
             let line = command(dir, ports.first() + 2 * server as u16, threads)?;
             let log = dir.join(format!("valkey-{server}.log"));
-            pids.push(children.start(&line, if cores.pinned { &own } else { &cpus }, &log)?);
+            pids.push(children.start(&line, &own, &log)?);
         }
         let valkey = Self { pids, ports, _children: children };
         let version = valkey.form()?;

@@ -179,7 +179,9 @@ impl World {
         for input in inbox.drain(..arrived) {
             self.feed(&mut process, input, now);
         }
-        process.node.add_busy(Duration::from_nanos(self.setup.cost * arrived as Nanos));
+        let spent = Duration::from_nanos(self.setup.cost * arrived as Nanos);
+        process.node.add_busy(spent);
+        process.node.add_socket_time(spent);
         if self.setup.fetchers && self.dice.percent(5) {
             process.node.hand_off(self.dice.percent(80));
         }

@@ -67,6 +67,7 @@ pub struct Terms {
     pub wants_lease: bool,
     /// See [`crate::channel::scheduler::Scheduler`].
     pub period: Duration,
+    pub needed_period: Duration,
     pub patience: Duration,
 }
 
@@ -290,6 +291,7 @@ impl Session {
             clock: terms.now.0.into(),
             lease_until: self.leases.give(terms.now, terms.lease).0.into(),
             period: (terms.period.as_micros() as u16).into(),
+            needed_period: (terms.needed_period.as_micros() as u16).into(),
             flags,
         }
     }
