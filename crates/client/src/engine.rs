@@ -107,13 +107,12 @@ impl Engine {
     fn try_step(&mut self, until: Moment) -> io::Result<bool> {
         let entered = Moment(clock::boot_nanos());
         let sleep = Sleep { requests: self.node.jobs_wanted(), until: until.min(self.wake()) };
-        let spins = hotshard_wire::knob::get('e') == 0 && (self.duty.is_busy() || !self.node.is_paced()) && self.spin.is_on(entered.0);
+        let spins = (self.duty.is_busy() || !self.node.is_paced()) && self.spin.is_on(entered.0);
         let may_sleep = !spins || self.idle && !self.spin.again();
         let sleeps = entered < sleep.until && may_sleep && self.shared.doze(sleep);
         let until = if sleeps { sleep.until } else { Moment(0) };
         if sleeps && !self.idle {
-            let from = if hotshard_wire::knob::get('l') > 0 { entered } else { self.looked };
-            std::thread::sleep((from + self.node.rest()).min(until) - entered);
+            std::thread::sleep((self.looked + self.node.rest()).min(until) - entered);
         }
         self.poller.wait(until.0, &mut self.events)?;
         let orders = self.shared.take(&mut self.outputs.jobs.arrived);
@@ -155,7 +154,7 @@ impl Engine {
     /// Gives the node all its input and then takes all its output, so that whatever is bound for
     /// one link or one caller goes in one piece. Returns when it ended.
     fn turn(&mut self, start: Moment) -> Moment {
-        self.node.hand_off(hotshard_wire::knob::get('h') == 0 && self.duty.is_busy() && self.outputs.workers.have_room());
+        self.node.hand_off(self.duty.is_busy() && self.outputs.workers.have_room());
         self.looked = start;
         let ends = self.node.longest_turn().map_or(Moment::NEVER, |span| start + span);
         self.outputs.links.serve(&self.events, &mut self.node, (start, ends));

@@ -153,17 +153,16 @@ impl Server {
                 }
             } else if departure - start > OVERSHOOT_NANOS && !spin.again() {
                 if !mem::replace(&mut rested, true) && departure == u64::MAX {
-                    let since = if hotshard_wire::knob::get('l') > 0 { 0 } else { start - looked };
-                    thread::sleep(self.rest().saturating_sub(Duration::from_nanos(since)));
+                    thread::sleep(self.rest().saturating_sub(Duration::from_nanos(start - looked)));
                 }
                 sleep_until = self.next_sweep.min(departure - OVERSHOOT_NANOS);
             }
         }
     }
 
-    /// How long to leave the sockets unread once all that had come is served.
+    /// How long after one look at the sockets the next may come, once all that had come is served.
     fn rest(&self) -> Duration {
-        hotshard_wire::knob::micros('s').unwrap_or(REST_FOR_CONNECTION * self.active.saturating_sub(FEW_CONNECTIONS).min(32) as u32)
+        REST_FOR_CONNECTION * self.active.saturating_sub(FEW_CONNECTIONS).min(32) as u32
     }
 
     fn turn(&mut self, events: &[Ready], now: u64) {

@@ -5,7 +5,6 @@
 pub mod frame;
 pub mod handshake;
 mod identity;
-pub mod knob;
 pub mod prefetch;
 pub mod region;
 pub mod verb;

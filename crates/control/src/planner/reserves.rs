@@ -41,7 +41,6 @@ impl Reserves {
             |id: &Incarnation| view.map.members.get(id).is_some_and(|it| it.takes_shards());
         let members = view.map.members.keys().filter(|id| can_steward(id)).count();
         let wanted = Config::stewards_among(members).max(self.needed);
-        let wanted = Some(hotshard_wire::knob::get('z') as usize).filter(|&it| it > 0).unwrap_or(wanted);
         let (mut stewards, mut reserves): (Vec<_>, Vec<_>) = view
             .group
             .fit()

@@ -52,8 +52,8 @@ fn only_as_many_nodes_steward_as_the_frames_and_the_index_call_for() {
     let shapes = [
         (Shape { nodes: 12, ..roomy() }, 12),
         (Shape { nodes: 20, ..roomy() }, 12),
-        (roomy(), 13),
-        (Shape { policy: Policy::Static, ..roomy() }, 13),
+        (roomy(), 10),
+        (Shape { policy: Policy::Static, ..roomy() }, 10),
         (Shape { index_budget: 300 * TABLE, ..roomy() }, 20),
         (forty(), 40),
     ];

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
-/// Frames may take one part in this many of a node's thread.
-const PARTS: f64 = 4.0;
+/// The share of a node's thread that frames may take.
+const SHARE: f64 = 0.4;
 /// Time beyond this for each frame sent went to copying bytes, which a longer period would not save.
 const DEAREST_FRAME: Duration = Duration::from_micros(40);
 const SPAN: Duration = Duration::from_millis(20);
@@ -30,8 +30,7 @@ impl FrameCost {
         if span >= SPAN {
             let most = DEAREST_FRAME.mul_f64((sent - self.began.1) as f64);
             let share = self.spent.min(most).div_duration_f64(span);
-            let parts = Some(hotshard_wire::knob::get('o')).filter(|&it| it > 0).map_or(PARTS, |it| 100.0 / it as f64);
-            self.needed = (3 * self.needed + period.mul_f64(share * parts)) / 4;
+            self.needed = (3 * self.needed + period.mul_f64(share / SHARE)) / 4;
             (self.began, self.spent) = ((now, sent), Duration::ZERO);
         }
     }
@@ -54,7 +53,7 @@ mod tests {
     #[test]
     fn the_need_follows_what_a_round_costs_and_not_the_present_period() {
         for period in [500, 4000].map(Duration::from_micros) {
-            assert_eq!([needed(5, period), needed(20, period)], [200, 800]);
+            assert_eq!([needed(5, period), needed(20, period)], [125, 500]);
         }
     }
 

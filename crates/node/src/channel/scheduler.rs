@@ -16,7 +16,6 @@
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_wire::knob;
 
 use super::frame_cost::FrameCost;
 
@@ -115,7 +114,7 @@ impl Scheduler {
     /// Whether waiting could only leave the node idle: no reply is on its way, or no caller is left
     /// to bring another job.
     fn would_idle(&self, jobs: Jobs, now: Moment) -> bool {
-        knob::get('p') == 0 && (self.fixed.is_zero() && !jobs.any_started || jobs.under_way >= self.peak.callers(now))
+        self.fixed.is_zero() && !jobs.any_started || jobs.under_way >= self.peak.callers(now)
     }
 
     /// When the next round may begin.
@@ -131,7 +130,6 @@ impl Scheduler {
         if now >= self.last_round + self.period || self.would_idle(jobs, now) {
             return 1;
         }
-        if knob::get('p') > 0 { return usize::MAX; }
         self.peak.callers(now) - jobs.under_way
     }
 
@@ -156,15 +154,11 @@ impl Scheduler {
     pub fn round_began(&mut self, links: usize, queueing: Duration, now: Moment) {
         self.links = (3 * self.links + 16 * links as u32).div_ceil(4);
         let least = PERIOD_FOR_LINK * self.links / 16;
-        let own = least.max(Some(knob::get('q') as u32).filter(|&it| it > 0).unwrap_or(QUEUE_GAIN) * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
+        let own = least.max(QUEUE_GAIN * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
         // One stall of a server is no reason to make the next rounds late too.
         let own = least.max((self.period * (SMOOTHING - 1) + own) / SMOOTHING);
         let own = own.max(self.cost.needed).max(self.peers_need).min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
-        self.period = knob::micros('p').unwrap_or(self.period);
-        if knob::get('a') > 0 {
-            self.last_round.0 -= now.0 % self.period.as_nanos() as u64;
-        }
     }
 
     /// The period to tell peers: this node's own if its rounds are paced, or else zero.
@@ -197,15 +191,15 @@ impl Scheduler {
         self.own_period(now).max(heard)
     }
 
-    /// How long input may be left unread after a turn. A round's frames come one by one, and waking
+    /// How long input may be left unread after a look. A round's frames come one by one, and waking
     /// for each costs more than the frame does.
     pub fn rest(&self, now: Moment) -> Duration {
-        Some(self.pace(now) / Some(knob::get('n') as u32).filter(|&it| it > 0).unwrap_or(RESTS)).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
+        Some(self.pace(now) / RESTS).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
     }
 
     /// How long a steward may keep peers' lookups waiting while it works on writes, if any are likely.
     pub fn longest_turn(&self, now: Moment) -> Option<Duration> {
-        (now < self.heard.1 && !self.rest(now).is_zero()).then(|| knob::micros('t').unwrap_or(TURN))
+        (now < self.heard.1 && !self.rest(now).is_zero()).then_some(TURN)
     }
 
     /// How long a link must have been quiet for patient messages to get a frame of their own. It is
@@ -218,7 +212,7 @@ impl Scheduler {
     /// before them, and after a period at the latest. The oldest such debt is from `asked_at`.
     pub fn reads_due(&mut self, asked_at: Moment, now: Moment) -> Moment {
         let since = *self.reads_since.get_or_insert(now);
-        if asked_at <= since { since + knob::micros('w').unwrap_or(self.period) } else { now }
+        if asked_at <= since { since + self.period } else { now }
     }
 
     pub fn reads_left(&mut self) {

@@ -62,13 +62,12 @@ impl Node {
         !self.ctx.scheduler.patience(self.ctx.now).is_zero()
     }
 
-    /// How long the driver should leave its sockets unread before it waits for them, if it may sleep.
+    /// For how long after the start of a turn the driver should leave its sockets unread, if it may sleep.
     pub fn rest(&self) -> Duration {
         let (ctx, steward) = (&self.ctx, &self.life.steward);
         let expects_frames = steward.has_shards() || self.origin.has_started_lookups();
         if expects_frames {
-            let set = hotshard_wire::knob::micros(if steward.has_shards() { 'r' } else { 'b' });
-            set.unwrap_or(ctx.scheduler.rest(ctx.now)).min(self.longest_wait() / 2)
+            ctx.scheduler.rest(ctx.now).min(self.longest_wait() / 2)
         } else {
             Duration::ZERO
         }

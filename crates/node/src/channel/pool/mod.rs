@@ -416,7 +416,6 @@ impl<T: Token> Pool<T> {
         let first = self.seat.index() % self.servers.len().max(1);
         let (before, after) = self.servers.split_at_mut(first);
         for server in after.iter_mut().chain(before) {
-            if !server.hurried && server.out.len() < LADEN && now - server.last_sent < hotshard_wire::knob::micros('f').unwrap_or_default() { continue; }
             if let Some(link) = server.dial.open().filter(|_| !server.out.is_empty()) {
                 counters.pool_frames += server.depart(now);
                 io.send(link, &server.out);
