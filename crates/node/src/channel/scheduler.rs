@@ -9,9 +9,9 @@
 //! | Prompt | A steward's answers to lookups; the reads that follow | At once; when the round's answers are in |
 //! | Patient | All that only writes and upkeep wait for | With the link's next frame, or when it has been quiet for the *patience* |
 //!
-//! So a lookup waits once, at its origin. A node is *paced* while its own rounds of lookups, or a
-//! peer's, follow each other as closely as the period allows. Otherwise its patience is zero, and
-//! patient messages leave at once.
+//! So a lookup waits once, at its origin. A node is *paced* while its own rounds of lookups or of
+//! bulk writes, or a peer's, follow each other as closely as the period allows. Otherwise its patience
+//! is zero, and patient messages leave at once.
 
 use std::time::Duration;
 
@@ -37,6 +37,11 @@ const LEAST_REST: Duration = Duration::from_micros(100);
 const TURN: Duration = Duration::from_micros(100);
 /// How long a peak of jobs, and the sign that a node is paced, are remembered at least.
 const MEMORY: Duration = Duration::from_millis(20);
+/// With this many jobs under way, callers are after throughput. If each reply let a new job leave at
+/// once, every link would carry a frame for every few jobs.
+const BULK: usize = 1024;
+/// With no more links than this, frames fill by themselves, and pacing only slows a loader.
+const FEW_LINKS: usize = 24;
 
 /// The most jobs that were lately under way at once.
 ///
@@ -138,8 +143,15 @@ impl Scheduler {
         self.start_by = None;
     }
 
+    /// Paces a node that has jobs in bulk and many `links`, be they only writes.
+    pub fn watch_for_bulk(&mut self, jobs: Jobs, links: usize, now: Moment) {
+        if jobs.under_way >= BULK && links > FEW_LINKS {
+            (self.own_paced_until, self.peak.trusted_from) = (now + MEMORY, now + MEMORY);
+        }
+    }
+
     /// Takes note that a round which began with these jobs has lookups in it. Writes are held back
-    /// only for their sake, since there are then frames to ride on.
+    /// for their sake, since there are then frames to ride on.
     pub fn round_has_lookups(&mut self, jobs: Jobs, now: Moment) {
         if now - self.last_round < 2 * self.period && !self.would_idle(jobs, now) {
             self.own_paced_until = now + MEMORY;
@@ -303,6 +315,25 @@ mod tests {
             scheduler.jobs_started();
             scheduler.round_has_lookups(started(3), now);
             scheduler.round_began(LINKS, Duration::ZERO, now);
+        }
+    }
+
+    #[test]
+    fn writes_alone_are_paced_only_in_bulk() {
+        for (window, links, is_paced) in [(64, 52, false), (2048, 7, false), (2048, 52, true)] {
+            let (mut scheduler, jobs, mut rounds) = (Scheduler::default(), started(window), 0);
+            // A few replies come at a time, and each is replaced by a new write.
+            for now in (0..100_000).step_by(50).map(at) {
+                scheduler.job_arrived(window, now, Moment::NEVER);
+                if scheduler.round_due(jobs, now) <= now {
+                    scheduler.jobs_started();
+                    scheduler.watch_for_bulk(jobs, links, now);
+                    scheduler.round_began(LINKS, Duration::ZERO, now);
+                    rounds += 1;
+                }
+            }
+            assert_eq!(rounds <= 110, is_paced, "{rounds}");
+            assert_eq!(scheduler.own_period(at(100_000)) >= PERIOD, is_paced);
         }
     }
 

@@ -109,6 +109,7 @@ impl Node {
         let before = asked(ctx);
         ctx.scheduler.jobs_started();
         let began = self.origin.start_round(ctx, self.life.steward.is_behind());
+        ctx.scheduler.watch_for_bulk(jobs, ctx.map.members.len() + ctx.pool.len(), ctx.now);
         if asked(ctx) > before {
             ctx.scheduler.round_has_lookups(jobs, ctx.now);
         }
