@@ -72,8 +72,10 @@ impl Config {
     /// How many of `members` are stewards, unless memory or load calls for more. Each node's frames
     /// grow with that number and each steward's work falls with it, so the best grows as the root.
     pub fn stewards_among(members: usize) -> usize {
-        const FEW: usize = 10;
-        FEW.max((1.5 * (members as f64).sqrt()).ceil() as usize).min(members)
+        match members {
+            ..=12 => members,
+            _ => 10.max((1.5 * (members as f64).sqrt()).ceil() as usize),
+        }
     }
 
     /// Checks an operator's choices. A simulation may skip this to use tiny segments.

@@ -216,7 +216,7 @@ pub struct Shape {
     /// this many. With 0 all share all
     #[arg(long, value_name = "N", default_value_t = 2)]
     pub group_cores: usize,
-    /// Give all nodes the same memory. Otherwise, of over 10, those that are to steward get more
+    /// Give all nodes the same memory. Otherwise, of over 12, those that are to steward get more
     #[arg(long)]
     pub even_memory: bool,
     /// Generator processes for --via redis or valkey [default: as many as --nodes]

@@ -51,7 +51,7 @@ fn stewards(cluster: &Cluster) -> Vec<usize> {
 fn only_as_many_nodes_steward_as_the_frames_and_the_index_call_for() {
     let shapes = [
         (Shape { nodes: 12, ..roomy() }, 12),
-        (Shape { nodes: 20, ..roomy() }, 12),
+        (Shape { nodes: 20, ..roomy() }, 10),
         (roomy(), 10),
         (Shape { policy: Policy::Static, ..roomy() }, 10),
         (Shape { index_budget: 300 * TABLE, ..roomy() }, 20),
@@ -89,7 +89,7 @@ fn a_reserve_stands_in_for_a_steward_that_dies_drains_or_is_slow() {
         assert_eq!(called.len(), 1);
         cluster.run(ms(20_000));
         let after = stewards(&cluster).into_iter().filter(|nth| *nth != before[0]);
-        assert_eq!(after.count(), 13);
+        assert_eq!(after.count(), 10);
         assert!(cluster.status().moves <= 2 * 316, "{}", cluster.status().moves);
     }
 }
