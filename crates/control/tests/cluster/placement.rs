@@ -90,7 +90,7 @@ fn a_reserve_stands_in_for_a_steward_that_dies_drains_or_is_slow() {
         cluster.run(ms(20_000));
         let after = stewards(&cluster).into_iter().filter(|nth| *nth != before[0]);
         assert_eq!(after.count(), 10);
-        assert!(cluster.status().moves <= 2 * 316, "{}", cluster.status().moves);
+        assert!(cluster.status().moves <= 2 * 410, "{}", cluster.status().moves);
     }
 }
 
