@@ -69,6 +69,8 @@ pub enum Rule {
     ChunkBeforeDrop,
     /// A steward calls no id new until it has read all of the key's chunks.
     LoadChunks,
+    /// A key whose record is lost forgets the ids that its steward has in memory.
+    ForgetLostIds,
     /// Ids are dated and forgotten by the coordinators' clocks, and not by a node's own.
     SharedClock,
     /// A pair lease counts only once every frame that was sent before it has been acted on.

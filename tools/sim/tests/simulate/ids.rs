@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{assert_reaches, at, crash, plan};
+use crate::script::{assert_reaches, at, crash, plan, server};
 
 /// A few keys take all the writes, and their steward dies.
 pub fn busy_counters(seed: u64) -> Plan {
@@ -26,6 +26,18 @@ pub fn steward_in_the_past(seed: u64) -> Plan {
     let step = Fault::StepWall { millis: -86_400_000 };
     let acts = [(0, Who::Subject, step), (800 * MILLI, Who::Subject, crash(100))];
     plan.scenes = vec![at(100, Who::Owner, &acts)];
+    plan
+}
+
+/// Both servers are lost about when the keys' first ids move to chunks. Keys with one tag are never
+/// cached, so their next writes find no record.
+pub fn records_lost_while_ids_spill(seed: u64) -> Plan {
+    let mut plan = busy_counters(seed);
+    (plan.setup.reckless, plan.load.collision, plan.load.span) = (true, true, SECOND);
+    (plan.setup.servers, plan.setup.latency) = (2, 1500 * MICRO);
+    (plan.load.hot_keys, plan.load.delete_percent) = (4, 0);
+    let acts = [0, 1].map(|s| (0, server(s), crash(10)));
+    plan.scenes = vec![at(200 + seed % 700, Who::AnyNode, &acts)];
     plan
 }
 

@@ -245,9 +245,3 @@ fn shards_come_back_though_every_node_died_while_their_servers_were_missing() {
         plan
     });
 }
-
-/// In these runs a key loses both copies of its record while its ids are on their way to a chunk.
-#[test]
-fn a_lost_key_with_ids_left_in_memory_is_not_taken_for_absent() {
-    assert_passes(2, |nth| Plan::random([67_230, 87_188][nth as usize]));
-}

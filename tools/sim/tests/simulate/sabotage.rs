@@ -4,7 +4,9 @@ use hotshard_control::Policy;
 use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
-use crate::ids::{busy_counters, chunks_without_slots, steward_in_the_past};
+use crate::ids::{
+    busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
+};
 use crate::script::{SEGMENT, at, crash, cut, on, plan};
 
 /// Far more than any rule needs. The search ends at the first failure.
@@ -172,5 +174,6 @@ rules! {
     put_keeps_ids: PutKeepsIds, themed(Theme::Calm);
     chunk_before_drop: ChunkBeforeDrop, chunks_without_slots;
     load_chunks: LoadChunks, busy_counters;
+    forget_lost_ids: ForgetLostIds, records_lost_while_ids_spill;
     shared_clock: SharedClock, steward_in_the_past;
 }

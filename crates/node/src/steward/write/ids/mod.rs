@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, ShardId};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::{Chunks, Seen, chunk_fingerprint, chunk_key};
 use hotshard_format::time::Moment;
 use hotshard_map::Settings;
@@ -131,8 +132,10 @@ impl Histories {
 
     /// Drops what is known of a key's ids.
     pub fn forget(&mut self, key: &[u8], ids: &mut Ids) {
-        self.take(key, ids);
-        self.take_search(key, ids);
+        if upheld(Rule::ForgetLostIds) {
+            self.take(key, ids);
+            self.take_search(key, ids);
+        }
     }
 
     /// Takes a key's history out, to be given back with [`Self::put`].
