@@ -71,6 +71,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [cleaning-segments](cleaning-segments.md) | 2027-01-05 | How victims, streams and segment size change the cost of cleaning. |
 | [lost-server-reserve](lost-server-reserve.md) | 2027-01-05 | How the reserve outlasts a server. |
 | [room-for-tables](room-for-tables.md) | 2027-01-05 | How a large table finds room in a pool that is being cleaned. |
+| [one-replica-repair](one-replica-repair.md) | 2027-01-06 | Why a repair writes only the missing replica of a table, and how that finds room. |
 | [full-pool-verdict](full-pool-verdict.md) | 2027-01-06 | When the pool is called full, and what a stale table keeps. |
 | [crowded-pool](crowded-pool.md) | 2027-01-06 | How budgets stay spendable in a filling pool, and how a new server is filled. |
 

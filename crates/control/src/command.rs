@@ -120,4 +120,6 @@ pub(crate) enum Step {
         ordinal: u64,
         damaged: Vec<(SegmentId, MapVersion)>,
     },
+    /// Hands the cleaner the segments that were kept for tables which are no longer stale.
+    Unkeep,
 }

@@ -74,6 +74,8 @@ pub enum ToNode {
     /// An operator has accepted that the tables of these shards, in these epochs, are lost. Their
     /// steward rebuilds them from whatever it has in memory.
     Forfeit(Vec<(ShardId, Epoch)>),
+    /// These open segments, with their births, are in the way of a table. Their writer closes them.
+    Close(Vec<(SegmentId, MapVersion)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,7 +30,8 @@ pub enum Proposal {
     /// Raises the trim mark and seals the listed segments, if they are open for this member and
     /// were born in the given versions.
     Seal { trim: BatchNumber, segments: Vec<(SegmentId, MapVersion)> },
-    /// Gives the shard a draft with two copies, if the epoch matches, it has none, and there is room.
+    /// Gives the shard a draft, if the epoch matches, it has none, and there is room. If the shard is
+    /// short of a copy and does not get to grow, the draft has only that copy, at the present size.
     Draft { shard: ShardId, epoch: Epoch, buckets: u32 },
     /// Ends the epoch of a frozen and flushed shard. If the epoch matches it always rises, even if
     /// the placement or the draft (named by its birth) can no longer be had: that is what lets the

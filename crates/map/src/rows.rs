@@ -154,7 +154,8 @@ pub struct Shard {
     pub placement: Placement,
     pub epoch: Epoch,
     pub tables: Tables,
-    /// Tables that only the steward writes, and that a reshape will put in place of `tables`.
+    /// Tables that only the steward writes, and that a reshape will put in place of `tables`. If it
+    /// has one copy, the reshape keeps a current table as the other.
     pub draft: Option<Tables>,
     /// The version that last turned the shard from pooled to owned. Until it is settled, nodes
     /// may still read the primary table directly.

@@ -29,10 +29,10 @@ use balance::Balance;
 use crowding::Growth;
 use marks::{Demand, Marks};
 use shortage::Shortage;
-use sites::Clearer;
+pub(crate) use sites::Clearer;
 use supervision::Running;
 use survey::Findings;
-use victims::{Selection, candidates};
+use victims::{Candidate, Selection, candidates};
 
 /// A server that is merely down may come back with its copies, so repair waits this long.
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
@@ -85,6 +85,8 @@ pub(crate) struct Cleaner {
     findings: Option<(Awake, Findings)>,
     running: Option<Running>,
     abandoned: u32,
+    /// The last round that was abandoned, until the segments that it emptied are known.
+    stuck: Option<MapVersion>,
     shortage: Option<Shortage>,
     /// Some decision waits for fresh findings.
     wants_survey: bool,
@@ -104,6 +106,7 @@ impl Cleaner {
             findings: None,
             running: None,
             abandoned: 0,
+            stuck: None,
             shortage: None,
             wants_survey: false,
             planned: Plan::default(),
@@ -283,14 +286,17 @@ impl Cleaner {
         if !able || !(surveys || needed && self.due(view, totals, repair)) {
             return None;
         }
-        // Every other try after a stuck round frees only what needs no moving.
-        if self.abandoned % 2 == 1 {
-            (marks.budget, marks.repair_budget) = (0.0, 0.0);
-        }
 
         let findings = self.findings.as_ref().map(|(_, findings)| findings);
         let mut all = candidates(&view.state, findings, supply);
         all.retain(|each| !self.damaged.contains_key(&each.id));
+        // A stuck round may have emptied most of its victims, which only a new survey can show.
+        // Those are freed alone, since the next round to move anything may get stuck for lack of them.
+        let is_surveyed = findings.map(|found| found.round) > self.stuck;
+        if self.stuck.is_some() && (!is_surveyed || all.iter().any(Candidate::is_dead)) {
+            (marks.budget, marks.repair_budget) = (0.0, 0.0);
+        }
+        self.stuck.take_if(|_| is_surveyed);
         let informed = self.recent_findings(view).is_some();
         let mut selection = Selection::default();
         if let Some((shortage, findings)) = self.shortage.as_mut().zip(findings) {

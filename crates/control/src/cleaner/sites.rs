@@ -1,15 +1,15 @@
 //! Makes room for tables that are larger than a segment.
 //!
 //! A pool that is being cleaned has its free blocks scattered, however little of it is live. So while
-//! such a table waits, a *site* is set aside on two servers or more, and the segments in it are cleaned.
+//! such a table waits, a *site* is set aside on a server for each copy that it needs, and the segments in it are cleaned.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use hotshard_format::BUCKET_BYTES;
-use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::Space;
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_map::{Map, SegmentState, Space, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
 
 use super::{is_keeping, owed};
@@ -17,7 +17,7 @@ use crate::clock::Awake;
 use crate::command::Step;
 use crate::leader::View;
 use crate::pool::{Arena, Pool, Supply, usable};
-use crate::state::Homes;
+use crate::state::{Homes, survivor};
 
 const TURN: Duration = Duration::from_millis(50);
 /// A table waits once its draft has been refused for this long, and until its steward has not asked
@@ -25,10 +25,34 @@ const TURN: Duration = Duration::from_millis(50);
 const REFUSED: Duration = Duration::from_millis(90);
 const SILENT: Duration = Duration::from_secs(1);
 
+/// The room that a shard's draft takes.
+#[derive(Clone, Copy, Debug)]
+struct Need {
+    bytes: u64,
+    /// The server of the table that a repair keeps. Without one, it takes two copies.
+    beside: Option<ServerId>,
+}
+
+impl Need {
+    /// A repair goes before growth, since it needs less.
+    fn of(tables: &Tables, wanted_bytes: u64, map: &Map) -> Self {
+        let beside = survivor(tables, map).map(|copy| copy.server);
+        Self { bytes: if beside.is_some() { tables.bytes() } else { wanted_bytes }, beside }
+    }
+
+    fn suits(self, server: ServerId) -> bool {
+        self.beside != Some(server)
+    }
+
+    fn total(self) -> u64 {
+        self.bytes * if self.beside.is_some() { 1 } else { 2 }
+    }
+}
+
 /// A steward's repeated request for a draft.
 #[derive(Debug)]
 struct Wish {
-    bytes: u64,
+    need: Need,
     first: Awake,
     last: Awake,
 }
@@ -40,21 +64,22 @@ impl Wish {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Clearer {
+pub(crate) struct Clearer {
     wishes: BTreeMap<ShardId, Wish>,
     next_turn: Awake,
     /// Whether any table waits.
     pub waits: bool,
-    /// The free segments that the next site needs, above the reserve.
+    /// The free segments that an unfinished site needs, above the reserve.
     pub needs: u64,
 }
 
 impl Clearer {
     pub fn asked(&mut self, shard: ShardId, buckets: u32, view: View) {
-        let (bytes, now) = (u64::from(buckets) * BUCKET_BYTES, view.awake);
-        if bytes > view.map.settings.segment_bytes.into() {
-            let first = self.wishes.get(&shard).map_or(now, |wish| wish.first);
-            self.wishes.insert(shard, Wish { bytes, first, last: now });
+        let Some(row) = view.map.shards.get(shard.index()) else { return };
+        let need = Need::of(&row.tables, u64::from(buckets) * BUCKET_BYTES, view.map);
+        if need.bytes > view.map.settings.segment_bytes.into() {
+            let first = self.wishes.get(&shard).map_or(view.awake, |wish| wish.first);
+            self.wishes.insert(shard, Wish { need, first, last: view.awake });
         }
     }
 
@@ -72,74 +97,139 @@ impl Clearer {
             view.map.shards.get(id.index()).is_some_and(|row| row.draft.is_none())
                 && view.awake - wish.last < SILENT
         });
-        let least = self.waiting().min();
+        let least = self.waiting().map(Need::total).min();
         (self.waits, self.needs) = (least.is_some(), 0);
 
-        let block = u64::from(view.map.settings.segment_bytes);
+        let most = 2 * spare * u64::from(view.map.settings.segment_bytes);
         let give_up = |(server, _): (&ServerId, _)| Step::SetSite { server: *server, range: 0..0 };
-        // The log that a stale table keeps needs room too, and its server may be back in a moment.
-        let is_keeping = is_keeping(view);
-        let spare = if is_keeping { spare / 2 } else { spare };
         // Sites must not hold the last free blocks: cleaning needs some in order to free any.
         let lacks = supply.free <= supply.deep || view.map.globals.space == Space::Full;
-        let fits = |bytes: &u64| bytes / block < spare && !lacks;
-        let Some(least) = least.filter(fits) else {
+        if least.is_none_or(|total| total >= most || lacks) {
             return sites(&view.state.pool).next().map(give_up);
+        }
+        if !view.state.kept_in_vain().is_empty() {
+            return Some(Step::Unkeep);
+        }
+        let is_fixed = |id, state| {
+            matches!(state, SegmentState::Pinned(_) | SegmentState::Kept(_))
+                || damaged.contains_key(&id)
         };
-        let gaps = gaps(view, damaged);
+        let gaps = gaps_between(is_fixed, view);
         let spoilt = sites(&view.state.pool).find(|(server, arena)| {
-            let mut parts = gaps[server].iter().map(|gap| arena.site.overlap(gap));
-            !usable(&view.map.servers[server]) || parts.all(|part| part.end - part.start < least)
+            let Range { start, end } = self.whole(**server, arena);
+            let part = |gap: &Range<u64>| gap.end.min(end).saturating_sub(gap.start.max(start));
+            let least = self.least_on(**server).filter(|_| usable(&view.map.servers[server]));
+            least.is_none_or(|least| gaps[server].iter().all(|gap| part(gap) < least))
         });
         if spoilt.is_some() {
             return spoilt.map(give_up);
         }
-
-        let (server, range) = self.next_site(view, &gaps, least, spare * block)?;
-        // Puts would wait if the site took their headroom, so the cleaner first frees more.
-        self.needs = view.state.pool.arenas[&server].free_within(range.clone()).div_ceil(block);
-        // But the log that a stale table keeps is closing the gaps, so then a short wait is the lesser harm.
-        let room =
-            supply.free > supply.reserve + self.needs + if is_keeping { 0 } else { owed(view) };
-        room.then_some(Step::SetSite { server, range })
+        // Puts would wait if a site took their headroom, so the cleaner first frees more. But the log
+        // that a stale table keeps is closing the gaps, so then a short wait is the lesser harm.
+        let floor = supply.reserve + if is_keeping(view) { 0 } else { owed(view) };
+        // An open segment can be closed, but may then turn out to be kept.
+        let surer = gaps_between(|id, state| is_fixed(id, state) || state.writer().is_some(), view);
+        let next = [&surer, &gaps].into_iter().find_map(|gaps| self.next_site(view, gaps, most));
+        let begun = next.and_then(|(server, range)| {
+            Some((server, affordable_part(server, range, floor..supply.free, view)?))
+        });
+        let (server, range) = begun.or_else(|| self.finish_site(floor..supply.free, view))?;
+        Some(Step::SetSite { server, range })
     }
 
-    /// One more site, unless those set aside hold all tables that need one, or two copies of `most`
-    /// bytes. Each server takes its share of both copies.
-    fn next_site(
-        &self,
-        view: View,
-        gaps: &Gaps,
-        least: u64,
-        most: u64,
-    ) -> Option<(ServerId, Range<u64>)> {
-        let all = 2 * self.waiting().chain(self.unasked(view)).sum::<u64>().min(most);
-        let set_aside =
-            sites(&view.state.pool).map(|(_, it)| it.site.range.end - it.site.range.start).sum();
-        let left = all.checked_sub(set_aside).filter(|left| *left >= least)?;
-        let servers = view.state.pool.by_table_share(view.map);
-        let share = (all / servers.len().max(2) as u64).next_multiple_of(least).min(left);
-        servers.into_iter().find_map(|server| {
-            let arena = &view.state.pool.arenas[&server];
-            arena.site.range.is_empty().then_some(())?;
-            Some((server, best_site(arena, &gaps[&server], least, share)?))
+    /// The whole of a site of which only the upper part is set aside, if the `headroom` allows that.
+    fn finish_site(&mut self, headroom: Range<u64>, view: View) -> Option<(ServerId, Range<u64>)> {
+        let unfinished = sites(&view.state.pool).filter_map(|(&server, arena)| {
+            let whole = self.whole(server, arena);
+            (whole != arena.site.range).then(|| (left_by(server, &whole, view), server, whole))
+        });
+        let (left, server, whole) = unfinished.max_by_key(|(left, ..)| *left)?;
+        self.needs = headroom.end.saturating_sub(left);
+        (left > headroom.start).then_some((server, whole))
+    }
+
+    /// A server's site, extended downward to a whole number of tables.
+    fn whole(&self, server: ServerId, arena: &Arena) -> Range<u64> {
+        let Range { start, end } = arena.site.range;
+        end.saturating_sub((end - start).next_multiple_of(self.least_on(server).unwrap_or(1)))..end
+    }
+
+    /// The open segments in sites, by their writers. Those may never fill them, so they are asked to
+    /// close them.
+    pub fn in_the_way(view: View) -> BTreeMap<Incarnation, Vec<(SegmentId, MapVersion)>> {
+        let mut all: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        if sites(&view.state.pool).next().is_none() {
+            return all;
+        }
+        for (id, row) in view.map.all_segments() {
+            if let SegmentState::Open(writer) = row.state
+                && row.copies.iter().any(|copy| view.state.pool.is_in_site(copy, view.map))
+            {
+                all.entry(writer).or_default().push((id, row.born));
+            }
+        }
+        all
+    }
+
+    /// One more site, unless those set aside hold all copies that need one, or `most` bytes. Each
+    /// server takes its share.
+    fn next_site(&self, view: View, gaps: &Gaps, most: u64) -> Option<(ServerId, Range<u64>)> {
+        let (pool, needs) =
+            (&view.state.pool, Vec::from_iter(self.waiting().chain(self.unasked(view))));
+        let all = needs.iter().map(|need| need.total()).sum::<u64>().min(most);
+        let wholes = sites(pool).map(|(server, arena)| self.whole(*server, arena));
+        let left = all.checked_sub(wholes.map(|range| range.end - range.start).sum())?;
+        let mut servers = pool.by_table_share(view.map);
+        servers.retain(|server| pool.arenas[server].site.range.is_empty());
+        servers.iter().find_map(|&server| {
+            let least = self.least_on(server)?;
+            let own = needs.iter().filter(|need| need.suits(server)).map(|need| need.bytes).sum();
+            let share = (left / servers.len() as u64).next_multiple_of(least).min(left).min(own);
+            Some((server, best_site(&pool.arenas[&server], &gaps[&server], least, share)?))
         })
     }
 
-    /// The sizes of the tables that wait.
-    fn waiting(&self) -> impl Iterator<Item = u64> {
-        self.wishes.values().filter(|wish| wish.waits()).map(|wish| wish.bytes)
+    fn waiting(&self) -> impl Iterator<Item = Need> {
+        self.wishes.values().filter(|wish| wish.waits()).map(|wish| wish.need)
     }
 
-    /// The sizes of the tables that are short of a copy, and that stewards have not come to yet. Their
+    /// The size of the smallest table that waits and may have a copy on this server.
+    fn least_on(&self, server: ServerId) -> Option<u64> {
+        self.waiting().filter(|need| need.suits(server)).map(|need| need.bytes).min()
+    }
+
+    /// The needs of the tables that are short of a copy, and that stewards have not come to yet. Their
     /// room is set aside early, since segments that a stale table keeps would soon leave no gap.
-    fn unasked(&self, view: View) -> impl Iterator<Item = u64> {
+    fn unasked(&self, view: View) -> impl Iterator<Item = Need> {
         let short = view.map.all_shards().filter(move |(id, row)| {
             let unasked = !self.wishes.get(id).is_some_and(Wish::waits) && row.draft.is_none();
             unasked && !row.tables.are_lost() && Homes::of(&row.tables.copies).short(view.map)
         });
-        short.map(|(_, row)| row.tables.bytes())
+        short.map(move |(_, row)| Need::of(&row.tables, row.tables.bytes(), view.map))
     }
+}
+
+/// The segments that would be free with this range set aside.
+fn left_by(server: ServerId, range: &Range<u64>, view: View) -> u64 {
+    let pool = &view.state.pool;
+    pool.free_without(server, pool.arenas[&server].free_within(range.clone()), view.map)
+}
+
+/// All of a new site if the `headroom` allows, and else as much of its top as takes half of that.
+/// New segments go to the top first, and one that is then kept would spoil the site.
+fn affordable_part(
+    server: ServerId,
+    site: Range<u64>,
+    headroom: Range<u64>,
+    view: View,
+) -> Option<Range<u64>> {
+    if left_by(server, &site, view) > headroom.start {
+        return Some(site);
+    }
+    let starts = Vec::from_iter(site.clone().step_by(view.map.settings.segment_bytes as usize));
+    let least = headroom.start.midpoint(headroom.end).min(headroom.end);
+    let first = starts.partition_point(|start| left_by(server, &(*start..site.end), view) < least);
+    Some(*starts.get(first)?..site.end)
 }
 
 /// The servers that have a site.
@@ -150,13 +240,11 @@ fn sites(pool: &Pool) -> impl Iterator<Item = (&ServerId, &Arena)> {
 /// For each server, the ranges with nothing in them that cleaning cannot remove.
 type Gaps = BTreeMap<ServerId, Vec<Range<u64>>>;
 
-fn gaps(view: View, damaged: &BTreeMap<SegmentId, MapVersion>) -> Gaps {
+fn gaps_between(is_fixed: impl Fn(SegmentId, SegmentState) -> bool, view: View) -> Gaps {
     let map = view.map;
     let tables = map.shards.iter().flat_map(|row| row.draft.iter().chain([&row.tables]));
     let tables = tables.flat_map(|each| each.all_copies().map(|copy| (copy, each.bytes())));
-    let segments = map
-        .all_segments()
-        .filter(|(id, row)| row.state.writer().is_some() || damaged.contains_key(id));
+    let segments = map.all_segments().filter(|(id, row)| is_fixed(*id, row.state));
     let segments = segments.flat_map(|(_, row)| &row.copies);
     let mut fixed: BTreeMap<ServerId, BTreeMap<u64, u64>> =
         map.servers.iter().map(|(id, row)| (*id, [(row.region_bytes, 0)].into())).collect();

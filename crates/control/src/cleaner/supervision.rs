@@ -57,7 +57,7 @@ impl Cleaner {
             // Dead victims need no room, so the findings may have missed a shard.
             self.findings = None;
         }
-        (self.running, self.abandoned) = (None, self.abandoned + 1);
+        (self.running, self.abandoned, self.stuck) = (None, self.abandoned + 1, Some(name));
         Some(Step::AbandonRound(name))
     }
 }

@@ -41,6 +41,10 @@ impl Candidate {
         self.frees - self.live
     }
 
+    pub fn is_dead(&self) -> bool {
+        self.live == 0.0
+    }
+
     /// What must be moved for each segment that is freed.
     fn cost(&self) -> f64 {
         self.live / self.frees.max(f64::EPSILON)
@@ -66,10 +70,7 @@ pub(super) fn candidates(
         Some(idle) => f64::from(u8::from(id != idle)),
         None => 0.5,
     };
-    let in_site = |copy: &Extent| {
-        let block = copy.offset..copy.offset + u64::from(map.settings.segment_bytes);
-        !state.pool.arenas[&copy.server].site.overlap(&block).is_empty()
-    };
+    let in_site = |copy: &Extent| state.pool.is_in_site(copy, map);
     let sealed = map.all_segments().filter(|(_, row)| row.state == SegmentState::Sealed);
     let mut all: Vec<Candidate> = sealed
         .filter_map(|(id, row)| {
@@ -119,7 +120,7 @@ pub(super) struct Selection {
 impl Selection {
     /// Adds a victim, unless that would take the live bytes over `budget`.
     fn offer(&mut self, candidate: &Candidate, budget: f64) {
-        let fits = candidate.live == 0.0 || self.live + candidate.live <= budget;
+        let fits = candidate.is_dead() || self.live + candidate.live <= budget;
         if fits && !self.is_full() && self.victims.insert(candidate.id, candidate.born).is_none() {
             self.live += candidate.live;
             self.gain += candidate.gain();

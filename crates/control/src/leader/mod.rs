@@ -19,7 +19,7 @@ use hotshard_format::time::{Moment, RENEWAL};
 use hotshard_map::{Map, Proposal, Settings, ToCoordinator, ToNode};
 use tracing::warn;
 
-use crate::cleaner::Cleaner;
+use crate::cleaner::{Cleaner, Clearer};
 use crate::clock::{Awake, Streak, TICK};
 use crate::command::{Hints, Step};
 use crate::control::Shared;
@@ -155,9 +155,13 @@ impl Leader {
             self.acceptance.poll(view, feed, out);
             self.offer_lead(view, out);
             self.servers.probes.probe(view, out);
-            for (steward, advice) in self.planner.poll(view, &self.reports) {
+            let advice = self.planner.poll(view, &self.reports).into_iter();
+            let advice = advice.map(|(steward, advice)| (steward, ToNode::Advice(advice)));
+            let close = Clearer::in_the_way(view).into_iter();
+            for (steward, message) in advice.chain(close.map(|(id, all)| (id, ToNode::Close(all))))
+            {
                 let link = feed.link_of(steward, view.map);
-                out.extend(link.map(|link| Output::Send(link, ToNode::Advice(advice))));
+                out.extend(link.map(|link| Output::Send(link, message)));
             }
         }
         let mut decisions = Vec::new();

@@ -131,6 +131,20 @@ impl Pool {
         Some(order.first_chunk()?.map(|server| self.take_table(server, bytes)))
     }
 
+    /// Takes one copy on any server but `beside`, in a site if there is one.
+    pub fn take_second_table(&mut self, map: &Map, bytes: u64, beside: ServerId) -> Option<Extent> {
+        let mut order = self.by_table_share(map);
+        order.retain(|id| *id != beside);
+        let least = self.supply(map).deep / 2;
+        let leaves_enough = |id| self.free_without(id, bytes, map) >= least;
+        let in_site = order.iter().find(|id| self.site_has_room(**id, bytes));
+        let elsewhere =
+            || order.iter().find(|id| self.has_room(**id, bytes) && leaves_enough(**id));
+        let server = *in_site.or_else(elsewhere)?;
+        self.draws += 1;
+        Some(self.take_table(server, bytes))
+    }
+
     /// Whether a server has one free run that holds a table.
     pub fn has_room(&self, server: ServerId, bytes: u64) -> bool {
         self.site_has_room(server, bytes) || self.arenas[&server].free_run(bytes).is_some()

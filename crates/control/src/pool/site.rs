@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use hotshard_map::{Extent, Map};
 use serde::{Deserialize, Serialize};
 
-use super::{Arena, Holes};
+use super::{Arena, Holes, Pool};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Site {
@@ -19,6 +20,14 @@ impl Site {
     pub fn overlap(&self, other: &Range<u64>) -> Range<u64> {
         let clamp = |at: u64| at.clamp(other.start, other.end);
         clamp(self.range.start)..clamp(self.range.end)
+    }
+}
+
+impl Pool {
+    /// Whether this copy of a segment is in the way of a table.
+    pub fn is_in_site(&self, copy: &Extent, map: &Map) -> bool {
+        let block = copy.offset..copy.offset + u64::from(map.settings.segment_bytes);
+        !self.arenas[&copy.server].site.overlap(&block).is_empty()
     }
 }
 

@@ -47,12 +47,18 @@ fn reserves(capacity: u64, map: &Map) -> (u64, u64) {
 }
 
 impl Pool {
-    /// The segments above the reserve that the other usable servers would hold, beside all tables and
-    /// the draft that repairs one. It is negative if they could not even hold those and the reserve.
+    /// The segments above the reserve that the other usable servers would hold, beside all tables.
+    /// It is negative if they could not even hold those and the reserve.
     pub fn room_without(&self, lost: ServerId, map: &Map) -> i64 {
         let others = self.usable(map).filter(|(id, ..)| *id != lost).map(|(.., size)| size);
-        let draft = self.table_blocks(map) / map.shards.len().max(1) as u64;
-        self.room_on(others, map) - draft as i64
+        self.room_on(others, map)
+    }
+
+    /// The segments that would be free if this server had so many bytes fewer.
+    pub fn free_without(&self, server: ServerId, bytes: u64, map: &Map) -> u64 {
+        let taken =
+            |id| if id == server { bytes / u64::from(map.settings.segment_bytes) } else { 0 };
+        pairs(self.usable(map).map(|(id, it, _)| it.holes.blocks().saturating_sub(taken(id))))
     }
 
     /// The room that one copy of every table takes, in segments.

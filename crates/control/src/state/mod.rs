@@ -25,7 +25,7 @@ use crate::pool::{Pool, Supply};
 pub(crate) use census::{Census, Homes, Kind};
 pub(crate) use segments::Round;
 pub(crate) use servers::Roster;
-pub(crate) use shards::poolable;
+pub(crate) use shards::{poolable, survivor};
 use stale::Keeping;
 
 /// What the log's entries add up to. A snapshot is this, serialised.
@@ -178,6 +178,7 @@ impl State {
             Step::Readdress { server, from, to } => self.readdress(server, from, to),
             Step::Upgrade { pool_format } => self.upgrade(pool_format),
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
+            Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {
                 if let Some(arena) = self.pool.arenas.get_mut(&server) {

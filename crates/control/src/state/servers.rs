@@ -184,9 +184,11 @@ impl State {
     }
 
     fn drop_drafts(&mut self, server: ServerId) {
-        let here = |draft: &Tables| Homes::of(&draft.copies).include(server);
+        let here = |tables: &Tables| Homes::of(&tables.copies).include(server);
+        // A draft of one copy needs a current table for its other.
+        let needs = |draft: &Tables, tables| here(draft) || draft.copies.len() == 1 && tables;
         self.edit_shards(
-            |row| row.draft.as_ref().is_some_and(here),
+            |row| row.draft.as_ref().is_some_and(|draft| needs(draft, here(&row.tables))),
             |state, row| state.retire_tables(&row.draft.take().expect("it has a draft")),
         );
     }

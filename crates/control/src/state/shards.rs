@@ -2,7 +2,7 @@
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
-use hotshard_map::{Map, Placement, Shard, Tables};
+use hotshard_map::{Extent, Map, Placement, Shard, Tables};
 
 use super::{Kind, State};
 use crate::pool::{Content, usable};
@@ -12,19 +12,49 @@ pub(crate) fn poolable(tables: &Tables, map: &Map) -> bool {
     tables.copies.first().is_some_and(|primary| map.servers[&primary.server].up)
 }
 
+/// The table that a repair can keep, if the shard has just one on a usable server.
+pub(crate) fn survivor(tables: &Tables, map: &Map) -> Option<Extent> {
+    let mut left = tables.copies.iter().filter(|copy| usable(&map.servers[&copy.server]));
+    left.next().copied().filter(|_| left.next().is_none())
+}
+
 impl State {
+    /// A shard that is short of a copy gets a draft of only that copy, unless it can grow instead.
     pub(super) fn draft(&mut self, from: Incarnation, id: ShardId, epoch: Epoch, buckets: u32) {
         let Some(row) = self.stewarded(from, id, epoch) else { return };
+        if row.draft.is_some() || buckets == 0 {
+            return;
+        }
+        let kept = survivor(&row.tables, &self.map).filter(|_| !self.is_of_older_release());
+        let needs_both = kept.is_none() || buckets != row.tables.buckets;
+        let both = needs_both.then(|| self.draft_both(buckets)).flatten();
+        if let Some(draft) = both.or_else(|| self.draft_one(&row.tables, kept?.server)) {
+            self.put_shard(id, Shard { draft: Some(draft), ..row });
+        }
+    }
+
+    fn draft_both(&mut self, buckets: u32) -> Option<Tables> {
         let (supply, bytes) = (self.supply(), u64::from(buckets) * BUCKET_BYTES);
         let blocks = bytes / u64::from(self.map.settings.segment_bytes);
         let room =
             supply.free >= blocks + supply.deep / 2 || self.pool.sites_have_room(&self.map, bytes);
-        if row.draft.is_some() || buckets == 0 || !room {
-            return;
-        }
-        if let Some(draft) = self.new_tables(buckets) {
-            self.put_shard(id, Shard { draft: Some(draft), ..row });
-        }
+        room.then(|| self.new_tables(buckets))?
+    }
+
+    fn draft_one(&mut self, tables: &Tables, beside: ServerId) -> Option<Tables> {
+        let copy = self.pool.take_second_table(&self.map, tables.bytes(), beside)?;
+        Some(Tables::new(self.next_version(), tables.buckets, [copy]))
+    }
+
+    /// Gives a draft of one copy its other copy, out of the tables that it replaces. The steward has
+    /// written each slot to the same place in both.
+    fn complete(&self, draft: &mut Tables, old: &mut Tables) {
+        let [new] = draft.copies[..] else { return };
+        let others = old.copies.iter().copied().filter(|copy| copy.server != new.server);
+        let kept = others.min_by_key(|copy| !usable(&self.map.servers[&copy.server]));
+        let kept = kept.expect("such a draft is dropped when a current table goes");
+        old.copies.retain(|copy| *copy != kept);
+        draft.copies = self.census.order([kept, new], &[Kind::Tables]);
     }
 
     pub(super) fn move_tables(&mut self, id: ShardId, epoch: Epoch, homes: [ServerId; 2]) {
@@ -52,6 +82,7 @@ impl State {
         let Some(mut row) = self.stewarded(from, id, epoch) else { return };
         if let Some(mut unused) = row.draft.take() {
             if Some(unused.born) == adopt {
+                self.complete(&mut unused, &mut row.tables);
                 std::mem::swap(&mut row.tables, &mut unused);
             }
             self.retire_tables(&unused);

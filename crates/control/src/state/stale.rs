@@ -3,7 +3,7 @@
 //! Stewards log what such a table misses, and that part of the log is kept from the cleaner. So the
 //! table and the log together stay a whole second copy, until it has caught up or is replaced.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
@@ -98,6 +98,22 @@ impl State {
                 state.retire_tables(&Tables { stale, ..Tables::new(born, buckets, []) });
             },
         );
+    }
+
+    /// The kept segments of nodes that have not stewarded a table since it fell behind.
+    pub(crate) fn kept_in_vain(&self) -> BTreeSet<SegmentId> {
+        let stale = Vec::from_iter(self.map.shards.iter().flat_map(|row| &row.tables.stale));
+        let in_vain = |id: &SegmentId| {
+            let writer = self.map.segment(*id).and_then(|row| row.state.writer());
+            writer.is_some_and(|writer| stale.iter().all(|table| !table.writers.include(writer)))
+        };
+        self.keeping.segments.iter().copied().filter(in_vain).collect()
+    }
+
+    pub(super) fn unkeep(&mut self) {
+        let released = self.kept_in_vain();
+        self.keeping.segments.retain(|id| !released.contains(id));
+        released.into_iter().for_each(|id| self.set_segment_state(id, SegmentState::Sealed));
     }
 
     /// Hands the cleaner the segments that were sealed before every stale table fell behind.

@@ -3,7 +3,7 @@
 use hotshard_control::{Progress, Request};
 use hotshard_map::Space;
 
-use crate::model::{Cluster, RECORD_BYTES, STEP, Server, Shape, ms};
+use crate::model::{Cluster, Node, RECORD_BYTES, STEP, Server, Shape, ms};
 
 /// A cluster of `shape` whose pool is `percent` full, and idle.
 fn filled(shape: &Shape, percent: u64) -> Cluster {
@@ -149,6 +149,25 @@ fn lost_segments_keep_their_rows_and_hold_up_no_round() {
     cluster.within(ms(5000), |c| c.status().healthy);
 }
 
+/// Most stewards hold a round up until it is abandoned, and then any that they have a part in.
+#[test]
+fn the_victims_that_an_abandoned_round_emptied_are_freed_before_more_is_moved() {
+    let mut cluster = filled(&Shape::default(), 60);
+    cluster.world.records.put_rate = 200.0;
+    cluster.within(ms(60_000), |c| c.world.records.moved > 500);
+    cluster.nodes[1..].iter_mut().for_each(Node::cannot_move);
+    cluster.within(ms(10_000), |c| c.map().globals.space == Space::Tight);
+    cluster.run(ms(500));
+    let victims = cluster.map().all_segments().filter(|(_, row)| row.state.is_victim());
+    let mut emptied = Vec::from_iter(victims.map(|(id, row)| (id, row.born)));
+    emptied.retain(|segment| !cluster.world.records.homes.contains(&Some(*segment)));
+    assert!(!emptied.is_empty());
+    cluster.within(ms(8000), |c| {
+        emptied.iter().all(|(id, born)| c.map().segment(*id).is_none_or(|row| row.born != *born))
+    });
+    cluster.world.records.assert_none_freed(cluster.map());
+}
+
 #[test]
 fn a_shortage_that_outlasts_a_put_is_a_problem() {
     let mut cluster = filled(&tiny(), 45);
@@ -208,8 +227,9 @@ fn large_tables_are_repaired_in_an_idle_pool_under_a_new_leader() {
         cluster.run(ms(1500));
         cluster.elect(leader);
     }
-    cluster.within(ms(30_000), |c| c.status().healthy);
-    cluster.run(ms(10_000));
+    let repair = cluster.within(ms(30_000), |c| c.status().healthy);
+    // The new server still gets its share of the records.
+    cluster.run(ms(40_000) - repair);
     let rounds = cluster.status().rounds;
     cluster.run(ms(10_000));
     assert_eq!(cluster.status().rounds, rounds);
@@ -323,17 +343,38 @@ fn an_added_server_gets_its_share_of_records_that_nobody_overwrites_and_then_not
     }
 }
 
-/// The records and both copies of each table would fit on three servers, but no draft beside them.
+/// Tables of 51 segments, whose copies would take 71% of any three of the four servers.
+fn mostly_tables(seed: u64, segments: u64) -> Cluster {
+    let (shards, buckets) = (8, 204 << 12);
+    let shape = Shape { servers: 4, segments_per_server: 384, shards, buckets, seed, ..tiny() };
+    let mut cluster = Cluster::formed(&shape);
+    cluster.load(segments);
+    cluster
+}
+
+/// The records and both copies of each table fit on three servers, but no third copy beside them.
+#[test]
+fn a_large_table_is_repaired_if_there_is_room_for_its_missing_copy() {
+    for seed in 1..=12 {
+        let mut cluster = mostly_tables(seed, 100);
+        cluster.world.records.put_rate = 100.0;
+        cluster.run(ms(60_000));
+        assert_eq!(cluster.status().warnings, [""; 0]);
+        cluster.world.records.put_rate = 0.0;
+        cluster.world.servers[seed as usize % 4].answers = false;
+        cluster.run(ms(1000));
+        cluster.within(ms(39_000), |c| c.status().under_replicated == 0);
+        cluster.world.records.assert_none_freed(cluster.map());
+    }
+}
+
 #[test]
 fn status_warns_if_a_large_table_could_not_be_repaired() {
-    let shape =
-        Shape { servers: 4, segments_per_server: 384, shards: 8, buckets: 204 << 12, ..tiny() };
-    let mut cluster = Cluster::formed(&shape);
-    cluster.load(40);
+    let mut cluster = mostly_tables(1, 40);
     cluster.world.records.put_rate = 10.0;
     cluster.run(ms(2000));
     assert_eq!(cluster.status().warnings, [""; 0]);
-    cluster.load(100);
+    cluster.load(150);
     cluster.within(ms(3000), |c| c.status().warnings.concat().contains("the loss of"));
 }
 

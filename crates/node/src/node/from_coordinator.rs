@@ -64,6 +64,7 @@ impl Node {
                     self.life.steward.forfeit(&self.ctx, shard, epoch);
                 }
             }
+            ToNode::Close(all) => self.life.steward.close_segments(&all),
             ToNode::Advice(all) => {
                 all.into_iter().for_each(|advice| self.life.steward.advised(&mut self.ctx, advice))
             }

@@ -58,6 +58,11 @@ impl Node {
         self.slowness * self.drift.exp()
     }
 
+    /// From now on it finds no room for the records in victims.
+    pub fn cannot_move(&mut self) {
+        self.steward.is_stuck = true;
+    }
+
     pub fn has_log(&self) -> bool {
         self.steward.has_log()
     }
@@ -94,6 +99,7 @@ impl Node {
                 self.steward.see_all(&self.map, self.id);
             }
             ToNode::Map(_) | ToNode::Forfeit(_) => {}
+            ToNode::Close(segments) => self.steward.close(&segments),
             ToNode::Advice(advice) => self.advice.extend(advice),
         }
     }

@@ -5,12 +5,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::{BatchNumber, SegmentId, ServerId};
+use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId, ServerId};
 use hotshard_format::time::Moment;
 use hotshard_map::{Extents, Map, Member, Proposal, SegmentState};
 
 use crate::context::Context;
 use crate::pace::Every;
+use crate::steward::Steward;
 use crate::steward::log::streams::Stream;
 
 /// The fewest segments with room to keep: with three servers, one for each pair.
@@ -206,6 +207,17 @@ impl Segments {
         if self.stale && self.allocating.proposal_due(ctx.now) {
             ctx.proposals.push(Proposal::Allocate { ordinal, avoid });
         }
+    }
+}
+
+impl Steward {
+    /// Closes those of these segments that are open here, by their births.
+    pub fn close_segments(&mut self, unwanted: &[(SegmentId, MapVersion)]) {
+        let segments = &mut self.log.segments;
+        for open in &mut segments.open {
+            open.closed |= unwanted.contains(&(open.next.segment, open.next.born));
+        }
+        segments.stale = true;
     }
 }
 

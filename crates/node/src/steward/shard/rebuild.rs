@@ -93,7 +93,7 @@ impl Image {
         }
     }
 
-    /// Writes these buckets to both replicas, and returns their size, unless a server is not ready.
+    /// Writes these buckets to each copy of the draft, and returns their size, unless a server is not ready.
     fn send(
         &mut self,
         ctx: &mut Context,
@@ -109,7 +109,7 @@ impl Image {
             let purpose = Purpose::Draft { shard, born: self.draft.born };
             self.in_flight += u32::from(ctx.pool.send(replica.server, &[write], purpose));
         }
-        Some(2 * slots.as_flattened().len() as u64)
+        Some((self.draft.copies.len() * slots.as_flattened().len()) as u64)
     }
 
     /// Does one piece of the work, and returns its size in bytes.

@@ -32,6 +32,7 @@ struct Walk {
 pub struct Steward {
     pub shards: BTreeSet<ShardId>,
     pub counters: Counters,
+    pub is_stuck: bool,
     /// With the number of records in each.
     open: BTreeMap<(MapVersion, SegmentId), u32>,
     /// Those of them that hold missed changes, and how many changes were missed.
@@ -57,6 +58,12 @@ fn has_room(id: SegmentId, used: u32, map: &Map, world: &World) -> bool {
 impl Steward {
     pub fn has_log(&self) -> bool {
         !self.open.is_empty()
+    }
+
+    pub fn close(&mut self, segments: &[(SegmentId, MapVersion)]) {
+        for &(id, born) in segments {
+            self.open.entry((born, id)).and_modify(|used| *used = u32::MAX);
+        }
     }
 
     pub fn see(&mut self, change: &Change, me: Option<Incarnation>) {
@@ -235,7 +242,7 @@ impl Steward {
         while let Some(&key) = keys[later.min(keys.len())..].last() {
             let home = world.records.homes[key].and_then(|(id, _)| map.segment(id));
             if let Some(home) = home.filter(|row| row.state == SegmentState::Victim) {
-                if !home.copies.iter().any(|copy| map.servers[&copy.server].up) {
+                if self.is_stuck || !home.copies.iter().any(|copy| map.servers[&copy.server].up) {
                     return;
                 } else if self.append(key, map, world) {
                     world.records.moved += 1;
