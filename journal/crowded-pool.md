@@ -19,6 +19,9 @@ cleaning. So some segment always is. At the limit the pool is `Crowded`: a write
 a value gets `OOM`, and all others go on. The same load then stored 26,211 keys and not 26,775, and all 3,000
 pairs succeeded.
 
+At first the room left out one open segment for each member, though a steward keeps three. In a pool of 96 segments the limit then lay about where cleaning
+becomes hopeless, and on a busy host 6 runs of 8 got `OOM` for a spend or an overwrite. With three for each steward, 0 of 8 did.
+
 A server that is down still counts towards the limit. Otherwise a pool that is 60% live on three servers would refuse
 new keys for as long as one is away. So a load during an outage can still fill the pool.
 

@@ -17,5 +17,5 @@ pub use message::{
     ToNode,
 };
 pub use pacer::{Pacer, ROUND_SHARE};
-pub use proposal::{Applicant, Proposal};
+pub use proposal::{Applicant, LEAST_SPARES, Proposal};
 pub use rows::*;

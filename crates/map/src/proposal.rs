@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Placement, Tail};
 
+/// The fewest segments with room that a steward keeps open: with three servers, one for each pair.
+pub const LEAST_SPARES: usize = 3;
+
 /// What a node says of itself when it joins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Applicant {

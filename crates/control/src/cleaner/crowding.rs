@@ -4,7 +4,7 @@
 //! A survey is too slow for that, since a bulk load can fill a small pool within one round. So
 //! stewards also say by how much their data has grown, a segment at a time.
 
-use hotshard_map::Space;
+use hotshard_map::{LEAST_SPARES, Space};
 
 use super::{Cleaner, DENSE};
 use crate::leader::View;
@@ -34,9 +34,10 @@ impl Growth {
     }
 }
 
-/// The most live data, in segments, that leaves the average segment worth cleaning.
+/// The most live data, in segments, that leaves the average sealed segment worth cleaning.
 fn limit(view: View) -> Option<f64> {
-    let room = view.state.pool.room_with_all(view.map) - view.map.members.len() as i64;
+    let spares = LEAST_SPARES * view.state.holdings().count();
+    let room = view.state.pool.room_with_all(view.map) - spares as i64;
     (room > 0).then_some(room as f64 * DENSE)
 }
 

@@ -7,15 +7,13 @@ use std::time::Duration;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId, ServerId};
 use hotshard_format::time::Moment;
-use hotshard_map::{Extents, Map, Member, Proposal, SegmentState};
+use hotshard_map::{Extents, LEAST_SPARES, Map, Member, Proposal, SegmentState};
 
 use crate::context::Context;
 use crate::pace::Every;
 use crate::steward::Steward;
 use crate::steward::log::streams::Stream;
 
-/// The fewest segments with room to keep: with three servers, one for each pair.
-const LEAST: usize = 3;
 /// Beside two for the streams to fill, keep as many as were filled in this long, up to `MOST` in all.
 const AHEAD: Duration = Duration::from_millis(300);
 const MOST: usize = 16;
@@ -189,7 +187,7 @@ impl Segments {
         // Spares count as used, so all members' extra ones together stay a small part of the pool.
         let segments = capacity(&ctx.map) / u64::from(ctx.map.settings.segment_bytes);
         let extra = self.filled.len().min(segments as usize / 16 / ctx.map.members.len());
-        let wanted = if ample { (2 + extra).clamp(LEAST, MOST) } else { 1 };
+        let wanted = if ample { (2 + extra).clamp(LEAST_SPARES, MOST) } else { 1 };
         let spares = || {
             self.open
                 .iter()

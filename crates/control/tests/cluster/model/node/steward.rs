@@ -161,7 +161,8 @@ impl Steward {
             let Some(key) = self.next_key(map, world) else { continue };
             self.counters.writes += 1;
             match map.globals.space {
-                Space::Ample if self.append(key, map, world) => {
+                // New keys go on too, as if the word were late, so that a pool can fill.
+                Space::Ample | Space::Crowded if self.append(key, map, world) => {
                     world.records.puts += 1;
                     self.stored += 1.0 / f64::from(world.records.per_segment());
                     self.counters.stored_bytes += u64::from(crate::model::RECORD_BYTES);
