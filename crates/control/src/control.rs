@@ -115,10 +115,7 @@ impl Control {
         match (message, &mut self.leader) {
             (ToCoordinator::Renew(renewal), _) => self.renew(link, &renewal, now),
             _ if !self.feed.follows(link, &self.shared.state.map) => {}
-            (ToCoordinator::Reach(from, reach), _) => {
-                self.shared.leases.stalled(link, from, reach.stall);
-                self.shared.group.told(from, reach, awake);
-            }
+            (ToCoordinator::Reach(from, reach), _) => self.shared.group.told(from, reach, awake),
             (message, Some(leader)) => leader.received(message, self.shared.view(now)),
             (_, None) => {}
         }
@@ -145,7 +142,6 @@ impl Control {
     }
 
     pub fn closed(&mut self, link: LinkId) {
-        self.shared.leases.closed(link);
         self.feed.closed(link);
     }
 

@@ -23,8 +23,6 @@ const RECENT: Duration = Duration::from_millis(250);
 const FIRST_RENEWAL: Duration = Duration::from_millis(500);
 /// The wait when most members fall silent together, which more likely has another cause.
 const MASS_SILENCE: Duration = Duration::from_millis(1500);
-/// A node that its host has lately stalled may be silent for this many such stalls, up to that long.
-const STARVED: (u32, Duration) = (4, LEASE.saturating_mul(2));
 
 #[derive(Debug)]
 struct Holder {
@@ -33,8 +31,6 @@ struct Holder {
     renewed: Option<Awake>,
     /// Its silence counts from here.
     silent_from: Awake,
-    /// Its longest recent stall, while the link that told of it is open. A process that ends closes it.
-    stall: Option<(LinkId, Duration)>,
     settled: MapVersion,
     /// The other coordinators whose last grant to it has run out.
     expired_at: BTreeSet<u64>,
@@ -88,7 +84,6 @@ impl Leases {
                 granted: self.started,
                 renewed: None,
                 silent_from: awake + FIRST_RENEWAL,
-                stall: None,
                 settled: MapVersion(0),
                 expired_at: BTreeSet::new(),
             });
@@ -131,21 +126,6 @@ impl Leases {
             holder.granted = holder.granted.max(now);
         }
         granted
-    }
-
-    pub fn stalled(&mut self, link: LinkId, id: Incarnation, stall: Duration) {
-        self.holders.entry(id).and_modify(|holder| holder.stall = Some((link, stall)));
-    }
-
-    pub fn closed(&mut self, link: LinkId) {
-        self.holders.values_mut().for_each(|it| _ = it.stall.take_if(|(on, _)| *on == link));
-    }
-
-    /// For how long a member may be silent because its host starves it.
-    pub fn excused(&self, id: Incarnation) -> Duration {
-        self.holders[&id]
-            .stall
-            .map_or(Duration::ZERO, |(_, it)| it.saturating_mul(STARVED.0).min(STARVED.1))
     }
 
     pub fn gossip(&mut self, gossip: Gossip, map: &Map, awake: Awake) {
@@ -211,8 +191,7 @@ impl Leases {
         } else {
             RECENT
         };
-        let is_overdue = |id: &_| awake - self.holders[id].silent_from >= self.excused(*id);
-        self.silent_for(limit, awake).filter(is_overdue).collect()
+        self.silent_for(limit, awake).collect()
     }
 
     fn silent_for(&self, limit: Duration, awake: Awake) -> impl Iterator<Item = Incarnation> {

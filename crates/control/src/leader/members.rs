@@ -118,7 +118,7 @@ impl MemberWatch {
         let overdue = |id, limit| {
             let is_writing = view.group.reach(id).is_some_and(|reach| !reach.writing_to.is_empty());
             let first = self.awaited.iter().find(|(version, _)| *version > view.leases.settled(id));
-            let limit = if is_writing { BACKLOGGED_AFTER } else { limit + view.leases.excused(id) };
+            let limit = if is_writing { BACKLOGGED_AFTER } else { limit };
             first.is_some_and(|(_, since)| view.awake - *since > limit)
         };
         let late = members(view).filter(|id| overdue(*id, WEDGED_AFTER));

@@ -239,28 +239,6 @@ fn a_node_that_is_silent_because_it_is_busy_is_given_longer() {
 }
 
 #[test]
-fn a_starved_node_may_be_silent_for_a_second_unless_its_process_has_ended() {
-    let starved = || {
-        let mut cluster = Cluster::formed(&Shape::default());
-        cluster.nodes[1].stall = ms(250);
-        cluster.run(ms(2000));
-        (cluster.nodes[1].running, cluster.nodes[1].keeps_links) = (false, true);
-        cluster
-    };
-    let mut cluster = starved();
-    cluster.run(ms(800));
-    cluster.nodes[1].running = true;
-    cluster.run(ms(2000));
-    assert!(cluster.status().healthy && cluster.status().evictions == 0);
-
-    await_eviction(&mut starved(), 1, 1050);
-
-    let mut cluster = starved();
-    cluster.coordinators.iter_mut().for_each(|each| each.control.closed(LinkId(1)));
-    await_eviction(&mut cluster, 1, 550);
-}
-
-#[test]
 fn nodes_that_stall_together_and_wake_to_the_coordinators_in_turn_are_not_evicted() {
     let mut cluster = Cluster::formed(&Shape::default());
     cluster.run(ms(2000));

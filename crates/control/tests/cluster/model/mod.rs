@@ -260,7 +260,7 @@ impl Cluster {
                     self.coordinators[from].timed(|_| postcard::to_stdvec(&message).unwrap());
                 }
                 let node = &mut self.nodes[link.0 as usize];
-                if (node.running || node.keeps_links) && !node.cut_from.contains(&from) {
+                if node.running && !node.cut_from.contains(&from) {
                     node.receive(message);
                 } else {
                     self.coordinators[from].control.closed(link);

@@ -23,8 +23,6 @@ pub struct Node {
     pub id: Option<Incarnation>,
     pub map: Map,
     pub running: bool,
-    /// While it does not run, what is sent to it waits.
-    pub keeps_links: bool,
     /// The coordinators and the servers that it cannot reach.
     pub cut_from: Vec<usize>,
     pub blind_to: Vec<String>,
