@@ -2,6 +2,7 @@
 
 mod cleaning;
 mod failures;
+mod left_out;
 mod model;
 mod names;
 mod operators;
