@@ -87,7 +87,9 @@ fn long_replies_take_turns_and_those_that_are_never_read_make_way() {
     rig.until(|rig| {
         let stats = rig.server.stats();
         assert!(stats.buffered_bytes as usize <= MAX_HELD + MAX_REPLY, "{stats:?}");
-        stats.buffered_bytes as usize >= KEYS * MAX_VALUE && stats.bytes_out > MAX_VALUE as u64
+        // A whole reply is there, of which the socket has taken the start.
+        let whole = (stats.buffered_bytes + stats.bytes_out) as usize >= KEYS * MAX_VALUE;
+        whole && stats.bytes_out > MAX_VALUE as u64
     });
     let reply =
         (0..20).map(|_| patient.ask(&format!("MGET{all}"))).find(|it| code(it) != "TRYAGAIN");
