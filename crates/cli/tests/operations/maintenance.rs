@@ -139,6 +139,27 @@ fn a_drain_that_would_do_harm_is_refused_until_a_server_is_added() {
     local.assert_holds(0, &content);
 }
 
+/// Three servers have room to spare, so no round is needed. Two could not hold the records.
+#[test]
+fn a_drain_that_cannot_fit_is_refused_without_a_recent_survey() {
+    const MEMORY: usize = 512 << 20;
+    let local = Local::with(|spec| (spec.nodes, spec.memory) = (1, MEMORY as u64));
+    let (mut redis, value) = (local.redis(0), "v".repeat(100_000));
+    for key in 0..MEMORY / value.len() {
+        eventually("the put ends", || redis.set::<_, _, ()>(key, &value).is_ok());
+    }
+    // The leader goes by a survey for 5 s.
+    thread::sleep(Duration::from_secs(6));
+    let mut drain = Running::start(local.command("drain memory-server-0").stderr(Stdio::piped()));
+    eventually("the drain ends", || drain.0.try_wait().unwrap().is_some());
+    let complaint = std::io::read_to_string(drain.0.stderr.take().unwrap()).unwrap();
+    assert!(complaint.contains("no room"), "{complaint}");
+    let status = local.json("status");
+    assert!(status["server_list"].as_array().unwrap().iter().all(|it| it["draining"] == false));
+    assert!(status["warnings"].to_string().contains("the loss of a memory server"), "{status}");
+    assert_eq!(redis.set("another", &value), Ok(()));
+}
+
 #[test]
 fn a_coordinator_whose_host_is_gone_is_replaced_at_another_address() {
     let mut local = Local::start();

@@ -100,13 +100,14 @@ fn of_servers_that_are_told_to_stop_together_two_stay() {
 }
 
 #[test]
-fn a_server_waits_for_coordinators_that_are_away() {
+fn a_server_waits_for_coordinators_however_long_they_are_away() {
     let mut local = Local::start();
     let content = local.fill(5_000);
     let coordinators = 0..local.cluster.manifest().of(Role::Coordinator).count();
     coordinators.clone().for_each(|id| local.cluster.kill(Role::Coordinator, id).unwrap());
     local.cluster.signal(SERVER, 0, Signal::TERM).unwrap();
-    assert_eq!(local.cluster.wait_exit(SERVER, 0, Duration::from_secs(4)), None);
+    // This is longer than a node waits for its own hand-over.
+    assert_eq!(local.cluster.wait_exit(SERVER, 0, Duration::from_secs(32)), None);
     coordinators.for_each(|id| local.cluster.restart(Role::Coordinator, id).unwrap());
     assert_ends(&mut local, 0);
     local.wait_serving();

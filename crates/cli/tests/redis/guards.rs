@@ -52,6 +52,34 @@ fn clients_that_ask_for_gigabytes_do_not_cost_the_node_its_service() -> RedisRes
 }
 
 #[test]
+fn a_pipeline_of_large_reads_takes_a_small_part_of_their_size_in_memory() -> RedisResult<()> {
+    const KEYS: usize = 100;
+    const READS: usize = 2000;
+    let rig = Rig::new();
+    let value = |key: usize| vec![key as u8; MAX_VALUE];
+    let mut writer = rig.redis(1);
+    (0..KEYS).for_each(|key| rig.until(|| writer.set::<_, _, ()>(key, value(key)).is_ok()));
+    let mut reader = rig.raw(0);
+    // The port sizes a connection's batches by the values that it has had.
+    assert_eq!(reader.send("SET small 1\n").reply(), r"+OK\r\n");
+    assert_eq!(reader.send("GET small\n").reply(), r"$1\r\n1\r\n");
+    reader.send(String::from_iter((0..READS).map(|nth| format!("GET {}\n", nth % KEYS))));
+    let mut answered = 0;
+    for nth in 0..READS {
+        let reply = reader.bytes();
+        let is_value = reply.strip_suffix(b"\r\n").unwrap().ends_with(&value(nth % KEYS));
+        assert!(is_value || reply.starts_with(b"-TRYAGAIN"), "reply {nth} is wrong");
+        answered += usize::from(is_value);
+    }
+    let status = format!("/proc/{}/status", rig.cluster.process(Role::Node, 0).pid);
+    let status = std::fs::read_to_string(status).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let peak = peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10;
+    assert!(answered > READS / 2 && peak < READS * MAX_VALUE / 2, "{answered} took {peak} bytes");
+    Ok(())
+}
+
+#[test]
 fn pipelined_spends_from_two_nodes_never_overdraw() {
     let rig = Rig::new();
     let () = rig.redis(0).set("budget", 10_000).unwrap();
