@@ -2,17 +2,23 @@
 //! profile, which `cargo test --workspace` builds.
 
 use std::process::Command;
-use std::sync::Mutex;
+use std::sync::{Condvar, Mutex};
+use std::thread;
 
 const RUNNER: &str = env!("CARGO_BIN_EXE_hotshard-faults");
 
-/// A cluster under load needs the whole of a small machine.
-static MACHINE: Mutex<()> = Mutex::new(());
+/// A cluster under load needs this many cores to itself, or the whole of a smaller machine.
+const CORES: usize = 8;
+static RUNNING: Mutex<usize> = Mutex::new(0);
+static ONE_ENDED: Condvar = Condvar::new();
 
 fn assert_correct(scenario: &str) {
-    let alone = MACHINE.lock().unwrap();
-    let output = Command::new(RUNNER).args(["run", "--ignore-timing", scenario]).output().unwrap();
-    drop(alone);
+    let most = (thread::available_parallelism().unwrap().get() / CORES).max(1);
+    *ONE_ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
+    let output = Command::new(RUNNER).args(["run", "--ignore-timing", scenario]).output();
+    *RUNNING.lock().unwrap() -= 1;
+    ONE_ENDED.notify_one();
+    let output = output.unwrap();
     let (report, errors) = (output.stdout.as_slice(), output.stderr.as_slice());
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[report, errors].concat()));
 }
@@ -56,6 +62,7 @@ mod namespaces {
         cut_from_peers,
         cut_from_a_minority,
         cut_off_leader,
+        late_writes,
         oldest_cut_from_pool,
         server_returns
     ];
