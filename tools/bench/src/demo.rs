@@ -52,7 +52,7 @@ pub fn demo(args: DemoArgs) -> Result<()> {
     let rate = carried(bench.load.rate, |rate| {
         let run = sitting.run(rate, Purpose::Probe, None)?;
         eprintln!("Tried {} lookups/s: the p99 was {:.2} ms.", Count(rate), run.p99_ms);
-        Ok(run.pass || run.wrong_answers > 0)
+        Ok((!run.pass && run.wrong_answers == 0).then_some(run.p99_ms))
     })?;
     let Bench { shape, load, .. } = &bench;
     eprintln!(
@@ -76,16 +76,17 @@ pub fn demo(args: DemoArgs) -> Result<()> {
     delivered
 }
 
-/// The first rate that `passes`, halving from `first`, or else the lowest that is worth showing.
-fn carried(first: f64, mut passes: impl FnMut(f64) -> Result<bool>) -> Result<f64> {
-    let mut rate = first;
-    for _ in 0..HALVINGS {
-        if passes(rate)? {
-            break;
+/// The first rate that is in time, halving from `first`. `lateness` gives the p99 of one that is not.
+/// If none is, it takes the least late, since a host that is busy with other work is late at any rate.
+fn carried(first: f64, mut lateness: impl FnMut(f64) -> Result<Option<f64>>) -> Result<f64> {
+    let (mut best, mut least) = (first, f64::INFINITY);
+    for rate in (0..=HALVINGS).map(|halvings| (first / f64::from(1 << halvings)).round()) {
+        let Some(p99) = lateness(rate)? else { return Ok(rate) };
+        if p99 <= least {
+            (best, least) = (rate, p99);
         }
-        rate = (rate / 2.0).round();
     }
-    Ok(rate)
+    Ok(best)
 }
 
 /// What the verdict says about the store, and what only about the machine.
@@ -145,8 +146,14 @@ mod tests {
 
     #[test]
     fn a_slower_machine_gets_a_lower_rate() {
-        let rate = |most: f64| carried(1e6, |rate| Ok(rate <= most)).unwrap();
+        let rate = |most: f64| carried(1e6, |rate| Ok((rate > most).then_some(2000.0))).unwrap();
         assert_eq!([2e6, 3e5, 0.0].map(rate), [1e6, 2.5e5, 62_500.0]);
+    }
+
+    #[test]
+    fn a_busy_machine_keeps_the_rate_at_which_it_did_best() {
+        let mut p99s = [22.0, 6.8, 14.6, 10.6, 8.1].into_iter();
+        assert_eq!(carried(1e6, |_| Ok(p99s.next())).unwrap(), 5e5);
     }
 
     #[test]
