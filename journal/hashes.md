@@ -24,3 +24,25 @@ larger. `Write` is still 72 bytes and an outcome 40.
 
 **Fractions are added in software 80-bit floating point.** With `f64`, 0.1 and 0.2 make
 0.30000000000000004, where Valkey's users see 0.3. `rustc_apfloat` gives Valkey's digits on any machine.
+
+## What hashes cost
+
+`auction` and `auction-hashes` ran three times each, in turn, on commit 4f03ca2 and 24 of an AMD EPYC's 32 hyperthreads.
+
+```sh
+hotshard bench WORKLOAD --nodes 10 --memory-servers 3 --cores 24 --keys 10M --duration 5 --warm-up 1 --ageing 1 --rates 2M,3M,10M
+```
+
+| Rate | Figure | Strings | Hashes | Medians |
+|---|---|---|---|---|
+| 2M | CPU for a lookup, ns | 8,367, 8,393, 8,387 | 8,608, 8,622, 8,578 | +3% |
+| 2M | p99, ms | 1.54, 1.60, 1.48 | 1.62, 1.62, 1.47 | +5% |
+| 3M | CPU for a lookup, ns | 5,974, 5,989, 5,990 | 6,059, 6,178, 6,059 | +1% |
+| 3M | p99, ms | 1.95, 2.00, 1.82 | 2.13, 2.26, 1.82 | +9% |
+| 10M | CPU for a lookup, ns | 3,606, 3,287, 3,246 | 4,042, 4,160, 3,496 | +23% |
+| 10M | The same, less the generators' own | 2,486, 2,278, 2,252 | 2,624, 2,656, 2,327 | +15% |
+| 10M | Lookups answered a second | 4.93M, 5.55M, 5.55M | 4.60M, 4.53M, 5.26M | -17% |
+
+The aim was at most a quarter more. The first two rates say little about it, because a node's thread takes its whole core at both.
+The overload is the real test, and it is noisy: the ranges of the two workloads overlap. About half of the difference there is the
+generators', which cut each value into fields and check it again.
