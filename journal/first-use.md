@@ -42,6 +42,6 @@ were only searched, for repeated code, long functions and comments that tell his
 | `hosts.rs` held the generator, its file and the merge, and the coordinator's command held the cluster's metrics. | Both are split. |
 | A node's `--prefault`, `--no-shards` and `--gather-us`, and a coordinator's `--vouch` and `--policy`, did not say why they are off. | Each has its note. |
 | Three comments in the planner told of past runs, and *lane* and *lap* had outlived what they named. | They are rewritten. |
-| A search found 20 pairs of places that share six lines. All but one are tables, lists of fields, tests, or the history checker's own model. | They stay. The one is the loop in which a node's links take turns. |
+| A search found 20 pairs of places that share six lines. They are tables, signatures, lists of fields, tests, or the history checker's own model. | They stay. |
 | A memory server still accepts `--coordinators` and `--advertise`, and ignores them. | They stay, because 0.1.0's configuration files would otherwise fail, and nobody would gain. |
 | *Census*, *budget*, *round* and *survey* each name two or three things in different crates. | They stay, since each is defined where it is used. |
