@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 use hotshard_link::clock::boot_nanos;
-use hotshard_node::{Done, Job};
 
 /// Fewer writes than this are too few to hold up anyone.
 const MANY: u32 = 64;
@@ -58,46 +57,28 @@ pub struct Flow {
 }
 
 impl Flow {
-    /// Takes note of a job that is about to be submitted, and makes a write a
-    /// [`Job::BulkWrite`] if this caller's writes are bulk work.
+    /// Takes note of lookups of this many keys.
     #[inline]
-    pub fn begin(&mut self, job: Job) -> Job {
-        self.begin_at(job, Moment(boot_nanos()))
+    pub fn look_up(&mut self, keys: usize) {
+        self.excused = self.excused.saturating_add(WRITES_FOR_LOOKUP * keys as u32);
     }
 
+    /// Takes note of a write, and says whether it should be a [`Job::BulkWrite`](crate::Job::BulkWrite).
     #[inline]
-    pub(crate) fn begin_at(&mut self, job: Job, now: Moment) -> Job {
-        match job {
-            Job::Write { key, write } => match self.add_write(now) {
-                true => Job::BulkWrite { key, write },
-                false => Job::Write { key, write },
-            },
-            Job::BulkWrite { .. } => {
-                self.add_write(now);
-                job
-            }
-            Job::Lookups(ref lookups) => {
-                self.excused =
-                    self.excused.saturating_add(WRITES_FOR_LOOKUP * lookups.len() as u32);
-                job
-            }
-            _ => job,
+    pub fn begin_write(&mut self) -> bool {
+        self.begin_write_at(Moment(boot_nanos()))
+    }
+
+    /// Takes note that the caller has been given a write's result.
+    #[inline]
+    pub fn end_write(&mut self) {
+        if let Verdict::Filling { is_ripe: true, .. } = self.verdict {
+            self.verdict = Verdict::Bulk { window: self.peak.max(self.in_flight) };
         }
+        self.in_flight = self.in_flight.saturating_sub(1);
     }
 
-    /// Takes note of a job's result, as the caller gets it.
-    #[inline]
-    pub fn end(&mut self, done: &Done) {
-        if let Done::Write(_) = done {
-            if let Verdict::Filling { is_ripe: true, .. } = self.verdict {
-                self.verdict = Verdict::Bulk { window: self.peak.max(self.in_flight) };
-            }
-            self.in_flight = self.in_flight.saturating_sub(1);
-        }
-    }
-
-    /// Says whether the write is bulk work.
-    fn add_write(&mut self, now: Moment) -> bool {
+    pub(crate) fn begin_write_at(&mut self, now: Moment) -> bool {
         if now >= self.span_ends && !matches!(self.verdict, Verdict::Filling { .. }) {
             self.end_span();
             self.span_ends = now + SPAN;
@@ -126,7 +107,9 @@ impl Flow {
         // Half is kept, so that the first writes of a span are not judged by no lookups at all.
         (self.writes, self.excused) = (self.writes / 2, self.excused / 2);
         self.verdict = match self.verdict {
-            Verdict::Bulk { window } if may_be_bulk => Verdict::Bulk { window: window.min(peak) },
+            Verdict::Bulk { window } if may_be_bulk => {
+                Verdict::Bulk { window: window.min(peak.max(window - window / 8)) }
+            }
             // Chance moves a count by about its square root.
             Verdict::Live { level, spans }
                 if may_be_bulk && peak.abs_diff(level) <= level.isqrt() / 2 =>
@@ -145,9 +128,6 @@ impl Flow {
 #[cfg(test)]
 mod tests {
     use std::collections::VecDeque;
-
-    use hotshard_format::write::{Outcome, Write};
-    use hotshard_node::Lookups;
 
     use super::*;
 
@@ -171,15 +151,12 @@ mod tests {
             for _ in 0..millis {
                 self.now += 1;
                 while self.ends.pop_front_if(|end| *end <= self.now).is_some() {
-                    self.flow.end(&Done::Write(Ok(Outcome::default())));
+                    self.flow.end_write();
                 }
-                let (now, mut batch) = (Moment(self.now * 1_000_000), Lookups::new());
-                (0..lookups).for_each(|_| batch.push(b"key").unwrap());
-                self.flow.begin_at(Job::Lookups(batch), now);
+                self.flow.look_up(lookups);
                 let writes = makes(self.now, self.held + self.ends.len());
-                let write = || Job::Write { key: Vec::new(), write: Write::Increment(1) };
-                let jobs = (0..writes).map(|_| self.flow.begin_at(write(), now));
-                let held = jobs.filter(|job| matches!(job, Job::BulkWrite { .. })).count();
+                let now = Moment(self.now * 1_000_000);
+                let held = (0..writes).filter(|_| self.flow.begin_write_at(now)).count();
                 let turns = (self.held + held).min(Self::TURNS);
                 self.held = self.held + held - turns;
                 self.ends.extend((0..writes - held + turns).map(|_| self.now + self.latency));

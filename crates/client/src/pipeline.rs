@@ -109,7 +109,10 @@ impl Pipeline {
     #[inline]
     fn begin(&mut self, job: Job, now: Moment) -> Job {
         let Some(flow) = &mut self.flow else { return job };
-        flow.begin_at(job, now)
+        if let Job::Lookups(lookups) = &job {
+            flow.look_up(lookups.len());
+        }
+        if job.is_write() && flow.begin_write_at(now) { job.into_bulk() } else { job }
     }
 
     #[inline]
@@ -164,7 +167,8 @@ impl Pipeline {
         out.append(&mut self.answered);
         self.mailbox.drain(out);
         if let Some(flow) = &mut self.flow {
-            out[before..].iter().for_each(|(_, done)| flow.end(done));
+            let writes = out[before..].iter().filter(|(_, done)| matches!(done, Done::Write(_)));
+            writes.for_each(|_| flow.end_write());
         }
     }
 

@@ -42,6 +42,13 @@ impl Job {
     pub fn is_write(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::BulkWrite { .. })
     }
+
+    /// Makes a write a bulk one, and leaves any other job as it is.
+    #[inline]
+    pub fn into_bulk(self) -> Self {
+        let Self::Write { key, write } = self else { return self };
+        Self::BulkWrite { key, write }
+    }
 }
 
 /// The end of the [`Job`] of the same name. A bulk write ends as any other write.

@@ -155,7 +155,7 @@ impl Author {
     }
 }
 
-fn befall(at: Nanos, who: Who, fault: Fault) -> Scene {
+pub fn befall(at: Nanos, who: Who, fault: Fault) -> Scene {
     Scene { at, start: Start::With(who), acts: vec![(0, Who::Subject, fault)] }
 }
 

@@ -11,7 +11,7 @@ use hotshard_wire::region::FIRST_EXTENT;
 use crate::cuts::Cuts;
 use crate::dice::{Dice, MICRO, MILLI, SECOND};
 use crate::host::{MOST_NODES, MOST_SERVERS};
-use crate::plan::{Datagrams, Load, Plan, Setup};
+use crate::plan::{Datagrams, Fault, Load, Plan, Setup, Who};
 use crate::scenes::{self, Author, Story};
 
 /// What a seed dwells on. Consecutive seeds take the themes in turn.
@@ -136,6 +136,9 @@ impl Plan {
             let is_dense = setup.nodes > 8 && author.dice.percent(30);
             if is_dense { Cuts::dense(&setup, seed) } else { Cuts::draw(&setup, &mut author.dice) }
         });
+        if author.dice.percent(25) {
+            scenes.insert(0, scenes::befall(0, Who::AnyNode, Fault::Bulk));
+        }
         Self { seed, setup, load, prologue, scenes, cuts: Vec::from_iter(cuts) }
     }
 }

@@ -63,6 +63,7 @@ pub struct Schedule {
     value_bytes: usize,
     /// The last time at which lookups waited for the client to take earlier replies.
     renewed: Option<Instant>,
+    /// It counts a write until its turn to be answered, since that is what fills the window.
     flow: Flow,
 }
 
@@ -80,7 +81,8 @@ struct Step {
     charged: usize,
     returned_bytes: usize,
     blockers: usize,
-    was_blocked: bool,
+    /// A write that has waited for its key does not, or the waits of a chain would add up.
+    yields: bool,
     dependents: Vec<Place>,
 }
 
@@ -181,7 +183,6 @@ impl Schedule {
 
     /// Takes in the result of a job.
     pub fn complete(&mut self, tag: u32, done: Done, now: Instant) {
-        self.flow.end(&done);
         let place = self.first + u64::from(tag.wrapping_sub(self.first as u32) % ROUND);
         match done {
             Done::Lookups(lookups) if tag == ROUND => {
@@ -217,6 +218,9 @@ impl Schedule {
             None => return,
         }
         let step = self.steps.pop_front().expect("it was there a moment ago");
+        if let Work::Write { .. } = step.work {
+            self.flow.end_write();
+        }
         self.first += 1;
         self.queued -= step.weight;
         self.started -= step.charged;
@@ -250,6 +254,7 @@ impl Schedule {
     fn close_batch(&mut self) {
         let Some((lookups, due)) = self.gathering.take() else { return };
         let (place, keys) = (self.end(), lookups.len());
+        self.flow.look_up(keys);
         let mut blockers = Vec::<Place>::new();
         let hashes = (0..keys).map(|index| self.hasher.hash_one(lookups.key(index)));
         self.reads.add(place, due, hashes.inspect(|hash| blockers.extend(self.writers.get(hash))));
@@ -274,6 +279,7 @@ impl Schedule {
                 blockers += 1;
             }
         }
+        let yields = matches!(work, Work::Write { .. }) && self.flow.begin_write() && blockers == 0;
         match blockers {
             0 => self.ready.push(Reverse(place)),
             _ => self.blocked += 1,
@@ -289,7 +295,7 @@ impl Schedule {
             charged: 0,
             returned_bytes: 0,
             blockers,
-            was_blocked: blockers > 0,
+            yields,
             dependents: Vec::new(),
         });
     }

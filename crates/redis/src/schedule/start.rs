@@ -84,22 +84,11 @@ impl Schedule {
                     self.ready.pop();
                     let may_write = fits && now + least <= deadline;
                     if let Some(job) = self.start_step(next, share, may_write) {
-                        submit(next.place as u32 % ROUND, self.judge(next.place, job), deadline);
+                        submit(next.place as u32 % ROUND, job, deadline);
                     }
                 }
             }
             share.room = share.room.saturating_sub(self.held().saturating_sub(held));
-        }
-    }
-
-    /// Makes a write a bulk one if the connection's are. One that has waited for its key does not yield,
-    /// or the waits of a chain would add up to its deadline.
-    fn judge(&mut self, place: Place, job: Job) -> Job {
-        match self.flow.begin(job) {
-            Job::BulkWrite { key, write } if self.peek(place).was_blocked => {
-                Job::Write { key, write }
-            }
-            job => job,
         }
     }
 
@@ -129,7 +118,8 @@ impl Schedule {
             _ => {
                 self.step(place).returned_bytes += next.bytes;
                 self.returned_bytes += next.bytes;
-                Some(self.take_job(place))
+                let job = self.take_job(place);
+                Some(if self.peek(place).yields { job.into_bulk() } else { job })
             }
         }
     }
