@@ -78,12 +78,14 @@ impl Reserves {
     pub fn watch(&mut self, board: &Board, gauge: &Gauge, reports: &Reports) {
         let view = board.view;
         self.slow.retain(|id| view.map.members.contains_key(id));
-        let pieces = board.nodes.iter().flat_map(|node| &node.shards);
-        let is_live = pieces.map(|it| it.rates.lookups - it.rates.writes).sum::<f32>() > 0.0;
         let reserves = self.list(view);
         let theirs = mean(reserves.iter().filter_map(|id| reports.last(*id)).map(busy_share));
         let too_busy = gauge.busy > TOO_BUSY && !reserves.is_empty() && theirs < gauge.busy / 2.0;
-        if self.too_busy.lasted(too_busy && (is_live || gauge.has_been_steady()), FOR, view.awake) {
+        if self.too_busy.lasted(
+            too_busy && (gauge.is_live || gauge.has_been_steady()),
+            FOR,
+            view.awake,
+        ) {
             let stewards = board.serving().filter(|at| !self.slow.contains(&board.nodes[*at].id));
             (self.needed, self.too_busy) = ((stewards.count() * 5).div_ceil(4), Streak::default());
         }
