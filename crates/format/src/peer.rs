@@ -118,6 +118,23 @@ const LOOKUP: u8 = 0x80;
 const FOUND: u8 = 0x81;
 
 impl<'a> Message<'a> {
+    /// The request that it answers, if it is a reply.
+    #[inline(always)]
+    pub fn reply_to(&self) -> Option<RequestId> {
+        match *self {
+            Self::Absent(request)
+            | Self::Found(request, _)
+            | Self::Several(request, _)
+            | Self::Value { request, .. }
+            | Self::Written(request, _)
+            | Self::Page { request, .. }
+            | Self::Empty(request, _)
+            | Self::Refused(request)
+            | Self::Failed(request, _) => Some(request),
+            _ => None,
+        }
+    }
+
     /// Appends this message to a frame.
     #[inline(always)]
     pub fn encode(&self, out: &mut Vec<u8>) {

@@ -39,6 +39,8 @@ counters! {
     lookups_expired,
     /// Lookups that got no answer in time
     lookups_unavailable,
+    /// Those of them that were turned away at once because the cluster was overloaded
+    lookups_shed,
     /// Lookups that this node answered as a steward
     lookups_served,
     /// Lookups that this node answered from its value cache

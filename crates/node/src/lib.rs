@@ -21,7 +21,6 @@ mod owned_record;
 mod pace;
 mod purpose;
 mod recovery;
-mod slab_map;
 mod steward;
 mod sweep;
 mod trouble;

@@ -101,6 +101,11 @@ impl Peers {
         Some(CONFIRM + 2 * within).filter(|&span| span <= self.longest_silence.min(SILENT))
     }
 
+    /// For how long the slowest steward that answers holds lookups up.
+    pub fn queueing(&self, now: Moment) -> Duration {
+        self.all().map(|session| session.queueing(now)).max().unwrap_or_default()
+    }
+
     /// Whether a member has not been heard for this long, though it should have been.
     pub fn is_silent(&self, incarnation: Incarnation, now: Moment, span: Duration) -> bool {
         let session = self.named(incarnation).and_then(|peer| self.get(peer));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::record::{Content, Record};
 use hotshard_format::time::Moment;
@@ -12,6 +13,9 @@ use super::Node;
 use crate::channel::session::{Peer, Way};
 use crate::steward::Asker;
 
+/// The messages whose cache misses overlap.
+const STRIDE: usize = 32;
+
 impl Node {
     pub(super) fn peer_frame(&mut self, peer: Peer, way: Way, body: &[u8]) -> Option<()> {
         let (head, mut messages) = Head::ref_from_prefix(body).ok()?;
@@ -20,19 +24,36 @@ impl Node {
         }
         let periods = [head.period, head.needed_period].map(|micros| micros.get().into());
         self.ctx.scheduler.heard(periods.map(Duration::from_micros), self.ctx.now);
+        let mut stride = ArrayVec::new();
         while !messages.is_empty() && !head.has(Head::BARE) {
-            // The frame now counts as acted on, so skipping a part could skip an invalidation.
-            let (message, rest) = Message::decode(messages).expect("a member sends whole messages");
-            self.message(peer, message);
-            messages = rest;
-        }
-        for (request, slot) in self.found.drain(..) {
-            self.origin.found(&mut self.ctx, request, slot);
+            messages = self.decode_some(messages, &mut stride);
+            stride.drain(..).for_each(|message| self.message(peer, message));
         }
         if head.lease_until != 0 {
             self.sharer.renewed(peer, Moment(head.lease_until.get()));
         }
         Some(())
+    }
+
+    /// Fills `stride`, starts to load what its replies will need, and returns the bytes that are left.
+    #[inline]
+    fn decode_some<'a>(
+        &self,
+        mut bytes: &'a [u8],
+        stride: &mut ArrayVec<Message<'a>, STRIDE>,
+    ) -> &'a [u8] {
+        while !bytes.is_empty() && !stride.is_full() {
+            // The frame now counts as acted on, so skipping a part could skip an invalidation.
+            let (message, rest) = Message::decode(bytes).expect("a member sends whole messages");
+            message.reply_to().inspect(|&request| self.origin.prefetch_job(request));
+            if let Message::Found(_, slot) = message {
+                self.ctx.prefetch_segment(slot);
+            }
+            stride.push(message);
+            bytes = rest;
+        }
+        stride.iter().filter_map(Message::reply_to).for_each(|it| self.origin.prefetch(it));
+        bytes
     }
 
     #[inline(always)]
@@ -41,9 +62,7 @@ impl Node {
         match message {
             Message::Lookup(request, of) => steward.lookup(Asker { peer, request }, of),
             Message::Found(request, slot) if !self.origin.is_shared(request) => {
-                ctx.prefetch_segment(slot);
-                self.origin.prefetch(request);
-                self.found.push((request, slot));
+                self.origin.found(ctx, request, slot)
             }
             Message::Write { request, limit, is_bulk, key, write } => {
                 steward.write(

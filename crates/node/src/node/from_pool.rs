@@ -17,6 +17,11 @@ impl Node {
         let was_ready = self.ctx.pool.is_ready_at(at);
         let (server, mut purposes, mut results) = self.ctx.pool.answered(at, body, self.ctx.now)?;
         let mut pending = purposes.drain(..);
+        for (purpose, _) in pending.as_slice() {
+            if let Purpose::Segment(_, Reader::Lookup(request)) = purpose {
+                self.origin.prefetch_job(*request);
+            }
+        }
         pending.as_slice().iter().take(AHEAD).for_each(|(purpose, _)| self.prefetch(purpose));
         while let Some((purpose, length)) = pending.next() {
             pending.as_slice().get(AHEAD - 1).inspect(|(later, _)| self.prefetch(later));

@@ -10,9 +10,8 @@ mod rounds;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hotshard_format::ids::{Epoch, Incarnation, MapVersion, RequestId, ShardId};
+use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Map;
 use hotshard_wire::{Identity, Role};
@@ -69,8 +68,6 @@ pub struct Node {
     lap_began: Moment,
     has_news: bool,
     own_frames: Vec<u8>,
-    /// The slots in the frame that is being read.
-    found: Vec<(RequestId, Slot)>,
 }
 
 impl Node {
@@ -94,7 +91,6 @@ impl Node {
             lap_began: Moment::default(),
             has_news: true,
             own_frames: Vec::new(),
-            found: Vec::new(),
         }
     }
 

@@ -103,6 +103,12 @@ impl Admission {
         self.started > 0 && self.delay(now) < QUEUE / 5
     }
 
+    /// The weight of its jobs, started or not.
+    #[inline]
+    pub fn weight(&self) -> usize {
+        self.total
+    }
+
     pub fn has_started(&self) -> bool {
         self.started > 0
     }

@@ -34,8 +34,12 @@ impl Origin {
         }
     }
 
-    pub fn strains(&self) -> [(&'static str, bool); 2] {
+    pub fn strains(&self) -> [(&'static str, bool); 3] {
         let queues = self.admissions.iter().any(|admission| admission.has_queue());
-        [("jobs queued for admission", queues), ("large reads queued", self.large.has_queue())]
+        [
+            ("jobs queued for admission", queues),
+            ("large reads queued", self.large.has_queue()),
+            ("shedding batches", self.shedding.is_on()),
+        ]
     }
 }

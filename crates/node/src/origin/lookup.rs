@@ -121,9 +121,7 @@ impl Origin {
         let (id, part) = split(request);
         if let Some(Running { work: Work::Lookups(lookups), .. }) = self.jobs.get(id) {
             lookups.prefetch_item(part);
-            if !self.hand_off.wanted {
-                lookups.prefetch_key(part);
-            }
+            lookups.prefetch_key(part);
         }
     }
 

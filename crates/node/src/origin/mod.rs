@@ -7,8 +7,10 @@ mod hand_off;
 mod large_reads;
 mod lookup;
 mod orphans;
+mod ring;
 mod scan;
 mod shared_reads;
+mod shedding;
 mod write;
 
 use std::time::Duration;
@@ -28,13 +30,14 @@ use self::admission::{Admission, Pass, Quota};
 use self::hand_off::{HandOff, Locating};
 use self::large_reads::{LARGE, LargeReads};
 use self::orphans::Orphans;
+use self::ring::Ring;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
+use self::shedding::Shedding;
 use self::write::Writing;
 use crate::channel::scheduler::Jobs;
 use crate::context::Context;
 use crate::pace::Every;
-use crate::slab_map::SlabMap;
 use crate::{Answer, Done, Job, Lookups, Ticket};
 
 /// A request's id is its job's id and then, in this many bits, its part of the job.
@@ -44,6 +47,9 @@ const RETRY: Duration = Duration::from_micros(200);
 const EAGER: Duration = Duration::from_millis(10);
 /// How often the others are.
 const PARKED: Duration = Duration::from_millis(15);
+
+/// The class of the live writes that may need space in the pool.
+const STORES: usize = 1;
 
 fn request_of(job: u64, part: usize) -> RequestId {
     RequestId(job << PART_BITS | part as u64)
@@ -72,11 +78,11 @@ enum Work {
 /// the lists of requests to send again.
 #[derive(Default)]
 pub struct Origin {
-    jobs: SlabMap<Running>,
-    last_job: u64,
+    jobs: Ring<Running>,
     /// For jobs that need no space in the pool, for those that may, and for bulk writes.
     admissions: [Admission; 3],
     quota: Quota,
+    shedding: Shedding,
     /// No job's deadline comes before this.
     next_deadline: Moment,
     soon: Vec<RequestId>,
@@ -126,6 +132,12 @@ impl Origin {
             Job::Lookups(lookups) if lookups.unanswered() == 0 => {
                 return self.done.push((ticket, Done::Lookups(lookups)));
             }
+            Job::Lookups(lookups) if !self.takes_batch(ctx.now, deadline) => {
+                ctx.counters.lookups_shed += lookups.unanswered() as u64;
+                return self
+                    .done
+                    .push((ticket, failed(ctx, Work::Lookups(lookups), Error::TryAgain)));
+            }
             Job::Lookups(lookups) => {
                 lookups.claim(!self.hand_off.wanted);
                 lookups.prefetch_shards(&ctx.map);
@@ -143,9 +155,11 @@ impl Origin {
             Job::Scan { cursor, count } => (256, Work::Scan(Scanning::page(cursor, count))),
             Job::Count => (256, Work::Scan(Scanning::count())),
         };
-        self.last_job += 1;
-        let admit =
-            || self.admissions[work.class()].admit(self.last_job, weight, ctx.now, deadline);
+        if work.class() == STORES {
+            self.shedding.write_arrived(weight);
+        }
+        let id = self.jobs.next_id();
+        let admit = || self.admissions[work.class()].admit(id, weight, ctx.now, deadline);
         match (open && oversized.is_none()).then(admit).flatten() {
             Some(pass) => {
                 let running = Running {
@@ -156,7 +170,7 @@ impl Origin {
                     locating: Locating::Slots(0),
                     work,
                 };
-                self.jobs.insert(self.last_job, running);
+                self.jobs.insert(id, running);
                 self.next_deadline = self.next_deadline.min(deadline);
                 ctx.scheduler.job_arrived(self.jobs.len(), ctx.now, deadline);
             }
@@ -164,6 +178,11 @@ impl Origin {
                 self.done.push((ticket, failed(ctx, work, oversized.unwrap_or(Error::TryAgain))))
             }
         }
+    }
+
+    #[inline]
+    fn takes_batch(&mut self, now: Moment, deadline: Moment) -> bool {
+        self.shedding.takes_batch(deadline - now, self.admissions[0].weight(), now)
     }
 
     /// Does what does not wait for a round.
@@ -179,17 +198,25 @@ impl Origin {
     /// there was any. `behind` says that this node's steward has left writes or relocations undone.
     pub fn start_round(&mut self, ctx: &mut Context, behind: bool) -> bool {
         let mut any = false;
+        let queueing = || ctx.peers.queueing(ctx.now) + ctx.pool.queueing();
+        self.shedding.watch(queueing, self.admissions[0].weight(), ctx.now);
         // Waiting here costs nothing, while a steward would have to keep trying each write.
         let [others, stores, bulk] = &mut self.admissions;
         others.hold_back(ctx.pool.is_congested(ctx.now), false, ctx.now);
         let shared = others.is_busy_and_prompt(ctx.now);
-        stores.hold_back(ctx.map.globals.space == Space::Tight, shared, ctx.now);
-        bulk.hold_back(ctx.map.globals.space == Space::Tight, false, ctx.now);
+        let is_tight = ctx.map.globals.space == Space::Tight;
+        stores.hold_back(is_tight || self.shedding.holds_writes(), shared, ctx.now);
+        bulk.hold_back(is_tight || self.shedding.is_on(), false, ctx.now);
         for (class, mut left) in self.quota.next(behind, shared).into_iter().enumerate() {
             while left > 0
+                && !(class == STORES && self.shedding.holds_writes())
                 && let Some(id) = self.admissions[class].next(ctx.now)
             {
-                (left, any) = (left.saturating_sub(self.start(ctx, id)), true);
+                let weight = self.start(ctx, id);
+                if class == STORES {
+                    self.shedding.write_started(weight);
+                }
+                (left, any) = (left.saturating_sub(weight), true);
             }
         }
         if !self.soon.is_empty() && ctx.now >= self.soon_at {
@@ -321,7 +348,14 @@ impl Origin {
         self.admissions.iter_mut().for_each(|one| one.retain(|id| self.jobs.contains_key(id)));
         self.candidates.retain(|&request, _| self.jobs.contains_key(split(request).0));
         self.jobs.shrink();
-        self.next_deadline = next.max(ctx.now + Duration::from_nanos(100 * self.jobs.len() as u64));
+        self.next_deadline =
+            next.max(ctx.now + Duration::from_nanos(25 * self.jobs.places() as u64));
+    }
+
+    /// Starts to load the job that a reply is for.
+    #[inline]
+    pub fn prefetch_job(&self, request: RequestId) {
+        self.jobs.prefetch(split(request).0);
     }
 
     /// Whether the reply to this request answers others too.

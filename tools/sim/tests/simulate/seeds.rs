@@ -4,10 +4,11 @@ use hotshard_sim::{Plan, Theme, run};
 
 use crate::script::{assert_passes, assert_reaches};
 
-const UNDER_LOAD: [&str; 8] = [
+const UNDER_LOAD: [&str; 9] = [
     "batches that a fetcher gave back",
     "jobs queued for admission",
     "large reads queued",
+    "shedding batches",
     "lookups_handed_off",
     "moves for load",
     "pool links congested",

@@ -90,6 +90,9 @@ pub struct Session {
     received: u64,
     /// The number of the last frame with lookups in it.
     asked: u64,
+    /// The shortest round trip of such a frame, and the last one with the time at which it ended.
+    least_round_trip: Option<Duration>,
+    last_round_trip: (Duration, Moment),
     path: DatagramPath,
     /// When a frame must leave, with messages or without; and when a datagram counts as lost.
     due: Moment,
@@ -391,6 +394,8 @@ impl Session {
             (self.sent, self.streamed) = (self.sent - 1, self.streamed.saturating_sub(1));
             if asks {
                 self.path.timed(now - at);
+                self.last_round_trip = (now - at, now);
+                self.least_round_trip = self.least_round_trip.into_iter().chain([now - at]).min();
             }
             if self.spare.len() < 8 && bytes.capacity() <= 2 * FRAME_BYTES {
                 bytes.clear();
@@ -398,6 +403,13 @@ impl Session {
             }
         }
         self.watch_for_loss();
+    }
+
+    /// For how long the last lookups that the peer answered were held up, unless that is old news.
+    pub fn queueing(&self, now: Moment) -> Duration {
+        let (round_trip, ended) = self.last_round_trip;
+        let least = self.least_round_trip.filter(|_| now - ended <= round_trip.min(CONFIRM));
+        least.map_or(Duration::ZERO, |least| round_trip - least)
     }
 
     /// Whether the peer answers, but has fallen far behind in reading what it is sent.

@@ -11,8 +11,8 @@ const EVICTED: Incarnation = Incarnation(1);
 const SUCCESSOR: Incarnation = Incarnation(2);
 
 fn submit(origin: &mut Origin, ctx: &mut Context, job: Job) -> RequestId {
-    origin.submit(ctx, Ticket(origin.last_job), job, Moment::NEVER, true);
-    request_of(origin.last_job, 0)
+    origin.submit(ctx, Ticket(origin.jobs.len() as u64), job, Moment::NEVER, true);
+    request_of(origin.jobs.iter().map(|(id, _)| id).max().unwrap(), 0)
 }
 
 fn found(value: Option<&[u8]>) -> Outcome {

@@ -1,0 +1,166 @@
+//! Turns whole batches away while the cluster is overloaded, so that the others end in time.
+//!
+//! Queues at stewards and memory servers are first come, first served. If they were left to grow, every
+//! batch would be late, and all the work done for it wasted. So once they have taken a good part of the
+//! callers' time for a while, the origin keeps a *window* on its lookups under way, which shrinks until
+//! the queues are short again. Writes then start in the same proportion as batches, and the rest wait.
+//!
+//! Only replies are timed. A steward that has stopped sends none, so it makes nobody lose the answers
+//! of the others.
+
+use std::time::Duration;
+
+use hotshard_format::time::Moment;
+
+/// Queues may take one part in this many of a batch's time, and at least as long as a busy thread's turn.
+const PARTS: u32 = 3;
+const LEAST_TARGET: Duration = Duration::from_millis(1);
+/// Queues that are too long for less than this are a hiccup, which passes by itself.
+const PERSISTENCE: Duration = Duration::from_millis(30);
+/// The window is dropped when it has turned nothing away for this long.
+const CALM: Duration = Duration::from_millis(100);
+/// One step leaves at least this much of the window, and never less than a few batches.
+const LEAST_KEPT: f64 = 0.75;
+const LEAST_WINDOW: usize = 64;
+/// A batch with this many times the time of the most hurried can wait for the queues.
+const UNHURRIED: u32 = 4;
+
+#[derive(Debug, Default)]
+pub struct Shedding {
+    /// The least time that a batch was given, in this step and in the last one that had any.
+    tightest: (Option<Duration>, Option<Duration>),
+    stepped: Moment,
+    too_long_since: Option<Moment>,
+    limit: Option<Limit>,
+}
+
+#[derive(Debug)]
+struct Limit {
+    window: usize,
+    last_refusal: Moment,
+    /// The share of recent batches that were taken.
+    share: f64,
+    /// The weight of writes that may start.
+    credit: f64,
+}
+
+impl Shedding {
+    pub fn is_on(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    /// Whether to take a batch that has this much time, with this many lookups `under_way`.
+    #[inline]
+    pub fn takes_batch(&mut self, within: Duration, under_way: usize, now: Moment) -> bool {
+        self.tightest.0 = Some(self.tightest.0.map_or(within, |least| least.min(within)));
+        let is_hurried = |_: &_| self.tightest.1.is_none_or(|least| within <= UNHURRIED * least);
+        let Some(limit) = self.limit.as_mut().filter(is_hurried) else { return true };
+        let takes = under_way < limit.window;
+        limit.share += (f64::from(u8::from(takes)) - limit.share) / 64.0;
+        if !takes {
+            limit.last_refusal = now;
+        }
+        takes
+    }
+
+    #[inline]
+    pub fn write_arrived(&mut self, weight: usize) {
+        self.limit.iter_mut().for_each(|limit| limit.credit += limit.share * weight as f64);
+    }
+
+    #[inline]
+    pub fn write_started(&mut self, weight: usize) {
+        self.limit.iter_mut().for_each(|limit| limit.credit -= weight as f64);
+    }
+
+    #[inline]
+    pub fn holds_writes(&self) -> bool {
+        self.limit.as_ref().is_some_and(|limit| limit.credit <= 0.0)
+    }
+
+    /// Adjusts the window, if the last change has had time to show. `queueing` gives the time that
+    /// a lookup now spends in queues.
+    pub fn watch(&mut self, queueing: impl FnOnce() -> Duration, under_way: usize, now: Moment) {
+        self.limit.take_if(|limit| now - limit.last_refusal >= CALM);
+        let Some(tightest) = self.tightest.0 else { return };
+        let target = (tightest / PARTS).max(LEAST_TARGET);
+        if now - self.stepped < target {
+            return;
+        }
+        (self.stepped, self.tightest) = (now, (None, Some(tightest)));
+        let queueing = queueing();
+        if queueing <= target {
+            self.too_long_since = None;
+            self.limit.iter_mut().for_each(|limit| limit.window += limit.window / 16);
+        } else if now - *self.too_long_since.get_or_insert(now) >= PERSISTENCE || self.is_on() {
+            let first = Limit { window: under_way, last_refusal: now, share: 1.0, credit: 0.0 };
+            let limit = self.limit.get_or_insert(first);
+            let kept = target.div_duration_f64(queueing).sqrt().max(LEAST_KEPT);
+            limit.window = LEAST_WINDOW.max((limit.window as f64 * kept) as usize);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const BATCH: usize = 20;
+    const TIME: Duration = Duration::from_millis(12);
+
+    /// For each millisecond, so many batches and writes arrive, and a queue serves so many batches.
+    /// Returns the batches that were on time and refused, and the writes that started.
+    fn run(shedding: &mut Shedding, steps: impl Iterator<Item = (usize, usize)>) -> [usize; 3] {
+        let (mut queue, mut delay, mut counts) = (VecDeque::new(), Duration::ZERO, [0; 3]);
+        for (millis, (offered, served)) in (1..).zip(steps) {
+            let now = Moment::default() + Duration::from_millis(millis);
+            for _ in 0..offered {
+                match shedding.takes_batch(TIME, queue.len() * BATCH, now) {
+                    true => queue.push_back(now),
+                    false => counts[1] += 1,
+                }
+                shedding.write_arrived(1);
+                if !shedding.holds_writes() {
+                    shedding.write_started(1);
+                    counts[2] += 1;
+                }
+            }
+            shedding.watch(|| delay, queue.len() * BATCH, now);
+            for arrived in queue.drain(..served.min(queue.len())) {
+                delay = now - arrived;
+                counts[0] += usize::from(delay <= TIME);
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn twice_the_capacity_leaves_most_of_it_on_time_with_writes_in_proportion() {
+        let [on_time, _, writes] = run(&mut Shedding::default(), (0..2000).map(|_| (20, 10)));
+        assert!(on_time >= 18_000 && (19_000..22_000).contains(&writes), "{on_time} {writes}");
+    }
+
+    #[test]
+    fn a_hiccup_turns_nothing_away() {
+        let steps = (0..1000).map(|millis| (5, if millis % 200 < 10 { 0 } else { 10 }));
+        let [_, refused, writes] = run(&mut Shedding::default(), steps);
+        assert_eq!((refused, writes), (0, 5000));
+    }
+
+    #[test]
+    fn the_window_goes_soon_after_the_excess() {
+        let mut shedding = Shedding::default();
+        run(&mut shedding, (0..1300).map(|millis| (if millis < 1000 { 20 } else { 8 }, 10)));
+        assert!(!shedding.is_on());
+    }
+
+    #[test]
+    fn a_batch_that_can_wait_is_taken() {
+        let mut shedding = Shedding::default();
+        run(&mut shedding, (0..500).map(|_| (20, 10)));
+        let takes = [TIME, 100 * TIME].map(|time| shedding.takes_batch(time, 9999, Moment(0)));
+        assert_eq!(takes, [false, true]);
+    }
+}
