@@ -155,9 +155,7 @@ impl Origin {
             Job::Scan { cursor, count } => (256, Work::Scan(Scanning::page(cursor, count))),
             Job::Count => (256, Work::Scan(Scanning::count())),
         };
-        if work.class() == STORES {
-            self.shedding.write_arrived(weight);
-        }
+        let open = open && (work.class() != STORES || self.shedding.takes_write());
         let id = self.jobs.next_id();
         let admit = || self.admissions[work.class()].admit(id, weight, ctx.now, deadline);
         match (open && oversized.is_none()).then(admit).flatten() {
@@ -205,18 +203,13 @@ impl Origin {
         others.hold_back(ctx.pool.is_congested(ctx.now), false, ctx.now);
         let shared = others.is_busy_and_prompt(ctx.now);
         let is_tight = ctx.map.globals.space == Space::Tight;
-        stores.hold_back(is_tight || self.shedding.holds_writes(), shared, ctx.now);
+        stores.hold_back(is_tight, shared, ctx.now);
         bulk.hold_back(is_tight || self.shedding.is_on(), false, ctx.now);
         for (class, mut left) in self.quota.next(behind, shared).into_iter().enumerate() {
             while left > 0
-                && !(class == STORES && self.shedding.holds_writes())
                 && let Some(id) = self.admissions[class].next(ctx.now)
             {
-                let weight = self.start(ctx, id);
-                if class == STORES {
-                    self.shedding.write_started(weight);
-                }
-                (left, any) = (left.saturating_sub(weight), true);
+                (left, any) = (left.saturating_sub(self.start(ctx, id)), true);
             }
         }
         if !self.soon.is_empty() && ctx.now >= self.soon_at {

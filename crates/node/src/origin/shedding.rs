@@ -3,7 +3,7 @@
 //! Queues at stewards and memory servers are first come, first served. If they were left to grow, every
 //! batch would be late, and all the work done for it wasted. So once they have taken a good part of the
 //! callers' time for a while, the origin keeps a *window* on its lookups under way, which shrinks until
-//! the queues are short again. Writes then start in the same proportion as batches, and the rest wait.
+//! the queues are short again. Writes are then taken in the same proportion as batches.
 //!
 //! Only replies are timed. A steward that has stopped sends none, so it makes nobody lose the answers
 //! of the others.
@@ -13,7 +13,7 @@ use std::time::Duration;
 use hotshard_format::time::Moment;
 
 /// Queues may take one part in this many of a batch's time, and at least as long as a busy thread's turn.
-const PARTS: u32 = 3;
+const PARTS: f64 = 3.0;
 const LEAST_TARGET: Duration = Duration::from_millis(1);
 /// Queues that are too long for less than this are a hiccup, which passes by itself.
 const PERSISTENCE: Duration = Duration::from_millis(30);
@@ -22,13 +22,15 @@ const CALM: Duration = Duration::from_millis(100);
 /// One step leaves at least this much of the window, and never less than a few batches.
 const LEAST_KEPT: f64 = 0.75;
 const LEAST_WINDOW: usize = 64;
-/// A batch with this many times the time of the most hurried can wait for the queues.
-const UNHURRIED: u32 = 4;
+/// A batch with this many times the usual time can wait for the queues.
+const UNHURRIED: f64 = 4.0;
+/// Averages are over about this many batches.
+const RECENT: f64 = 64.0;
 
 #[derive(Debug, Default)]
 pub struct Shedding {
-    /// The least time that a batch was given, in this step and in the last one that had any.
-    tightest: (Option<Duration>, Option<Duration>),
+    /// One over the time that recent batches were given, on average. The hurried ones decide it.
+    haste: f64,
     stepped: Moment,
     too_long_since: Option<Moment>,
     limit: Option<Limit>,
@@ -40,7 +42,7 @@ struct Limit {
     last_refusal: Moment,
     /// The share of recent batches that were taken.
     share: f64,
-    /// The weight of writes that may start.
+    /// The part of a write that may be taken.
     credit: f64,
 }
 
@@ -52,42 +54,39 @@ impl Shedding {
     /// Whether to take a batch that has this much time, with this many lookups `under_way`.
     #[inline]
     pub fn takes_batch(&mut self, within: Duration, under_way: usize, now: Moment) -> bool {
-        self.tightest.0 = Some(self.tightest.0.map_or(within, |least| least.min(within)));
-        let is_hurried = |_: &_| self.tightest.1.is_none_or(|least| within <= UNHURRIED * least);
-        let Some(limit) = self.limit.as_mut().filter(is_hurried) else { return true };
+        let haste = within.max(LEAST_TARGET).as_secs_f64().recip();
+        self.haste += (haste - self.haste) / RECENT;
+        let is_hurried = haste * UNHURRIED >= self.haste;
+        let Some(limit) = self.limit.as_mut().filter(|_| is_hurried) else { return true };
         let takes = under_way < limit.window;
-        limit.share += (f64::from(u8::from(takes)) - limit.share) / 64.0;
+        limit.share += (f64::from(u8::from(takes)) - limit.share) / RECENT;
         if !takes {
             limit.last_refusal = now;
         }
         takes
     }
 
+    /// Whether to take a live write. One that waited instead would add to a backlog, and that would
+    /// keep batches late for long after the excess.
     #[inline]
-    pub fn write_arrived(&mut self, weight: usize) {
-        self.limit.iter_mut().for_each(|limit| limit.credit += limit.share * weight as f64);
-    }
-
-    #[inline]
-    pub fn write_started(&mut self, weight: usize) {
-        self.limit.iter_mut().for_each(|limit| limit.credit -= weight as f64);
-    }
-
-    #[inline]
-    pub fn holds_writes(&self) -> bool {
-        self.limit.as_ref().is_some_and(|limit| limit.credit <= 0.0)
+    pub fn takes_write(&mut self) -> bool {
+        let Some(limit) = &mut self.limit else { return true };
+        limit.credit += limit.share;
+        let takes = limit.credit > 0.0;
+        limit.credit -= f64::from(u8::from(takes));
+        takes
     }
 
     /// Adjusts the window, if the last change has had time to show. `queueing` gives the time that
     /// a lookup now spends in queues.
     pub fn watch(&mut self, queueing: impl FnOnce() -> Duration, under_way: usize, now: Moment) {
         self.limit.take_if(|limit| now - limit.last_refusal >= CALM);
-        let Some(tightest) = self.tightest.0 else { return };
-        let target = (tightest / PARTS).max(LEAST_TARGET);
+        let Ok(target) = Duration::try_from_secs_f64((self.haste * PARTS).recip()) else { return };
+        let target = target.max(LEAST_TARGET);
         if now - self.stepped < target {
             return;
         }
-        (self.stepped, self.tightest) = (now, (None, Some(tightest)));
+        self.stepped = now;
         let queueing = queueing();
         if queueing <= target {
             self.too_long_since = None;
@@ -111,7 +110,7 @@ mod tests {
     const TIME: Duration = Duration::from_millis(12);
 
     /// For each millisecond, so many batches and writes arrive, and a queue serves so many batches.
-    /// Returns the batches that were on time and refused, and the writes that started.
+    /// Returns the batches that were on time and refused, and the writes that were taken.
     fn run(shedding: &mut Shedding, steps: impl Iterator<Item = (usize, usize)>) -> [usize; 3] {
         let (mut queue, mut delay, mut counts) = (VecDeque::new(), Duration::ZERO, [0; 3]);
         for (millis, (offered, served)) in (1..).zip(steps) {
@@ -121,11 +120,7 @@ mod tests {
                     true => queue.push_back(now),
                     false => counts[1] += 1,
                 }
-                shedding.write_arrived(1);
-                if !shedding.holds_writes() {
-                    shedding.write_started(1);
-                    counts[2] += 1;
-                }
+                counts[2] += usize::from(shedding.takes_write());
             }
             shedding.watch(|| delay, queue.len() * BATCH, now);
             for arrived in queue.drain(..served.min(queue.len())) {
