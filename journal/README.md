@@ -49,6 +49,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [thrash](thrash.md) | 2027-01-06 | Why shards moved back and forth under a bulk load, and how a swamped node is rescued. |
 | [fewer-stewards](fewer-stewards.md) | 2027-01-06 | Why only some nodes of a large cluster hold shards. |
 | [group](group.md) | 2027-01-06 | How one rule settles the cluster under any cut links. |
+| [starved-hosts](starved-hosts.md) | 2027-01-06 | Why a starved node is evicted as promptly as any other. |
 | [largest-group](largest-group.md) | 2027-01-06 | Why the group is found by a search, and not by a rule of thumb. |
 | [heavy-shards](heavy-shards.md) | 2027-01-05 | When a shard of 300 MB is worth moving. |
 | [failure-detection](failure-detection.md) | 2027-01-05 | How a node's silence is timed. |
@@ -71,6 +72,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [cleaning-segments](cleaning-segments.md) | 2027-01-05 | How victims, streams and segment size change the cost of cleaning. |
 | [lost-server-reserve](lost-server-reserve.md) | 2027-01-05 | How the reserve outlasts a server. |
 | [room-for-tables](room-for-tables.md) | 2027-01-05 | How a large table finds room in a pool that is being cleaned. |
+| [share-of-lost-keys](share-of-lost-keys.md) | 2027-01-06 | How many keys the loss of two servers takes, and why. |
 | [one-replica-repair](one-replica-repair.md) | 2027-01-06 | Why a repair writes only the missing replica of a table, and how that finds room. |
 | [full-pool-verdict](full-pool-verdict.md) | 2027-01-06 | When the pool is called full, and what a stale table keeps. |
 | [crowded-pool](crowded-pool.md) | 2027-01-06 | How budgets stay spendable in a filling pool, and how a new server is filled. |

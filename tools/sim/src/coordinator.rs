@@ -92,6 +92,7 @@ impl World {
         if let ToNode::Advice(advice) = message {
             advice.iter().for_each(|advice| self.planner_advised(advice));
         }
+        self.tally.add("segments closed for a table", matches!(message, ToNode::Close(_)).into());
         let body = postcard::to_stdvec(message).expect("a vector takes any message");
         self.send(socket, Packet::Frame(body));
     }

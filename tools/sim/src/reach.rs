@@ -83,13 +83,14 @@ fn is_short(map: &Map) -> bool {
     !map.globals.space.has_room()
 }
 
-fn shard_paths(old: &Shard, row: &Shard, map: &Map) -> [Path; 6] {
+fn shard_paths(old: &Shard, row: &Shard, map: &Map) -> [Path; 7] {
     let steward = old.placement.steward;
     let handed_over = steward != row.placement.steward && map.members.contains_key(&steward);
     let was_short = old.tables.all_copies().count() == 1;
     [
         ("drafts", old.draft.is_none() && row.draft.is_some()),
         ("tables shrunk", row.tables.buckets < old.tables.buckets),
+        ("drafts of one copy", row.draft.as_ref().is_some_and(|draft| draft.copies.len() == 1)),
         ("shards with only stale tables", row.tables.copies.is_empty() && !is_lost(row)),
         ("tables lost before their repair", was_short && !is_lost(old) && is_lost(row)),
         ("lost shards handed over", handed_over && is_lost(row)),

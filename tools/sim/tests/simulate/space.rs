@@ -2,7 +2,7 @@
 
 use hotshard_sim::*;
 
-use crate::script::{SEGMENT, assert_passes, at, plan};
+use crate::script::{SEGMENT, assert_passes, assert_reaches, at, crash, plan};
 
 /// The table's rebuild is so slow that it stays stale while clients write the pool over.
 #[test]
@@ -19,4 +19,18 @@ fn records_are_cleaned_while_a_table_is_stale() {
     });
     let [kept, freed] = ["segments kept", "segments freed"].map(|name| tally.counts[name]);
     assert!(kept * 10 < freed, "{kept} segments were kept, and {freed} freed");
+}
+
+/// Tables of 12 segments lie among the many open segments of a pool that has been written over.
+#[test]
+fn open_segments_make_way_for_the_copy_that_a_large_table_lacks() {
+    assert_reaches(&["segments closed for a table", "drafts of one copy"], 4, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.nodes, plan.setup.servers, plan.setup.shards) = (5, 4, 10);
+        (plan.setup.first_buckets, plan.setup.region_bytes) = (768, 128 * SEGMENT);
+        (plan.load.most_value_bytes, plan.load.rate, plan.load.span) =
+            (SEGMENT / 4, 1000, 4 * SECOND);
+        plan.scenes = vec![at(3500, Who::AnyServer, &[(0, Who::Subject, crash(5000))])];
+        plan
+    });
 }
