@@ -5,7 +5,7 @@
 /// A check or a wait that some promise depends on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// A batch commits only when both copies have answered.
+    /// A batch commits only when both replicas have answered.
     TwoCopies,
     /// A batch commits only if the fence word, read after the write, does not name the writer.
     FenceRead,

@@ -107,7 +107,7 @@ pub struct Report {
     pub micros: u64,
     /// The part of that time in which the node worked or was kept from its work, socket calls aside.
     pub busy_micros: u64,
-    /// How long a request that came at a random moment would have waited for the node's next lap.
+    /// How long a request that came at a random moment would have waited for the node's next pool round.
     pub wait_micros: u64,
     /// The shards with any load.
     pub shards: Vec<ShardLoad>,

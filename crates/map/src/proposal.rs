@@ -34,7 +34,7 @@ pub enum Proposal {
     /// were born in the given versions.
     Seal { trim: BatchNumber, segments: Vec<(SegmentId, MapVersion)> },
     /// Gives the shard a draft, if the epoch matches, it has none, and there is room. If the shard is
-    /// short of a copy and does not get to grow, the draft has only that copy, at the present size.
+    /// short of a replica and does not get to grow, the draft has only that replica, at the present size.
     Draft { shard: ShardId, epoch: Epoch, buckets: u32 },
     /// Ends the epoch of a frozen and flushed shard. If the epoch matches it always rises, even if
     /// the placement or the draft (named by its birth) can no longer be had: that is what lets the
@@ -58,9 +58,9 @@ pub enum Proposal {
     /// The member has stopped using its lease for good, and every pair lease that it gave has run
     /// out. It is evicted at once.
     Depart,
-    /// A record in this victim has no good copy and cannot be moved. The segment leaves the round.
+    /// A record in this victim has no good replica and cannot be moved. The segment leaves the round.
     Spare { round: MapVersion, segment: SegmentId },
-    /// From the recoverer, in this attempt, before a tail is decided: a fenced copy of each of these
+    /// From the recoverer, in this attempt, before a tail is decided: a fenced replica of each of these
     /// open segments of the evicted node has no batch, so they are retired. Cleaning cannot free
     /// anything before the recovery is done, and the recovery may need the room.
     Unused { evicted: Incarnation, attempt: u32, segments: Vec<SegmentId> },

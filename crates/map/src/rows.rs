@@ -47,31 +47,31 @@ pub struct Server {
     pub region_bytes: u64,
     /// A server that is down gets no appends and no new extents. It may come back as it was.
     pub up: bool,
-    /// It gets no new extents, and its copies count as missing, so that repair empties it.
+    /// It gets no new extents, and its replicas count as missing, so that repair empties it.
     pub draining: bool,
     /// Every node evicted at or before this version is fenced here and has no connection left.
     pub swept: MapVersion,
 }
 
-/// Where one copy of a table or segment starts.
+/// Where one replica of a table or segment starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     pub server: ServerId,
     pub offset: u64,
 }
 
-/// Up to two copies, on different servers. With none left, the data is lost.
+/// Up to two replicas, on different servers. With none left, the data is lost.
 pub type Extents = ArrayVec<Extent, 2>;
 
-/// The copies of one shard's index. The first is the primary table.
+/// The replicas of one shard's index. The first is the primary table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tables {
     /// The version that allocated them. Slots keep their places while it stays the same.
     pub born: MapVersion,
     pub buckets: u32,
-    /// The copies that get every change.
+    /// The replicas that get every change.
     pub copies: Extents,
-    /// The copies that fell behind. With `copies` they are at most two, on different servers.
+    /// The replicas that fell behind. With `replicas` they are at most two, on different servers.
     pub stale: Vec<Stale>,
 }
 
@@ -116,7 +116,7 @@ impl Tables {
         Self { born, buckets, copies: copies.into_iter().collect(), stale: Vec::new() }
     }
 
-    /// The current copies, and then the stale ones.
+    /// The current replicas, and then the stale ones.
     pub fn all_copies(&self) -> impl Iterator<Item = Extent> {
         self.copies.iter().copied().chain(self.stale.iter().map(|stale| stale.copy))
     }
@@ -125,12 +125,12 @@ impl Tables {
         self.stale.iter().find(|stale| stale.copy.server == server)
     }
 
-    /// Whether no copy is left, not even one that could catch up.
+    /// Whether no replica is left, not even one that could catch up.
     pub fn are_lost(&self) -> bool {
         self.copies.is_empty() && self.stale.is_empty()
     }
 
-    /// The size of each copy.
+    /// The size of each replica.
     pub fn bytes(&self) -> u64 {
         u64::from(self.buckets) * BUCKET_BYTES
     }
@@ -146,8 +146,8 @@ pub struct Placement {
 /// A part of the index.
 ///
 /// Only a reshape or the end of a recovery changes the epoch. Within an epoch, the loss of a server
-/// may make a copy of the tables stale (or drop it, if that server is gone for good), drop the draft,
-/// turn the shard owned and raise its barriers; and a stale copy may turn current again.
+/// may make a replica of the tables stale (or drop it, if that server is gone for good), drop the draft,
+/// turn the shard owned and raise its barriers; and a stale replica may turn current again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
     /// The steward stays an evicted node until that node's recovery is done.
@@ -155,7 +155,7 @@ pub struct Shard {
     pub epoch: Epoch,
     pub tables: Tables,
     /// Tables that only the steward writes, and that a reshape will put in place of `tables`. If it
-    /// has one copy, the reshape keeps a current table as the other.
+    /// has one replica, the reshape keeps a current table as the other.
     pub draft: Option<Tables>,
     /// The version that last turned the shard from pooled to owned. Until it is settled, nodes
     /// may still read the primary table directly.
@@ -245,7 +245,7 @@ pub struct Tail {
     pub records: Vec<Span>,
     /// Batches with every request's result.
     pub replies: Vec<Span>,
-    /// Both copies of a part of the log are gone, so the node's shards cannot be trusted.
+    /// Both replicas of a part of the log are gone, so the node's shards cannot be trusted.
     pub lost: bool,
 }
 

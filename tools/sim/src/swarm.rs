@@ -19,7 +19,7 @@ use crate::scenes::{self, Author, Story};
 pub enum Theme {
     /// A random subset of the common stories.
     Mixed,
-    /// Moves, drains and damage to single copies, so no error is allowed.
+    /// Moves, drains and damage to single replicas, so no error is allowed.
     Calm,
     /// A node, a memory server and a coordinator die together, so no outcome may be unknown.
     Promise,

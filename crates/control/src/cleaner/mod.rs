@@ -1,5 +1,5 @@
 //! When to begin a cleaning round and with which victims, and what stewards are told about space.
-//! Repair is the cleaning of segments that are short of a copy.
+//! Repair is the cleaning of segments that are short of a replica.
 
 mod balance;
 mod crowding;
@@ -34,7 +34,7 @@ use supervision::Running;
 use survey::Findings;
 use victims::{Candidate, Selection, candidates};
 
-/// A server that is merely down may come back with its copies, so repair waits this long.
+/// A server that is merely down may come back with its replicas, so repair waits this long.
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
 /// Older findings are still upper bounds, but make for poor victims.
 const STALE: Duration = Duration::from_secs(5);
@@ -91,7 +91,7 @@ pub(crate) struct Cleaner {
     /// Some decision waits for fresh findings.
     wants_survey: bool,
     planned: Plan,
-    /// The births of segments that hold a record with no good copy, and so cannot be emptied.
+    /// The births of segments that hold a record with no good replica, and so cannot be emptied.
     damaged: BTreeMap<SegmentId, MapVersion>,
 }
 
@@ -256,7 +256,7 @@ impl Cleaner {
         supply.capacity.saturating_sub(supply.reserve + self.needed(view) as u64)
     }
 
-    /// Whether the free space only looks free, because the missing second copies will take it all.
+    /// Whether the free space only looks free, because the missing second replicas will take it all.
     fn repair_needs_the_rest(&self, supply: Supply, view: View) -> bool {
         let repairable = |kind, homes: Homes| {
             kind == Kind::Segment && homes.short(view.map) && homes.readable(view.map)
@@ -306,7 +306,7 @@ impl Cleaner {
             let dense = self.shortage.as_ref().map_or(DENSE, |shortage| shortage.dense);
             selection.pick_for_space(&all, marks, dense, repair);
         }
-        // With nothing to clean and no server to wait for, second copies go before puts.
+        // With nothing to clean and no server to wait for, second replicas go before puts.
         if informed && selection.gain < 1.0 && view.map.servers.values().all(usable) {
             marks.floor = supply.deep as f64 + 2.0;
         }
@@ -323,7 +323,7 @@ impl Cleaner {
     }
 
     /// Whether another round could be worth its cost. When nobody writes, only a shortage or
-    /// missing copies are a reason for one.
+    /// missing replicas are a reason for one.
     fn due(&self, view: View, totals: &Counters, repair: bool) -> bool {
         let Plan { at, sealed, fruitless, gain, .. } = &self.planned;
         let wrote = self.planned.wrote(totals);
@@ -361,7 +361,7 @@ fn may_return(id: ServerId, view: View, servers: &ServerWatch) -> bool {
     usable(row) || (!row.draining && servers.unchanged_for(id, view) < REPAIR_DELAY)
 }
 
-/// Whether a segment is short of a copy that is not about to come back.
+/// Whether a segment is short of a replica that is not about to come back.
 fn needs_repair(homes: Homes, view: View, servers: &ServerWatch) -> bool {
     homes.servers().filter(|id| may_return(*id, view, servers)).count() < 2
 }

@@ -1,7 +1,7 @@
 //! Makes room for tables that are larger than a segment.
 //!
 //! A pool that is being cleaned has its free blocks scattered, however little of it is live. So while
-//! such a table waits, a *site* is set aside on a server for each copy that it needs, and the segments in it are cleaned.
+//! such a table waits, a *site* is set aside on a server for each replica that it needs, and the segments in it are cleaned.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -29,7 +29,7 @@ const SILENT: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 struct Need {
     bytes: u64,
-    /// The server of the table that a repair keeps. Without one, it takes two copies.
+    /// The server of the table that a repair keeps. Without one, it takes two replicas.
     beside: Option<ServerId>,
 }
 
@@ -171,7 +171,7 @@ impl Clearer {
         all
     }
 
-    /// One more site, unless those set aside hold all copies that need one, or `most` bytes. Each
+    /// One more site, unless those set aside hold all replicas that need one, or `most` bytes. Each
     /// server takes its share.
     fn next_site(&self, view: View, gaps: &Gaps, most: u64) -> Option<(ServerId, Range<u64>)> {
         let (pool, needs) =
@@ -193,12 +193,12 @@ impl Clearer {
         self.wishes.values().filter(|wish| wish.waits()).map(|wish| wish.need)
     }
 
-    /// The size of the smallest table that waits and may have a copy on this server.
+    /// The size of the smallest table that waits and may have a replica on this server.
     fn least_on(&self, server: ServerId) -> Option<u64> {
         self.waiting().filter(|need| need.suits(server)).map(|need| need.bytes).min()
     }
 
-    /// The needs of the tables that are short of a copy, and that stewards have not come to yet. Their
+    /// The needs of the tables that are short of a replica, and that stewards have not come to yet. Their
     /// room is set aside early, since segments that a stale table keeps would soon leave no gap.
     fn unasked(&self, view: View) -> impl Iterator<Item = Need> {
         let short = view.map.all_shards().filter(move |(id, row)| {

@@ -26,11 +26,11 @@ pub(super) struct Candidate {
     pub id: SegmentId,
     born: MapVersion,
     pub homes: Homes,
-    /// A copy is in the way of a table.
+    /// A replica is in the way of a table.
     pub in_site: bool,
     /// At most this much is live.
     pub live: f64,
-    /// What its extents add to the supply. That is one, unless it is short of a copy or in a site, or
+    /// What its extents add to the supply. That is one, unless it is short of a replica or in a site, or
     /// the servers are unevenly full.
     frees: f64,
     mover: Option<Incarnation>,

@@ -8,7 +8,7 @@ use hotshard_map::{Extent, Map};
 
 use super::{Pool, Supply};
 
-/// One copy of one segment, in the unit of an arena's credit.
+/// One replica of one segment, in the unit of an arena's credit.
 const ONE: i64 = 1 << 16;
 /// The most turns by which a server can be ahead of its share, or behind it.
 const MOST_TURNS: i64 = 4;
@@ -88,7 +88,7 @@ impl Pool {
         self.usable(map).filter(|(_, arena, _)| arena.holes.blocks() >= low).count() > 2
     }
 
-    /// Shares out two copies' worth of credit among the servers with a free block, and lists them.
+    /// Shares out two replicas' worth of credit among the servers with a free block, and lists them.
     fn earn_credit(&mut self, map: &Map) -> Vec<ServerId> {
         let open: Vec<(ServerId, u128, u128)> = self
             .usable(map)
@@ -131,7 +131,7 @@ impl Pool {
         Some(order.first_chunk()?.map(|server| self.take_table(server, bytes)))
     }
 
-    /// Takes one copy on any server but `beside`, in a site if there is one.
+    /// Takes one replica on any server but `beside`, in a site if there is one.
     pub fn take_second_table(&mut self, map: &Map, bytes: u64, beside: ServerId) -> Option<Extent> {
         let mut order = self.by_table_share(map);
         order.retain(|id| *id != beside);
@@ -154,7 +154,7 @@ impl Pool {
         self.arenas[&server].site.holes.find(bytes).is_some()
     }
 
-    /// Whether both copies of a table would go to sites, and so take nothing from the supply.
+    /// Whether both replicas of a table would go to sites, and so take nothing from the supply.
     pub fn sites_have_room(&self, map: &Map, bytes: u64) -> bool {
         self.usable(map).filter(|(id, ..)| self.site_has_room(*id, bytes)).count() >= 2
     }

@@ -24,7 +24,7 @@ impl Site {
 }
 
 impl Pool {
-    /// Whether this copy of a segment is in the way of a table.
+    /// Whether this replica of a segment is in the way of a table.
     pub fn is_in_site(&self, copy: &Extent, map: &Map) -> bool {
         let block = copy.offset..copy.offset + u64::from(map.settings.segment_bytes);
         !self.arenas[&copy.server].site.overlap(&block).is_empty()

@@ -5,7 +5,7 @@ use hotshard_map::Map;
 
 use super::Pool;
 
-/// All counts are of segments with two copies, on servers that are up and not draining.
+/// All counts are of segments with two replicas, on servers that are up and not draining.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Supply {
     pub free: u64,
@@ -61,7 +61,7 @@ impl Pool {
         pairs(self.usable(map).map(|(id, it, _)| it.holes.blocks().saturating_sub(taken(id))))
     }
 
-    /// The room that one copy of every table takes, in segments.
+    /// The room that one replica of every table takes, in segments.
     fn table_blocks(&self, map: &Map) -> u64 {
         let bytes: u64 = self.arenas.values().map(|arena| arena.table_bytes).sum();
         bytes.div_ceil(2 * u64::from(map.settings.segment_bytes).max(1))

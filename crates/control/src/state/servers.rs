@@ -56,7 +56,7 @@ impl State {
             && self.objection(incarnation, region_bytes).is_some()
     }
 
-    /// How many of a server's segments and tables have no copy on another server that is up.
+    /// How many of a server's segments and tables have no replica on another server that is up.
     pub(crate) fn last_copies(&self, server: ServerId) -> u64 {
         self.census.count(|kind, homes| {
             let other_is_up = homes.servers().any(|id| id != server && self.map.servers[&id].up);
@@ -185,7 +185,7 @@ impl State {
 
     fn drop_drafts(&mut self, server: ServerId) {
         let here = |tables: &Tables| Homes::of(&tables.copies).include(server);
-        // A draft of one copy needs a current table for its other.
+        // A draft of one replica needs a current table for its other.
         let needs = |draft: &Tables, tables| here(draft) || draft.copies.len() == 1 && tables;
         self.edit_shards(
             |row| row.draft.as_ref().is_some_and(|draft| needs(draft, here(&row.tables))),

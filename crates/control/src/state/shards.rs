@@ -19,7 +19,7 @@ pub(crate) fn survivor(tables: &Tables, map: &Map) -> Option<Extent> {
 }
 
 impl State {
-    /// A shard that is short of a copy gets a draft of only that copy, unless it can grow instead.
+    /// A shard that is short of a replica gets a draft of only that replica, unless it can grow instead.
     pub(super) fn draft(&mut self, from: Incarnation, id: ShardId, epoch: Epoch, buckets: u32) {
         let Some(row) = self.stewarded(from, id, epoch) else { return };
         if row.draft.is_some() || buckets == 0 {
@@ -46,7 +46,7 @@ impl State {
         Some(Tables::new(self.next_version(), tables.buckets, [copy]))
     }
 
-    /// Gives a draft of one copy its other copy, out of the tables that it replaces. The steward has
+    /// Gives a draft of one replica its other replica, out of the tables that it replaces. The steward has
     /// written each slot to the same place in both.
     fn complete(&self, draft: &mut Tables, old: &mut Tables) {
         let [new] = draft.copies[..] else { return };

@@ -1,7 +1,7 @@
 //! Stale tables: those whose servers were away while their shards went on.
 //!
 //! Stewards log what such a table misses, and that part of the log is kept from the cleaner. So the
-//! table and the log together stay a whole second copy, until it has caught up or is replaced.
+//! table and the log together stay a whole second replica, until it has caught up or is replaced.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

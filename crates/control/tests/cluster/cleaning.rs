@@ -343,7 +343,7 @@ fn an_added_server_gets_its_share_of_records_that_nobody_overwrites_and_then_not
     }
 }
 
-/// Tables of 51 segments, whose copies would take 71% of any three of the four servers.
+/// Tables of 51 segments, whose replicas would take 71% of any three of the four servers.
 fn mostly_tables(seed: u64, segments: u64) -> Cluster {
     let (shards, buckets) = (8, 204 << 12);
     let shape = Shape { servers: 4, segments_per_server: 384, shards, buckets, seed, ..tiny() };
@@ -352,7 +352,7 @@ fn mostly_tables(seed: u64, segments: u64) -> Cluster {
     cluster
 }
 
-/// The records and both copies of each table fit on three servers, but no third copy beside them.
+/// The records and both replicas of each table fit on three servers, but no third replica beside them.
 #[test]
 fn a_large_table_is_repaired_if_there_is_room_for_its_missing_copy() {
     for seed in 1..=12 {

@@ -34,7 +34,7 @@ fn themed(theme: Theme) -> impl Fn(u64) -> Plan + Sync {
     move |seed| Plan::themed(theme, seed)
 }
 
-/// One copy of a batch is held up, the next batch starts a segment on other servers, and the
+/// One replica of a batch is held up, the next batch starts a segment on other servers, and the
 /// steward dies before it hedges.
 fn gap_in_the_log(seed: u64) -> Plan {
     let mut plan = plan(seed);

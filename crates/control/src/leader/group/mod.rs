@@ -357,8 +357,8 @@ fn damage(down: &Servers, state: &State) -> Damage {
                 && homes.servers().all(|id| down.contains(&id))
         })
     };
-    // A stale table counts as a copy, since it can catch up from the log. Its shard is also counted
-    // under `Tables`, with only its first copy.
+    // A stale table counts as a replica, since it can catch up from the log. Its shard is also counted
+    // under `Tables`, with only its first replica.
     let counted_twice = state.census.count(|kind, homes| {
         kind == Kind::Stale && homes.servers().next().is_some_and(|id| down.contains(&id))
     });

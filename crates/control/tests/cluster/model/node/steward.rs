@@ -275,7 +275,7 @@ impl Walk {
     }
 }
 
-/// The next step in rebuilding a shard's tables, if they are short of a copy.
+/// The next step in rebuilding a shard's tables, if they are short of a replica.
 fn repair(shard: ShardId, map: &Map) -> Option<Proposal> {
     let row = &map.shards[shard.index()];
     let (epoch, placement) = (row.epoch, row.placement);
