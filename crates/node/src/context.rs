@@ -39,6 +39,8 @@ pub struct Context {
     pub surveys: Vec<Survey>,
     pub counters: Counters,
     pub scheduler: Scheduler,
+    /// When callers' jobs were last left waiting, because the steward was behind or the pool congested.
+    pub callers_held: Moment,
     /// The earliest time that any part asked for in this poll.
     pub wake: Moment,
 }
@@ -63,6 +65,7 @@ impl Context {
             proposals: Vec::new(),
             surveys: Vec::new(),
             counters: Counters::default(),
+            callers_held: Moment::default(),
             wake: Moment::NEVER,
         }
     }

@@ -9,7 +9,7 @@ const SPAN: Duration = Duration::from_millis(100);
 /// Writes a second: while the node and the pool have nothing else to do, and however busy they are.
 const RATES: (f64, f64) = (100_000.0, 1000.0);
 /// Nothing is to spare once the node is this busy, or requests queue for this long in the pool.
-const BUSY: f64 = 0.6;
+pub const BUSY: f64 = 0.6;
 const QUEUEING: Duration = Duration::from_millis(1);
 /// The time over which those two are averaged.
 const SMOOTHING: Duration = Duration::from_millis(50);

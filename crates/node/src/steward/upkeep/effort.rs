@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::pace::Pace;
 use crate::steward::shard::index::PAGE_BYTES;
 use crate::steward::shard::load::bulk_rate;
+use crate::steward::spare::BUSY;
 
 /// The gentle pace: 20,000 pages in memory, 50,000 tiny records or 32 MiB a second.
 const PAGE: u64 = 50_000;
@@ -23,6 +24,9 @@ const SHORTAGE: f64 = 16.0;
 /// A large repair is paced to take this long, up to the multiple for a shortage. Until it ends, the
 /// loss of a second server loses data.
 const REPAIR_TIME: Duration = Duration::from_secs(180);
+/// When repair gives way, its multiple falls by this factor in each such span. Otherwise it doubles in
+/// a second.
+const GIVE_WAY: (f64, Duration) = (0.8, Duration::from_millis(20));
 /// This is more than the thread can do, and only bounds the work of one pool round.
 const MOST: f64 = 64.0;
 /// The work that may be under way: 30,000 usual records, or 32 MiB. It bounds memory, and is enough
@@ -84,6 +88,9 @@ pub struct Effort {
     /// the repair did. The last rounds keep the pace of the first, or each would get the whole time anew.
     backlog: u64,
     first_backlog: u64,
+    /// The multiple that repair has now. When that was set, and the node's busy time by then.
+    repair_pace: f64,
+    paced: (Moment, u64),
 }
 
 impl Effort {
@@ -109,6 +116,9 @@ impl Effort {
         let goes_on = backlog > 0 && self.backlog > 0;
         self.first_backlog = if goes_on { self.first_backlog.max(backlog) } else { backlog };
         self.backlog = backlog;
+        if !goes_on {
+            self.repair_pace = REPAIRING;
+        }
     }
 
     /// Sets the speed, from the pages that are left to walk and the relocations under way.
@@ -122,16 +132,36 @@ impl Effort {
         let needed = self.pacer.speed(left as f64 / all) * all / 1e9;
         let least = match (self.aim, ctx.map.globals.space.has_room()) {
             (Aim::Space, true) => 1.0,
-            (Aim::Repair, true) => self.repairing(),
+            (Aim::Repair, true) => self.pace_repair(ctx),
             (Aim::Forfeit, _) | (_, false) => SHORTAGE,
         };
         self.speed = (needed.clamp(least, MOST) * 1e9) as u64;
         self.room = WINDOW.saturating_sub(under_way * (self.moving / self.records.max(1)));
     }
 
-    /// The least multiple during repair. It counts the backlog's dead bytes as live, which leaves time
+    /// The least multiple during repair. A busy node gives up the haste of a large repair, and one whose
+    /// callers wait goes down to the gentle pace. Cleaning that the free space calls for never gives way.
+    fn pace_repair(&mut self, ctx: &Context) -> f64 {
+        let ((since, busy_before), busy) = (self.paced, ctx.counters.busy_micros);
+        let passed = ctx.now - since;
+        if passed >= GIVE_WAY.1 {
+            let is_busy = (busy - busy_before) as f64 > BUSY * passed.as_micros() as f64;
+            let lower = self.repair_pace * GIVE_WAY.0;
+            let higher = self.repair_pace * passed.min(LONGEST_GAP).as_secs_f64().exp2();
+            let pace = match (ctx.callers_held > since, is_busy) {
+                (true, _) => lower,
+                (false, true) => lower.max(higher.min(REPAIRING)),
+                (false, false) => higher,
+            };
+            self.repair_pace = pace.clamp(1.0, self.wanted_for_repair());
+            self.paced = (ctx.now, busy);
+        }
+        self.repair_pace
+    }
+
+    /// The multiple that ends the repair in time. It counts the backlog's dead bytes as live, which leaves time
     /// for the walks and for the cleaning that makes room.
-    fn repairing(&self) -> f64 {
+    fn wanted_for_repair(&self) -> f64 {
         let each_byte = (self.moving as f64 / self.bytes.max(1) as f64).max(BYTE as f64);
         let work = self.first_backlog as f64 * each_byte;
         (work / REPAIR_TIME.as_nanos() as f64).clamp(REPAIRING, SHORTAGE)
@@ -184,29 +214,58 @@ mod tests {
         effort.pages * PAGE_BYTES
     }
 
-    /// The bytes of usual records that are moved in a second, in the last of rounds with these backlogs.
-    fn repaired(backlogs: &[u64]) -> u64 {
-        let mut ctx = Context::new(Config::for_tests());
-        let mut effort = Effort::default();
-        effort.follow(&ctx, 1);
+    const SMALL: u64 = 100_000_000;
+    const LARGE: u64 = 18_000_000_000;
+
+    /// The MB of usual records that are moved in the fifth second of the last of rounds with these
+    /// backlogs. Each millisecond, `costs` is told of the records that it moved.
+    fn repaired(backlogs: &[u64], costs: impl Fn(&mut Context, u64)) -> u64 {
+        let (mut ctx, mut effort) = (Context::new(Config::for_tests()), Effort::default());
         backlogs.iter().for_each(|&backlog| effort.begin((0, 0), Aim::Repair, backlog));
-        ctx.now = Moment(0) + Duration::from_secs(1);
-        effort.review(&ctx, Pages::default(), 0);
-        while effort.is_due(&mut ctx) {
-            effort.record(400);
+        let mut moved = Vec::new();
+        for millis in 0..5000 {
+            let before = effort.records;
+            (ctx.last_pool_round, ctx.now) = (ctx.now, Moment(millis * 1_000_000));
+            effort.follow(&ctx, 1);
             effort.review(&ctx, Pages::default(), 0);
+            while effort.is_due(&mut ctx) {
+                effort.record(400);
+            }
+            costs(&mut ctx, effort.records - before);
+            moved.push(400 * (effort.records - before));
         }
-        effort.bytes
+        (moved[4000..].iter().sum::<u64>() + 500_000) / 1_000_000
     }
 
     #[test]
     fn a_repair_is_paced_by_its_size() {
-        let (small, large) = (100_000_000, 18_000_000_000);
-        assert_eq!(repaired(&[small]) / 1_000_000, 25);
-        assert_eq!((large + 1_000_000) / repaired(&[large]), REPAIR_TIME.as_secs());
-        assert_eq!(repaired(&[large, small]), repaired(&[large]));
-        assert_eq!(repaired(&[large, 0, small]), repaired(&[small]));
-        assert_eq!(repaired(&[100 * large]) / 1_000_000, 200);
+        let repaired = |backlogs: &[u64]| repaired(backlogs, |_, _| {});
+        assert_eq!(repaired(&[SMALL]), 25);
+        assert_eq!(repaired(&[LARGE]) * REPAIR_TIME.as_secs(), LARGE / 1_000_000);
+        assert_eq!(repaired(&[LARGE, SMALL]), repaired(&[LARGE]));
+        assert_eq!(repaired(&[LARGE, 0, SMALL]), repaired(&[SMALL]));
+        assert_eq!(repaired(&[100 * LARGE]), 200);
+    }
+
+    #[test]
+    fn a_repair_gives_way_to_callers_but_never_stops() {
+        let holding_over = |bearable| {
+            repaired(&[LARGE], |ctx, records| {
+                if records > bearable {
+                    ctx.callers_held = ctx.now + Duration::from_nanos(1);
+                }
+            })
+        };
+        assert!((45..=60).contains(&holding_over(150)) && (12..=13).contains(&holding_over(0)));
+    }
+
+    #[test]
+    fn a_large_repair_takes_only_the_time_that_requests_leave() {
+        let beside = |micros: u64| {
+            repaired(&[LARGE], |ctx, records| ctx.counters.busy_micros += micros + 2 * records)
+        };
+        assert_eq!([beside(0), beside(900)], [100, 25]);
+        assert!((45..=60).contains(&beside(300)));
     }
 
     #[test]
