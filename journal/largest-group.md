@@ -19,10 +19,12 @@ The search is branch and bound, and its first descent is the old rule, so it pic
 four million pairs of members, and a coordinator searches again only when a report changes. A unit test finds it exact enough at 40 members for any share
 of cut links. At 300 it may stop early, and the group is then one to which nobody could be added.
 
-## Two more ways to evict without cause
+## Three more ways to evict without cause
 
 - **A deposed leader** (seed 317474). It was cut from the other coordinators for 7 s. When their gossip came again, it decided an eviction by its old map,
   before it learnt of the new leader. The simulator commits such strays more freely than Raft would, but nothing in the coordinator ruled it out.
   A leader now evicts only once it has been in touch with a majority for 250 ms.
+- **Old renewals.** A link that healed delivered the renewals that it had held up, though the node had long closed it. The node seemed to be back, got a shard,
+  and was evicted before it had dialled again. A member that was cut from coordinators now gets work only after 500 ms back in the group, which one renewal cannot give it.
 - **Damage that was counted twice.** A shard with two stale tables counted as unreadable without the first one's server. And standings compared only whether there was
   damage, while each coordinator chose by how much. A coordinator that reached less data then seemed better, and the lead went round, with an eviction every 1.7 s.

@@ -222,6 +222,20 @@ fn a_node_with_cut_links_is_evicted_once_and_gets_no_shards_until_they_heal() {
     }
 }
 
+/// A link that heals delivers the renewals that it held up, though the node has to dial again.
+#[test]
+fn a_node_that_is_left_out_gets_no_shards_for_being_heard_once() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.run(ms(2000));
+    for _ in 0..10 {
+        cluster.nodes[1].cut_from = vec![1, 2];
+        cluster.run(ms(4015));
+        cluster.nodes[1].cut_from.clear();
+        cluster.run(ms(100));
+    }
+    assert_eq!((cluster.status().evictions, shards_of(&cluster, 1)), (1, 0));
+}
+
 #[test]
 fn a_node_that_is_silent_because_it_is_busy_is_given_longer() {
     let mut cluster = Cluster::formed(&Shape::default());

@@ -38,6 +38,8 @@ pub(crate) const OUTDONE: Duration = RENEWAL.saturating_mul(2);
 
 // All links that were cut together are suspected before anyone is left out for the first of them.
 const _: () = assert!(CONFIRM.as_millis() > PING.as_millis() + RENEWAL.as_millis());
+// One renewal does not carry a member through its trial.
+const _: () = assert!(CONFIRM.as_millis() > SUSPECT.as_millis());
 // The lead changes hands before the old leader evicts those that it cannot hear.
 const _: () = assert!(OUTDONE.as_millis() < CONFIRM.as_millis());
 // Suspicion, its report, its confirmation and the lease leave a quarter of 2 s for the recovery.
@@ -94,9 +96,16 @@ struct Entry {
     /// Since when it has been out of the group without a break, and the present reason.
     out: Option<(Awake, Reason)>,
     is_left_out: bool,
+    /// Until when it gets no work, because coordinators have only just begun to hear it again. That
+    /// may be old renewals, which a healed link delivers although the node has long closed it.
+    on_trial_until: Option<Awake>,
 }
 
 impl Entry {
+    fn is_in(&self) -> bool {
+        self.out.is_none() && self.on_trial_until.is_none()
+    }
+
     /// The longest that it has recently been too busy, or too paused, to attend to its links.
     fn stall(&self, now: Awake) -> Duration {
         let stall = |(at, reach): &(Awake, Reach)| reach.stall.max(now - (*at + RENEWAL));
@@ -143,12 +152,12 @@ impl Group {
     }
 
     pub fn has(&self, id: Incarnation) -> bool {
-        self.entries.get(&id).is_some_and(|entry| entry.out.is_none())
+        self.entries.get(&id).is_some_and(Entry::is_in)
     }
 
     /// The members to give work to. While there is no group, those of the last one are the best guess.
     pub fn fit(&self) -> impl Iterator<Item = Incarnation> {
-        let is_fit = |entry: &Entry| entry.out.is_none() || !self.exists() && entry.is_incumbent;
+        let is_fit = |entry: &Entry| entry.is_in() || !self.exists() && entry.is_incumbent;
         self.entries.iter().filter(move |(_, entry)| is_fit(entry)).map(|(id, _)| *id)
     }
 
@@ -301,6 +310,12 @@ impl Group {
         let settles = self.entries.values().zip(&due).any(|(one, due)| *due && one.is_incumbent);
         for (entry, due) in self.entries.values_mut().zip(due) {
             entry.is_left_out = due;
+            entry.on_trial_until.take_if(|until| now >= *until);
+            if let Some((since, Reason::Leader | Reason::Coordinators)) = entry.out
+                && (now - since >= CONFIRM && !entry.is_incumbent)
+            {
+                entry.on_trial_until = Some(now + CONFIRM);
+            }
             entry.is_incumbent = entry.out.is_none() || entry.is_incumbent && !settles;
         }
     }
