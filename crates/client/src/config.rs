@@ -23,6 +23,8 @@ pub struct Config {
     pub memory_budget: u64,
     /// Steward no shards, and use the memory only for copies. Other nodes then never wait for this
     /// one, except that a write may wait for its copy to be dropped.
+    // It is off because some nodes must hold the shards, and suits a bidder whose cores are
+    // crowded. See journal/cores.md.
     pub no_shards: bool,
     /// For how long at least an id of [`spend_once`](crate::Store::spend_once) or
     /// [`increment_once`](crate::Store::increment_once) is remembered. The default is a minute. The

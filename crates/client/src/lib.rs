@@ -14,7 +14,7 @@
 //! store.put("budget:7", "5000").wait()?;
 //! let found = store.get_many(["budget:7", "user:42"], Duration::from_millis(2)).wait()?;
 //! if let Answer::Value { .. } = found.answer(0) {
-//!     let spent = store.spend("budget:7", 120).wait()?;
+//!     let spent = store.spend_once("budget:7", 120, "auction-81f3").wait()?;
 //!     println!("charged: {}, left: {}", spent.applied, spent.number);
 //! }
 //! store.leave(Duration::from_secs(10));

@@ -51,6 +51,8 @@ pub struct Tuning {
     pub bulk_bytes_per_second: Option<u64>,
     /// The time between two rounds of requests, up to [`Self::MOST_GATHER`]. With zero, the default,
     /// the node works it out from its links and their queues.
+    // A fixed period suits only one load, and none has beaten the default by much. Set it to
+    // compare, or where a network limits packets by a known rate. See journal/paced-rounds.md.
     pub gather: Duration,
 }
 
@@ -58,13 +60,20 @@ impl Tuning {
     /// The longest [`gather`](Self::gather).
     pub const MOST_GATHER: Duration = crate::channel::scheduler::LONGEST_PERIOD;
 
-    /// Whether copies are granted, and whether their invalidations share frames.
     #[inline]
-    pub(crate) fn mechanisms(&self) -> (bool, bool) {
+    pub(crate) fn grants_copies(&self) -> bool {
         #[cfg(feature = "comparisons")]
-        return (!self.no_copies, !self.unbatched_invalidations);
+        return !self.no_copies;
         #[cfg(not(feature = "comparisons"))]
-        (true, true)
+        true
+    }
+
+    #[inline]
+    pub(crate) fn batches_invalidations(&self) -> bool {
+        #[cfg(feature = "comparisons")]
+        return !self.unbatched_invalidations;
+        #[cfg(not(feature = "comparisons"))]
+        true
     }
 }
 

@@ -66,11 +66,21 @@ impl Peers {
         self.seats.get(&incarnation).map(|&seat| Peer { seat, incarnation })
     }
 
+    #[inline]
+    fn with(&self, member: Incarnation) -> Option<&Session> {
+        self.get(self.named(member)?)
+    }
+
+    #[inline]
+    pub fn with_mut(&mut self, member: Incarnation) -> Option<&mut Session> {
+        self.session(self.named(member)?)
+    }
+
     /// The session with a member, if a request sent now is likely to be answered.
     #[inline]
     pub fn responsive(&mut self, incarnation: Incarnation, now: Moment) -> Option<&mut Session> {
         let own = incarnation == self.me.incarnation;
-        let session = self.session(self.named(incarnation)?)?;
+        let session = self.with_mut(incarnation)?;
         (own || session.dial.open().is_some() && session.silence(now) < SILENT).then_some(session)
     }
 
@@ -80,13 +90,12 @@ impl Peers {
         if incarnation == self.me.incarnation {
             return Some(moment);
         }
-        self.get(self.named(incarnation)?)?.leases.least_clock(moment)
+        self.with(incarnation)?.leases.least_clock(moment)
     }
 
     #[inline]
     pub fn allows_direct_read(&mut self, steward: Incarnation, now: Moment) -> bool {
-        let session = self.named(steward).and_then(|peer| self.session(peer));
-        session.is_some_and(|session| session.leases.allows_direct_read(now))
+        self.with_mut(steward).is_some_and(|session| session.leases.allows_direct_read(now))
     }
 
     pub fn watch(&mut self, now: Moment) {
@@ -108,8 +117,7 @@ impl Peers {
 
     /// Whether a member has not been heard for this long, though it should have been.
     pub fn is_silent(&self, incarnation: Incarnation, now: Moment, span: Duration) -> bool {
-        let session = self.named(incarnation).and_then(|peer| self.get(peer));
-        session.is_some_and(|session| self.silence(session, now) >= span)
+        self.with(incarnation).is_some_and(|session| self.silence(session, now) >= span)
     }
 
     fn silence(&self, session: &Session, now: Moment) -> Duration {

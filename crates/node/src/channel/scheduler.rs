@@ -37,6 +37,8 @@ const LEAST_REST: Duration = Duration::from_micros(100);
 const TURN: Duration = Duration::from_micros(100);
 /// How long a peak of jobs, and the sign that a node is paced, are remembered at least.
 const MEMORY: Duration = Duration::from_millis(20);
+/// So few jobs of one key each would seldom share a frame, however long they gathered.
+const FEW_JOBS: usize = 16;
 /// With this many jobs under way, callers are after throughput. If each reply let a new job leave at
 /// once, every link would carry a frame for every few jobs.
 const BULK: usize = 1024;
@@ -78,6 +80,8 @@ pub struct Jobs {
     /// Those that wait for a round, and those that have started.
     pub under_way: usize,
     pub any_started: bool,
+    /// None of them has more than one key.
+    pub all_single: bool,
 }
 
 #[derive(Debug, Default)]
@@ -116,10 +120,12 @@ impl Scheduler {
         self.start_by = Some(self.start_by.map_or(start_by, |earlier| earlier.min(start_by)));
     }
 
-    /// Whether waiting could only leave the node idle: no reply is on its way, or no caller is left
-    /// to bring another job.
+    /// Whether waiting could only leave the node idle: no reply is on its way, the callers are few
+    /// and each wants one key, or no caller is left to bring another job.
     fn would_idle(&self, jobs: Jobs, now: Moment) -> bool {
-        self.fixed.is_zero() && !jobs.any_started || jobs.under_way >= self.peak.callers(now)
+        let callers = self.peak.callers(now);
+        let is_sparse = !jobs.any_started || jobs.all_single && callers <= FEW_JOBS;
+        self.fixed.is_zero() && is_sparse || jobs.under_way >= callers
     }
 
     /// When the next round may begin.
@@ -261,7 +267,7 @@ mod tests {
     }
 
     fn started(under_way: usize) -> Jobs {
-        Jobs { under_way, any_started: true }
+        Jobs { under_way, any_started: true, all_single: false }
     }
 
     /// Offers a job every 100 µs for 0.1 s, of which each takes `micros` from its round on. Returns
@@ -274,7 +280,11 @@ mod tests {
             ends.retain(|&end| end > now);
             // Arrivals come in bursts of changing size, as they do by chance.
             waiting += 1 + usize::from(step % 97 == 0) * step as usize / 50;
-            let jobs = Jobs { under_way: waiting + ends.len(), any_started: !ends.is_empty() };
+            let jobs = Jobs {
+                under_way: waiting + ends.len(),
+                any_started: !ends.is_empty(),
+                all_single: false,
+            };
             scheduler.job_arrived(jobs.under_way, now, now + within);
             if scheduler.round_due(jobs, now) <= now {
                 scheduler.jobs_started();
@@ -310,6 +320,7 @@ mod tests {
                 assert_eq!(scheduler.jobs_wanted(started(2), now), 1);
                 assert!(scheduler.round_due(started(2), now) > now);
                 assert_eq!(scheduler.round_due(started(3), now), now);
+                assert_eq!(scheduler.round_due(Jobs { all_single: true, ..started(2) }, now), now);
                 assert!(scheduler.patience(now).is_zero());
             }
             scheduler.jobs_started();

@@ -65,7 +65,7 @@ pub struct Node {
     reporter: Reporter,
     tick: Every,
     /// When the last pool round began, and whether anything has come in since.
-    lap_began: Moment,
+    pool_round_began: Moment,
     has_news: bool,
     own_frames: Vec<u8>,
 }
@@ -88,7 +88,7 @@ impl Node {
             met_other_cluster: false,
             reporter: Reporter::default(),
             tick: Every::default(),
-            lap_began: Moment::default(),
+            pool_round_began: Moment::default(),
             has_news: true,
             own_frames: Vec::new(),
         }
@@ -257,7 +257,10 @@ impl Node {
     /// Ends this life, once it is known to be evicted. The next poll applies to join again.
     fn end_life(&mut self) {
         let ctx = &mut self.ctx;
-        tracing::warn!(incarnation = ctx.me.0, "no longer a member");
+        match self.departure.stage {
+            Stage::Staying => tracing::warn!(incarnation = ctx.me.0, "no longer a member"),
+            _ => tracing::info!(incarnation = ctx.me.0, "left the cluster"),
+        }
         let purposes = ctx.pool.close_all(ctx.now, &mut self.links);
         let stewards = ctx.peers.close_all(ctx.now, &mut self.links);
         self.origin.evicted(ctx, &stewards);

@@ -15,28 +15,28 @@ pub struct Reporter {
     last: Moment,
     pub busy: Duration,
     busy_reported: Duration,
-    /// When the lap that was last seen began.
-    lap: Moment,
-    /// The longest lap in the time of each recent report, the present one first.
-    laps: [Duration; 10],
-    /// The sum of the squares of the laps since the last report, in microseconds.
+    /// When the pool round that was last seen began.
+    pool_round: Moment,
+    /// The longest pool round in the time of each recent report, the present one first.
+    pool_rounds: [Duration; 10],
+    /// The sum of the squares of the pool rounds since the last report, in microseconds.
     squares: u128,
 }
 
 impl Reporter {
-    fn time_lap(&mut self, began: Moment, now: Moment) {
-        let seen = std::mem::replace(&mut self.lap, began);
+    fn time_pool_round(&mut self, began: Moment, now: Moment) {
+        let seen = std::mem::replace(&mut self.pool_round, began);
         if seen != Moment::default() {
-            self.laps[0] = self.laps[0].max(now - seen);
+            self.pool_rounds[0] = self.pool_rounds[0].max(now - seen);
             self.squares += (began - seen).as_micros().pow(2);
         }
     }
 
-    /// The longest recent lap. Each call forgets the oldest report's.
+    /// The longest recent pool round. Each call forgets the oldest report's.
     fn stall(&mut self) -> Duration {
-        let longest = self.laps.into_iter().max().unwrap_or_default();
-        self.laps.rotate_right(1);
-        self.laps[0] = Duration::ZERO;
+        let longest = self.pool_rounds.into_iter().max().unwrap_or_default();
+        self.pool_rounds.rotate_right(1);
+        self.pool_rounds[0] = Duration::ZERO;
         longest
     }
 }
@@ -45,7 +45,7 @@ impl Node {
     /// Queues everything for the leader, and returns the renewal to send if one is due.
     pub(super) fn tell_coordinators(&mut self) -> Renewal {
         let ctx = &mut self.ctx;
-        self.reporter.time_lap(self.lap_began, ctx.now);
+        self.reporter.time_pool_round(self.pool_round_began, ctx.now);
         let renewal = Renewal {
             member: ctx.is_member().then_some(ctx.me),
             cluster: ctx.map.settings.cluster,
@@ -91,7 +91,7 @@ impl Node {
         let ctx = &mut self.ctx;
         let others = ctx.map.members.keys().copied().filter(|id| *id != ctx.me);
         let silent_peers = others.filter(|id| {
-            let session = ctx.peers.named(*id).and_then(|peer| ctx.peers.session(peer));
+            let session = ctx.peers.with_mut(*id);
             session
                 .is_none_or(|one| one.dial.open().is_none() || ctx.now - one.last_heard >= SUSPECT)
         });

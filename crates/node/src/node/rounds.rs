@@ -164,7 +164,7 @@ impl Node {
     /// Does all that is not worth doing more often than the pool is sent to, and sends to it.
     fn pool_round(&mut self, io: &mut impl Io) {
         let ctx = &mut self.ctx;
-        (ctx.wake, self.lap_began) = (ctx.now + TICK, ctx.now);
+        (ctx.wake, self.pool_round_began) = (ctx.now + TICK, ctx.now);
         let before = ctx.scheduler.pool_round_began(ctx.now);
         if !self.origin.has_located() {
             ctx.scheduler.reads_left();

@@ -79,6 +79,8 @@ enum Work {
 #[derive(Default)]
 pub struct Origin {
     jobs: Ring<Running>,
+    /// Those of them that have more than one key.
+    batches: usize,
     /// For jobs that need no space in the pool, for those that may, and for bulk writes.
     admissions: [Admission; 3],
     quota: Quota,
@@ -114,7 +116,7 @@ impl Origin {
     pub fn jobs(&self) -> Jobs {
         let any_started =
             self.hand_off.wanted || self.admissions.iter().any(Admission::has_started);
-        Jobs { under_way: self.jobs.len(), any_started }
+        Jobs { under_way: self.jobs.len(), any_started, all_single: self.batches == 0 }
     }
 
     /// Accepts a job, or ends it at once if it is too large, `open` is false or the node is overloaded.
@@ -160,6 +162,7 @@ impl Origin {
         let admit = || self.admissions[work.class()].admit(id, weight, ctx.now, deadline);
         match (open && oversized.is_none()).then(admit).flatten() {
             Some(pass) => {
+                self.batches += usize::from(work.is_batch());
                 let running = Running {
                     ticket,
                     arrived: ctx.now,
@@ -310,6 +313,7 @@ impl Origin {
 
     fn take(&mut self, id: u64) -> Option<Running> {
         let running = self.jobs.remove(id)?;
+        self.batches -= usize::from(running.work.is_batch());
         self.large.job_ended(id);
         self.admissions[running.work.class()].finish(running.pass);
         Some(running)
@@ -424,6 +428,10 @@ impl Work {
     fn class(&self) -> usize {
         let Self::Write(writing) = self else { return 0 };
         if writing.is_bulk { 2 } else { usize::from(writing.write.stores()) }
+    }
+
+    fn is_batch(&self) -> bool {
+        matches!(self, Self::Lookups(lookups) if lookups.len() > 1)
     }
 
     fn may_have_applied(&self) -> bool {

@@ -78,7 +78,7 @@ impl Cached {
 
     /// Invalidates all copies.
     pub fn recall(&mut self, ctx: &mut Context, of: Fingerprint) {
-        let alone = !ctx.config.tuning.mechanisms().1;
+        let alone = !ctx.config.tuning.batches_invalidations();
         for seat in self.sharers.drain(..) {
             ctx.counters.invalidations += 1;
             let receipts = ctx.peers.invalidate(seat, of, alone);

@@ -116,7 +116,7 @@ impl Reads {
         let granted = cached.read(ctx, self.horizon)
             && has_room_for_copy
             && grants_copies
-            && ctx.config.tuning.mechanisms().0
+            && ctx.config.tuning.grants_copies()
             && !ctx.has_direct_readers(of.shard())
             && queues.logged_mut(of).is_none();
         if granted {
