@@ -32,6 +32,8 @@ pub struct Shedding {
     /// One over the time that recent batches were given, on average. The hurried ones decide it.
     haste: f64,
     stepped: Moment,
+    /// At that step.
+    queueing: Duration,
     too_long_since: Option<Moment>,
     limit: Option<Limit>,
 }
@@ -88,9 +90,12 @@ impl Shedding {
         }
         self.stepped = now;
         let queueing = queueing();
+        let before = std::mem::replace(&mut self.queueing, queueing);
         if queueing <= target {
             self.too_long_since = None;
             self.limit.iter_mut().for_each(|limit| limit.window += limit.window / 16);
+        } else if self.is_on() && queueing < before {
+            // The queues are draining, so the last step was enough.
         } else if now - *self.too_long_since.get_or_insert(now) >= PERSISTENCE || self.is_on() {
             let first = Limit { window: under_way, last_refusal: now, share: 1.0, credit: 0.0 };
             let limit = self.limit.get_or_insert(first);
