@@ -80,7 +80,7 @@ impl Tuning {
 /// Where a node is in its life.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Phase {
-    /// Not a member, without a lease, or in a cluster that has not formed.
+    /// Not a member, without a lease, yet to reach the pool, or in a cluster that has not formed.
     #[default]
     Joining,
     Serving,

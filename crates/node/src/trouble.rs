@@ -7,7 +7,7 @@ use hotshard_map::Map;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Trouble {
-    /// It has not joined yet, or has lost its lease. It keeps trying.
+    /// It has not joined or reached the pool yet, or has lost its lease. It keeps trying.
     #[error("joining")]
     Joining,
     /// Only a new node can join that cluster.

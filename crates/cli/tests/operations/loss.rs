@@ -114,6 +114,18 @@ fn budgets_are_restored_when_no_index_was_in_memory() {
 }
 
 #[test]
+fn a_node_that_has_yet_to_reach_the_pool_is_not_ready() {
+    let local = Local::start();
+    (0..3).for_each(|nth| local.cluster.signal(Role::MemoryServer, nth, Signal::STOP).unwrap());
+    // It stops waiting only when the coordinators have given the servers up.
+    let bidder = local.embed();
+    assert_ne!(bidder.status().trouble, None);
+    assert!(local.json("status")["memory_servers"].as_u64() < Some(3));
+    (0..3).for_each(|nth| local.cluster.signal(Role::MemoryServer, nth, Signal::CONT).unwrap());
+    eventually("it serves", || bidder.status().trouble.is_none());
+}
+
+#[test]
 fn accepting_a_loss_keeps_what_survived_and_gives_up_no_server_unasked() {
     let mut local = Local::with(|spec| (spec.memory_servers, spec.segment_bytes) = (5, 4 << 20));
     let pair = |nth: usize| (format!("key:{nth}").into(), format!("{nth:10}").repeat(1000).into());

@@ -44,6 +44,8 @@ struct Life {
     /// The barrier version that the leader was last told.
     told_settled: MapVersion,
     reports: bool,
+    /// The cluster has formed, and the first links to its pool are open.
+    has_met_pool: bool,
 }
 
 /// One node, through all its incarnations.
@@ -238,6 +240,8 @@ impl Node {
         ctx.peers.watch(ctx.now);
         self.sharer.age(ctx.now, steward.copy_budget());
         self.life.sweeper.poll(ctx);
+        self.life.has_met_pool |=
+            ctx.is_member() && !ctx.map.shards.is_empty() && ctx.pool.is_usable(ctx.now);
     }
 
     fn terms(&self) -> Terms {
@@ -300,7 +304,7 @@ impl Node {
         let (ctx, steward) = (&self.ctx, &self.life.steward);
         let phase = match self.departure.stage {
             Stage::Left => Phase::Left,
-            Stage::Staying if ctx.holds_lease() && !ctx.map.shards.is_empty() => Phase::Serving,
+            Stage::Staying if ctx.holds_lease() && self.life.has_met_pool => Phase::Serving,
             Stage::Staying => Phase::Joining,
             _ => Phase::Draining,
         };

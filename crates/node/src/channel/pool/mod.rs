@@ -331,6 +331,12 @@ impl<T: Token> Pool<T> {
         self.servers.iter().all(|server| server.ready || !server.up || now - server.heard >= SILENT)
     }
 
+    /// Whether it is known, and has the two servers that a write needs, or all that are up.
+    pub fn is_usable(&self, now: Moment) -> bool {
+        let up = || self.servers.iter().filter(|server| server.up);
+        self.is_known(now) && up().filter(|server| server.ready).count() >= up().count().min(2)
+    }
+
     pub fn silent(&self, now: Moment) -> Vec<ServerId> {
         let silent = |server: &&Server<T>| match server.ready {
             true => server.waited(now) >= SILENT,
