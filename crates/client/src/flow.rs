@@ -12,8 +12,11 @@ use hotshard_link::clock::boot_nanos;
 const MANY: u32 = 64;
 /// A caller with a lookup for this many writes would only be yielding to itself.
 const WRITES_FOR_LOOKUP: u32 = 4;
-/// The least time that a bulk job is given to fill its window.
-const ONSET: Duration = Duration::from_millis(5);
+/// The time that a bulk job is given to fill its window: at least, and for each write in it.
+const ONSET: (Duration, Duration) = (Duration::from_millis(5), Duration::from_micros(5));
+/// How long a bulk write may wait, for each write that its caller has in flight. So every bulk job gets
+/// 4,000 writes a second, and live writes that are mistaken for a small one go before the large ones.
+const PATIENCE: Duration = Duration::from_micros(250);
 /// The time over which the peak of the writes in flight is taken.
 const SPAN: Duration = Duration::from_millis(20);
 /// The spans in a row with the same peak that show a fixed window. Live writes can do that by chance,
@@ -25,10 +28,9 @@ const MOST_DOUBLINGS: u32 = 6;
 enum Verdict {
     #[default]
     Few,
-    /// Taken for bulk, until the first result after its onset.
+    /// Taken for bulk, while its onset lasts.
     Filling {
-        ripe_at: Moment,
-        is_ripe: bool,
+        since: Moment,
     },
     Bulk {
         window: u32,
@@ -63,22 +65,25 @@ impl Flow {
         self.excused = self.excused.saturating_add(WRITES_FOR_LOOKUP * keys as u32);
     }
 
-    /// Takes note of a write, and says whether it should be a [`Job::BulkWrite`](crate::Job::BulkWrite).
+    /// Takes note of a write, and returns the patience to give it with
+    /// [`Job::yielding`](crate::Job::yielding). That is zero unless it is bulk work.
     #[inline]
-    pub fn begin_write(&mut self) -> bool {
+    pub fn begin_write(&mut self) -> Duration {
         self.begin_write_at(Moment(boot_nanos()))
     }
 
     /// Takes note that the caller has been given a write's result.
     #[inline]
     pub fn end_write(&mut self) {
-        if let Verdict::Filling { is_ripe: true, .. } = self.verdict {
-            self.verdict = Verdict::Bulk { window: self.peak.max(self.in_flight) };
-        }
         self.in_flight = self.in_flight.saturating_sub(1);
     }
 
-    pub(crate) fn begin_write_at(&mut self, now: Moment) -> bool {
+    pub(crate) fn begin_write_at(&mut self, now: Moment) -> Duration {
+        if let Verdict::Filling { since } = self.verdict
+            && now - since >= ONSET.0.max(ONSET.1 * self.peak)
+        {
+            self.verdict = Verdict::Bulk { window: self.peak };
+        }
         if now >= self.span_ends && !matches!(self.verdict, Verdict::Filling { .. }) {
             self.end_span();
             self.span_ends = now + SPAN;
@@ -87,10 +92,7 @@ impl Flow {
         self.peak = self.peak.max(self.in_flight);
         self.verdict = match self.verdict {
             Verdict::Few if self.in_flight >= MANY && self.writes > self.excused => {
-                Verdict::Filling { ripe_at: now + ONSET, is_ripe: false }
-            }
-            Verdict::Filling { ripe_at, .. } => {
-                Verdict::Filling { ripe_at, is_ripe: now >= ripe_at }
+                Verdict::Filling { since: now }
             }
             Verdict::Bulk { window } if self.in_flight > window + window / 4 => {
                 self.wrong_verdicts = (self.wrong_verdicts + 1).min(MOST_DOUBLINGS);
@@ -98,7 +100,10 @@ impl Flow {
             }
             same => same,
         };
-        matches!(self.verdict, Verdict::Filling { .. } | Verdict::Bulk { .. })
+        match self.verdict {
+            Verdict::Filling { .. } | Verdict::Bulk { .. } => PATIENCE * self.in_flight,
+            Verdict::Few | Verdict::Live { .. } => Duration::ZERO,
+        }
     }
 
     fn end_span(&mut self) {
@@ -156,7 +161,7 @@ mod tests {
                 self.flow.look_up(lookups);
                 let writes = makes(self.now, self.held + self.ends.len());
                 let now = Moment(self.now * 1_000_000);
-                let held = (0..writes).filter(|_| self.flow.begin_write_at(now)).count();
+                let held = (0..writes).filter(|_| !self.flow.begin_write_at(now).is_zero()).count();
                 let turns = (self.held + held).min(Self::TURNS);
                 self.held = self.held + held - turns;
                 self.ends.extend((0..writes - held + turns).map(|_| self.now + self.latency));
@@ -202,6 +207,15 @@ mod tests {
             let share = model(latency).run(20_000, 0, live(mean));
             assert!(share < 0.01, "{share} of {mean} a millisecond that take {latency} ms");
         }
+    }
+
+    /// As on a Redis connection, whose replies all wait for the first write that is held.
+    #[test]
+    fn live_writes_are_found_out_soon_even_if_none_is_answered() {
+        let mut flow = Flow::default();
+        let waits = (0..2048).map(|nth| flow.begin_write_at(Moment(nth * 50_000)));
+        let waits = Vec::from_iter(waits.filter(|wait| !wait.is_zero()));
+        assert!(waits.len() < 200 && waits.iter().all(|wait| wait.as_millis() < 60), "{waits:?}");
     }
 
     #[test]

@@ -112,7 +112,7 @@ impl Pipeline {
         if let Job::Lookups(lookups) = &job {
             flow.look_up(lookups.len());
         }
-        if job.is_write() && flow.begin_write_at(now) { job.into_bulk() } else { job }
+        if job.is_write() { job.yielding(flow.begin_write_at(now)) } else { job }
     }
 
     #[inline]

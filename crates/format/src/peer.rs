@@ -76,8 +76,8 @@ pub enum Message<'a> {
     Write {
         request: RequestId,
         limit: Moment,
-        /// It may be held back for the sake of other requests.
-        is_bulk: bool,
+        /// For how many milliseconds it may be held back for the sake of other requests.
+        patience: u16,
         #[serde(with = "serde_bytes")]
         key: &'a [u8],
         write: Cow<'a, Write>,

@@ -1,5 +1,7 @@
 //! The work that callers give a node, and what they get back.
 
+use std::time::Duration;
+
 use hotshard_format::ids::ShardId;
 use hotshard_format::peer::Cursor;
 use hotshard_format::record::Kind;
@@ -21,11 +23,12 @@ pub enum Job {
         key: Vec<u8>,
         write: Write,
     },
-    /// A write that yields to lookups and to other writes, for up to two fifths of the time that it has
-    /// beyond the [least](hotshard_format::time::LEAST_WRITE_TIME).
+    /// A write that yields to lookups and to other writes. It waits for at most `patience`, and for at
+    /// most two fifths of the time that it has beyond the [least](hotshard_format::time::LEAST_WRITE_TIME).
     BulkWrite {
         key: Vec<u8>,
         write: Write,
+        patience: Duration,
     },
     /// Lists about `count` keys from `cursor` on. A scan starts at cursor zero.
     Scan {
@@ -43,11 +46,21 @@ impl Job {
         matches!(self, Self::Write { .. } | Self::BulkWrite { .. })
     }
 
-    /// Makes a write a bulk one, and leaves any other job as it is.
+    /// Makes a write a bulk one if it has any `patience`, and leaves any other job as it is.
     #[inline]
-    pub fn into_bulk(self) -> Self {
-        let Self::Write { key, write } = self else { return self };
-        Self::BulkWrite { key, write }
+    pub fn yielding(self, patience: Duration) -> Self {
+        match self {
+            Self::Write { key, write } if !patience.is_zero() => {
+                Self::BulkWrite { key, write, patience }
+            }
+            other => other,
+        }
+    }
+
+    /// For how long it may be held back for the sake of other jobs.
+    #[inline]
+    pub(crate) fn patience(&self) -> Duration {
+        if let Self::BulkWrite { patience, .. } = self { *patience } else { Duration::ZERO }
     }
 }
 

@@ -69,7 +69,7 @@ impl World {
         let Some(phase) = self.phase(n) else { return };
         let (ticket, now) = (self.ledger.jobs.len(), self.clock(Host::Node(n)));
         let write = match &job {
-            Job::Write { key, write } | Job::BulkWrite { key, write } => {
+            Job::Write { key, write } | Job::BulkWrite { key, write, .. } => {
                 self.workload.write_began(key, self.now());
                 Some(Sent { key: key.clone(), write: write.clone() })
             }

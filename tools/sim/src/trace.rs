@@ -101,7 +101,7 @@ impl World {
             Job::Lookups(all) => {
                 (0..all.len()).fold("get ".into(), |text: String, i| text + &name(all.key(i)))
             }
-            Job::Write { key, write } | Job::BulkWrite { key, write } => {
+            Job::Write { key, write } | Job::BulkWrite { key, write, .. } => {
                 format!("{}{}", name(key), crate::translate::action(write))
             }
             _ => format!("{job:?}"),

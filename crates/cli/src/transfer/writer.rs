@@ -184,7 +184,8 @@ impl Flight {
         // If the earlier try applied, this one finds the key there, and only its value tells whose it is.
         let asks_value = if_absent && self.is_in_doubt;
         let write = if asks_value { Write::Atomic(vec![Write::Inspect, write]) } else { write };
-        pipeline.submit(hash, Job::BulkWrite { key: key.to_vec(), write }, REQUEST_LIMIT);
+        let job = Job::BulkWrite { key: key.to_vec(), write, patience: REQUEST_LIMIT };
+        pipeline.submit(hash, job, REQUEST_LIMIT);
     }
 
     fn fate(&self, outcome: &Outcome) -> Fate {

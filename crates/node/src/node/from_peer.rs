@@ -64,11 +64,11 @@ impl Node {
             Message::Found(request, slot) if !self.origin.is_shared(request) => {
                 self.origin.found(ctx, request, slot)
             }
-            Message::Write { request, limit, is_bulk, key, write } => {
+            Message::Write { request, limit, patience, key, write } => {
                 steward.write(
                     ctx,
                     Asker { peer, request },
-                    (limit, is_bulk),
+                    (limit, patience),
                     key,
                     write.into_owned(),
                 );

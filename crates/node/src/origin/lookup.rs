@@ -98,7 +98,7 @@ pub fn inspect(
 ) -> Option<Incarnation> {
     let steward = ctx.shard(shard).placement.steward;
     let write = Cow::Owned(Write::Inspect);
-    let message = Message::Write { request, limit: Moment::NEVER, is_bulk: false, key, write };
+    let message = Message::Write { request, limit: Moment::NEVER, patience: 0, key, write };
     ctx.peers.responsive(steward, ctx.now)?.send(&message);
     Some(steward)
 }

@@ -129,7 +129,7 @@ impl Origin {
         open: bool,
     ) {
         let deadline = deadline.min(ctx.now + REQUEST_LIMIT);
-        let (mut oversized, is_bulk) = (None, matches!(job, Job::BulkWrite { .. }));
+        let (mut oversized, patience) = (None, job.patience());
         let (weight, work) = match job {
             Job::Lookups(lookups) if lookups.unanswered() == 0 => {
                 return self.done.push((ticket, Done::Lookups(lookups)));
@@ -145,14 +145,14 @@ impl Origin {
                 lookups.prefetch_shards(&ctx.map);
                 (lookups.unanswered(), Work::Lookups(lookups))
             }
-            Job::Write { key, write } | Job::BulkWrite { key, write } => {
+            Job::Write { key, write } | Job::BulkWrite { key, write, .. } => {
                 ctx.counters.writes += 1;
                 oversized = (key.len() > MAX_KEY).then_some(Error::KeyTooLong);
                 oversized = oversized.or(write.check().err());
                 // Deletes must not wait with the puts for the space that they would free.
-                let is_bulk = is_bulk && (write.stores() || ctx.map.globals.space != Space::Tight);
+                let may_yield = write.stores() || ctx.map.globals.space != Space::Tight;
                 let weight = 4 + (key.len() + write.payload()) / 512;
-                (weight, Work::Write(Writing::new(key, write, is_bulk)))
+                (weight, Work::Write(Writing::new(key, write, patience * u32::from(may_yield))))
             }
             Job::Scan { cursor, count } => (256, Work::Scan(Scanning::page(cursor, count))),
             Job::Count => (256, Work::Scan(Scanning::count())),
@@ -427,7 +427,7 @@ impl Origin {
 impl Work {
     fn class(&self) -> usize {
         let Self::Write(writing) = self else { return 0 };
-        if writing.is_bulk { 2 } else { usize::from(writing.write.stores()) }
+        if writing.patience > 0 { 2 } else { usize::from(writing.write.stores()) }
     }
 
     fn is_batch(&self) -> bool {

@@ -29,14 +29,16 @@ pub struct Writing {
     pub write: Write,
     /// The steward that has the request. While there is one, the write may have been applied.
     pub steward: Option<Incarnation>,
-    pub is_bulk: bool,
+    /// In milliseconds. It is zero unless this is a bulk write.
+    pub patience: u16,
     /// It was sent before, or had to wait.
     delayed: bool,
 }
 
 impl Writing {
-    pub fn new(key: Vec<u8>, write: Write, is_bulk: bool) -> Self {
-        Self { key, write, steward: None, is_bulk, delayed: false }
+    pub fn new(key: Vec<u8>, write: Write, patience: Duration) -> Self {
+        let patience = patience.as_millis().try_into().unwrap_or(u16::MAX);
+        Self { key, write, steward: None, patience, delayed: false }
     }
 
     /// Returns false if the steward is out of reach. If the steward is swamped, or it is too late to
@@ -62,8 +64,8 @@ impl Writing {
             return Err(Error::TryAgain);
         }
         let limit = Moment(end.0.saturating_sub(PAIR_LEASE.as_nanos() as u64));
-        let (is_bulk, write) = (self.is_bulk, Cow::Borrowed(&self.write));
-        session.send(&Message::Write { request, limit, is_bulk, key: &self.key, write });
+        let (patience, write) = (self.patience, Cow::Borrowed(&self.write));
+        session.send(&Message::Write { request, limit, patience, key: &self.key, write });
         self.steward = Some(steward);
         Ok(true)
     }

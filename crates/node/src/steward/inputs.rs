@@ -35,13 +35,13 @@ impl Steward {
         &mut self,
         ctx: &mut Context,
         asker: Asker,
-        (limit, is_bulk): (Moment, bool),
+        (limit, patience): (Moment, u16),
         key: &[u8],
         write: Write,
     ) {
-        self.live_writes += u64::from(!is_bulk);
-        let yields = is_bulk && self.spare.rate().is_some();
-        self.writes.accept(ctx, &self.shards, (asker, limit, yields), key, write);
+        self.live_writes += u64::from(patience == 0);
+        let patience = if self.spare.rate().is_some() { patience } else { 0 };
+        self.writes.accept(ctx, &self.shards, (asker, limit, patience), key, write);
     }
 
     pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {

@@ -81,8 +81,8 @@ struct Step {
     charged: usize,
     returned_bytes: usize,
     blockers: usize,
-    /// A write that has waited for its key does not, or the waits of a chain would add up.
-    yields: bool,
+    /// For how long a write may yield. One that waits for its key may not, or a chain's waits would add up.
+    patience: Duration,
     dependents: Vec<Place>,
 }
 
@@ -279,7 +279,8 @@ impl Schedule {
                 blockers += 1;
             }
         }
-        let yields = matches!(work, Work::Write { .. }) && self.flow.begin_write() && blockers == 0;
+        let is_write = matches!(work, Work::Write { .. });
+        let patience = if is_write { self.flow.begin_write() } else { Duration::ZERO };
         match blockers {
             0 => self.ready.push(Reverse(place)),
             _ => self.blocked += 1,
@@ -295,7 +296,7 @@ impl Schedule {
             charged: 0,
             returned_bytes: 0,
             blockers,
-            yields,
+            patience: if blockers == 0 { patience } else { Duration::ZERO },
             dependents: Vec::new(),
         });
     }

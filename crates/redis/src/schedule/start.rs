@@ -118,8 +118,7 @@ impl Schedule {
             _ => {
                 self.step(place).returned_bytes += next.bytes;
                 self.returned_bytes += next.bytes;
-                let job = self.take_job(place);
-                Some(if self.peek(place).yields { job.into_bulk() } else { job })
+                Some(self.take_job(place).yielding(self.peek(place).patience))
             }
         }
     }

@@ -163,7 +163,7 @@ impl State {
         self.ended += 1;
         match job {
             Job::Lookups(lookups) => Done::Lookups(self.look_up(lookups)),
-            Job::Write { key, write } | Job::BulkWrite { key, write } => {
+            Job::Write { key, write } | Job::BulkWrite { key, write, .. } => {
                 Done::Write(self.write(key, write))
             }
             Job::Count => Done::Count(Ok(self.keys.len() as u64)),

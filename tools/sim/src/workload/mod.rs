@@ -3,6 +3,7 @@
 mod writes;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hotshard_format::ids::ShardId;
 use hotshard_format::write::{Condition, Expiry, Write};
@@ -291,12 +292,8 @@ impl World {
             _ => PATIENT,
         };
         let stall = if self.dice.percent(1) { self.dice.spread(10 * MICRO, SECOND) } else { 0 };
-        let job = match job {
-            Job::Write { key, write } if self.workload.bulk_nodes.contains(&n) => {
-                Job::BulkWrite { key, write }
-            }
-            job => job,
-        };
+        let patience = if self.workload.bulk_nodes.contains(&n) { within } else { 0 };
+        let job = job.yielding(Duration::from_nanos(patience));
         self.call(n, job, within, stall);
     }
 }

@@ -59,7 +59,7 @@ impl Pair {
         let end = &mut self.ends[from];
         let (request, key, limit) = (RequestId(end.sent), &vec![0; bytes], Moment::NEVER);
         let write = std::borrow::Cow::Owned(hotshard_format::write::Write::Inspect);
-        end.session.send(&Message::Write { request, limit, is_bulk: false, key, write });
+        end.session.send(&Message::Write { request, limit, patience: 0, key, write });
         end.sent += 1;
     }
 

@@ -64,7 +64,7 @@ impl Writes {
         &mut self,
         ctx: &mut Context,
         shards: &Shards,
-        (asker, limit, yields): (Asker, Moment, bool),
+        (asker, limit, patience): (Asker, Moment, u16),
         key: &[u8],
         write: Write,
     ) {
@@ -79,9 +79,9 @@ impl Writes {
         }
         let length = key.len() + write.payload();
         let queued = Queued { asker, key: Key::from_slice(key), write, limit, length };
-        match yields {
-            true => self.bulk.push(ctx, of, queued),
-            false => self.queues.push_write(of, queued),
+        match patience {
+            1.. => self.bulk.push(ctx, of, queued, patience),
+            0 => self.queues.push_write(of, queued),
         }
     }
 
