@@ -17,6 +17,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [hashes](hashes.md) | 2027-01-06 | How hashes are stored, and how atomic lists apply. |
 | [ids](ids.md) | 2027-01-06 | Where the ids of spends and increments are kept. |
 | [scan-cursors](scan-cursors.md) | 2027-01-06 | How a cursor fits 53 bits, and how a scan passes over empty shards. |
+| [expiry-timers](expiry-timers.md) | 2027-01-06 | How keys are deleted on time, and how tables shrink under a scan. |
 | [table-growth](table-growth.md) | 2027-01-05 | How tables grow under traffic. |
 | [strict-writes](strict-writes.md) | 2027-01-06 | How a write is made final by the time it ends. |
 | [large-reads](large-reads.md) | 2027-01-06 | How large reads are kept within a bound of memory. |
@@ -47,6 +48,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 |---|---|---|
 | [placement](placement.md) | 2027-01-05 | How the planner weighs a move's gain against its cost. |
 | [thrash](thrash.md) | 2027-01-06 | Why shards moved back and forth under a bulk load, and how a swamped node is rescued. |
+| [slow-nodes](slow-nodes.md) | 2027-01-06 | Why a slow node gives up every shard, and what limits copies at 40 nodes. |
 | [fewer-stewards](fewer-stewards.md) | 2027-01-06 | Why only some nodes of a large cluster hold shards. |
 | [group](group.md) | 2027-01-06 | How one rule settles the cluster under any cut links. |
 | [starved-hosts](starved-hosts.md) | 2027-01-06 | Why a starved node is evicted as promptly as any other. |
@@ -55,6 +57,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [failure-detection](failure-detection.md) | 2027-01-05 | How a node's silence is timed. |
 | [stalled-owners](stalled-owners.md) | 2027-01-06 | Why a short deadline does not wait for a silent owner. |
 | [overload](overload.md) | 2027-01-05 | Where requests wait when there are too many. |
+| [bulk-yields](bulk-yields.md) | 2027-01-06 | How bulk writes are recognised, and where they wait. |
 | [stale-tables](stale-tables.md) | 2027-01-05 | What a memory server keeps while it is only away. |
 | [server-life](server-life.md) | 2027-01-06 | How a memory server starts, stops and is recognised. |
 | [coordinator-disks](coordinator-disks.md) | 2027-01-05 | Why a coordinator does not trust its disk. |
