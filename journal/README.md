@@ -30,6 +30,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [framing](framing.md) | 2027-01-05 | When a node sent its frames in 0.1.0. |
 | [cores](cores.md) | 2027-01-05 | What each of a bidder's two cores does. |
 | [cache-misses](cache-misses.md) | 2027-01-05 | Where a node's own time went. |
+| [steward-time](steward-time.md) | 2027-01-06 | What a write and a relocation cost a steward, and why there are so many relocations. |
 | [memory-server](memory-server.md) | 2027-01-05 | How the memory server spends its one core. |
 | [guided-build](guided-build.md) | 2027-01-05 | What a profile-guided build gains. |
 | [operation-gaps](operation-gaps.md) | 2027-01-05 | Why some operations were much slower than others. |
