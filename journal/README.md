@@ -42,6 +42,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [fetchers](fetchers.md) | 2027-01-06 | How a node uses more than one thread. |
 | [two-sides](two-sides.md) | 2027-01-06 | Why a node reads from half of the memory servers. |
 | [separate-machines](separate-machines.md) | 2027-01-06 | Those changes, measured on 52 machines. |
+| [four-billion-keys](four-billion-keys.md) | 2027-01-06 | The full key count on 81 machines, and what limits a load and a repair. |
 
 ## Placement and failure
 
