@@ -87,10 +87,13 @@ was wrong. The same range just before that commit had 4 failures. Three more cam
 | 883 | `cuts` | A member that was left out was evicted after the 2 s. | Passes since 6b0a51a. |
 | 100758 | `cuts` | A request to join sat in a cut link for 6.6 s, and then admitted a life that had already ended. | Fixed in 73a4adc: a request names its map's version, and is ignored if a member was removed since. |
 | 76669 | `cuts` | A leader that was handing over admitted a node that only it heard, and the next leader had to evict it. The simulator committed that proposal later than Raft could, but 100758 then showed the same without a late commit. | Fixed in 73a4adc: a leader admits nobody for 700 ms once another has a better standing. Waiting only from the offer of the lead was not enough. |
-| 14242 | `away` | Three of four servers of a full pool are away together, and one comes back empty. 30 s after the faults, a table or segment is still short of a copy. There is no headroom, nodes ask for segments in vain, and every round with victims is abandoned. | **Open.** Why no room is freed is not known. |
-| 86886 | `cuts` | Most links among 24 nodes are cut, and some to each coordinator. The lead changes 1.8 and 2.02 s after the cut, and the last eviction is decided at 3.4 s. The limit is 2 s. | **Open.** The coordinators' standings seem to shift as members are evicted and rejoin. |
+| 14242 | `away` | Three of four servers of a full pool are away together, and one comes back empty. 30 s after the faults, a table or segment is still short of a copy. There is no headroom, nodes ask for segments in vain, and every round with victims is abandoned. | Fixed in 05934c5: [the segments that an abandoned round had emptied](one-replica-repair.md#a-round-that-could-not-end) were never freed. |
+| 86886 | `cuts` | Most links among 24 nodes are cut, and some to each coordinator. The lead changes 1.8 and 2.02 s after the cut, and the last eviction is decided at 3.4 s. The limit is 2 s. | Fixed in 9b8add8: [standings shifted](largest-group.md) as members were evicted and rejoined. |
 
 The two fixes for joining have direct tests on the coordinators' model, which fail without them. The test for the lost key
-names its two seeds, so a later change can move it off its bug unnoticed. It should become a script.
+is a script, which must fail with its safety rule switched off.
 
-Seed 317474, which is outside that range, also fails `Progress`: a node is evicted as links heal.
+Seed 317474, which is outside that range, also failed `Progress`: a deposed leader evicted a node as links healed. That is fixed in 9b8add8 too.
+
+Afterwards, seeds 0 to 19,999 passed on 7758581. On 1347093, 2,500 seeds of the `cuts` theme passed, and so did seeds 20,000 to 59,999 but for one.
+In 23440 a write with the full deadline was refused at once, with no fault and no overload. The likely cause is that hurried batches on slow, lossy links had turned shedding on.
