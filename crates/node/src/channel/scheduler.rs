@@ -30,8 +30,8 @@ const SMOOTHING: u32 = 16;
 /// A node's timers must run at least this often.
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
 /// The rests in a period. A sleep shorter than the least costs more than it saves.
-const RESTS: u32 = 5;
-const LEAST_REST: Duration = Duration::from_micros(160);
+const RESTS: u32 = 8;
+const LEAST_REST: Duration = Duration::from_micros(100);
 /// A round waits for its slowest steward, so a steward's other work is cut into turns of this length.
 /// That is ten times what it costs to begin one.
 const TURN: Duration = Duration::from_micros(100);
