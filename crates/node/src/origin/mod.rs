@@ -157,7 +157,9 @@ impl Origin {
             Job::Scan { cursor, count } => (256, Work::Scan(Scanning::page(cursor, count))),
             Job::Count => (256, Work::Scan(Scanning::count())),
         };
-        let open = open && (work.class() != STORES || self.shedding.takes_write());
+        let open = open
+            && (work.class() != STORES
+                || self.shedding.takes_write(self.admissions[STORES].weight()));
         let id = self.jobs.next_id();
         let admit = || self.admissions[work.class()].admit(id, weight, ctx.now, deadline);
         match (open && oversized.is_none()).then(admit).flatten() {

@@ -69,10 +69,11 @@ impl Shedding {
     }
 
     /// Whether to take a live write. One that waited instead would add to a backlog, and that would
-    /// keep batches late for long after the excess.
+    /// keep batches late for long after the excess. Writes with little weight `under_way` fill no queue.
     #[inline]
-    pub fn takes_write(&mut self) -> bool {
-        let Some(limit) = &mut self.limit else { return true };
+    pub fn takes_write(&mut self, under_way: usize) -> bool {
+        let is_heavy = under_way >= LEAST_WINDOW;
+        let Some(limit) = self.limit.as_mut().filter(|_| is_heavy) else { return true };
         limit.credit += limit.share;
         let takes = limit.credit > 0.0;
         limit.credit -= f64::from(u8::from(takes));
@@ -125,7 +126,7 @@ mod tests {
                     true => queue.push_back(now),
                     false => counts[1] += 1,
                 }
-                counts[2] += usize::from(shedding.takes_write());
+                counts[2] += usize::from(shedding.takes_write(queue.len() * BATCH));
             }
             shedding.watch(|| delay, queue.len() * BATCH, now);
             for arrived in queue.drain(..served.min(queue.len())) {
@@ -157,10 +158,11 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_that_can_wait_is_taken() {
+    fn a_batch_that_can_wait_and_a_few_writes_are_taken() {
         let mut shedding = Shedding::default();
         run(&mut shedding, (0..500).map(|_| (20, 10)));
         let takes = [TIME, 100 * TIME].map(|time| shedding.takes_batch(time, 9999, Moment(0)));
         assert_eq!(takes, [false, true]);
+        assert!((0..100).all(|_| shedding.takes_write(LEAST_WINDOW - 1)));
     }
 }

@@ -93,6 +93,8 @@ pub struct Session {
     /// The shortest round trip of such a frame, and the last one with the time at which it ended.
     least_round_trip: Option<Duration>,
     last_round_trip: (Duration, Moment),
+    /// When a frame was last found missing, either way. Those sent before were held up by that.
+    missed_at: Moment,
     path: DatagramPath,
     /// When a frame must leave, with messages or without; and when a datagram counts as lost.
     due: Moment,
@@ -253,6 +255,7 @@ impl Session {
             // It may be the confirmation that was lost, with the answers.
             (next.on_stream, next.flags) = (true, next.flags | Head::MISSED);
             self.path.timed_out();
+            self.missed_at = terms.now;
         }
         let head = self.head(terms, next.flags);
         let mut bare = [0; BODY_AT];
@@ -358,6 +361,9 @@ impl Session {
             self.last_heard = now;
             self.dial.works();
         }
+        if is_early || head.has(Head::MISSED) {
+            self.missed_at = now;
+        }
         self.take_confirmation(confirmed, now);
         self.path.got_one |= way == Way::Datagram;
         if head.has(Head::GOT_DATAGRAM) {
@@ -394,6 +400,8 @@ impl Session {
             (self.sent, self.streamed) = (self.sent - 1, self.streamed.saturating_sub(1));
             if asks {
                 self.path.timed(now - at);
+            }
+            if asks && at > self.missed_at {
                 self.last_round_trip = (now - at, now);
                 self.least_round_trip = self.least_round_trip.into_iter().chain([now - at]).min();
             }
