@@ -41,6 +41,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [datagrams](datagrams.md) | 2027-01-06 | Why short messages between nodes go over UDP. |
 | [fetchers](fetchers.md) | 2027-01-06 | How a node uses more than one thread. |
 | [two-sides](two-sides.md) | 2027-01-06 | Why a node reads from half of the memory servers. |
+| [forty-bidders](forty-bidders.md) | 2027-01-06 | How the rate with 40 bidders was raised, change by change. |
 | [separate-machines](separate-machines.md) | 2027-01-06 | Those changes, measured on 52 machines. |
 | [four-billion-keys](four-billion-keys.md) | 2027-01-06 | The full key count on 81 machines, and what limits a load and a repair. |
 
@@ -60,6 +61,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [stalled-owners](stalled-owners.md) | 2027-01-06 | Why a short deadline does not wait for a silent owner. |
 | [overload](overload.md) | 2027-01-05 | Where requests wait when there are too many. |
 | [bulk-yields](bulk-yields.md) | 2027-01-06 | How bulk writes are recognised, and where they wait. |
+| [shedding](shedding.md) | 2027-01-06 | How whole auctions are refused so that the others end in time. |
 | [stale-tables](stale-tables.md) | 2027-01-05 | What a memory server keeps while it is only away. |
 | [server-life](server-life.md) | 2027-01-06 | How a memory server starts, stops and is recognised. |
 | [coordinator-disks](coordinator-disks.md) | 2027-01-05 | Why a coordinator does not trust its disk. |

@@ -1,0 +1,41 @@
+# Shedding whole auctions
+
+Date: 2027-01-06
+
+## The problem
+
+Offered 8M lookups/s, 40 + 12 answered 3% of its auctions on time. Each node could have 8,192 lookups under way, which with 40 nodes is about 100 ms of queue.
+The stewards worked at full speed on answers that came too late.
+
+## The design
+
+The origin is the only place where a whole auction can be refused before it has cost anything. It keeps a window on its lookups under way, and steers it by how long
+replies queue: at the slowest steward, and in the pool. The target is a third of the batches' own time, so a caller that can wait is not refused.
+
+| Question | Choice | Why |
+|---|---|---|
+| A window, or a share of arrivals? | A window | A share and a queue are two integrators in a row, and swing. A window follows the replies by itself. Not compared by measurement. |
+| Time whole batches, or replies? | Replies | A dead steward makes most batches late, and refusing them would only lose the other stewards' answers. |
+| When does it begin? | After 30 ms over the target | One stall of a host would otherwise refuse auctions for several round trips after it. |
+| Writes | Refused in the same proportion | They are half of a steward's work. See below. |
+
+## Runs
+
+The figure is what was answered whole and on time while twice the rate was offered, as a share of the rate. Each cell is one run with an excess of 2 s.
+
+| Version | 5 + 2 at 1.8M, Zen 5, 8 ms | 40 + 12 at 3.5M, Zen 3, 40 ms | 10 + 3 at 3.5M, Zen 3, 8 ms |
+|---|---|---|---|
+| No shedding | 75%, 93%, 105%, with 1.4 to 1.7 times the usual share of updates | | |
+| Writes wait for their share (380673e) | 76%. From 1 s after the excess, 11% of auctions were still missed | | |
+| Writes are refused (53b43ae) | 145%, 136%, with 1.1 times the updates | 38% | 150% |
+| And the window is left alone while the queues drain (6c080a7) | | 183%, calm after 0.4 s | |
+
+The two runs at 40 + 12 were in different sittings, and the host was busier in the first. So the last row's gain by itself is not known.
+A small cluster did fairly well with no shedding, because a node whose own steward is behind starts fewer jobs. Thirty of 40 nodes have no steward to tell them.
+
+## What went wrong
+
+- Making writes wait seemed kinder than refusing them. But they gathered a backlog of 250 ms, whose release set the shedding off again.
+- The target first came from the most hurried batch. A caller that passes what is left of its time makes that tiny. It is now a harmonic mean.
+- The simulator found a put that was refused with no overload, on a network that lost 30% of its datagrams. Waiting for a repeat had counted as queueing.
+  Such round trips are now left out, and a node with only a few writes under way refuses none.
