@@ -1,4 +1,4 @@
-# From 1M to 4M with 40 bidders
+# Raising the rate with 40 bidders
 
 Date: 2027-01-06
 
@@ -43,7 +43,7 @@ The last two slice pairs had 2 ms. With 100 µs, half of a node's context switch
 **Fewer stewards gained most, and it needs memory.** With equal shares of 20% of the data, the index fills 21 nodes. The benchmark now gives the same total
 unevenly, as an operator can. With equal shares and all the other changes, 2M gave 5.5 / 10.4 and 3M gave 7.4 / 16.6.
 
-**Pairs of cores are the benchmark's gain, not the store's.** On separate machines a process has its caches to itself anyway. Valkey's processes are placed by the same rule, and it gained nothing from that.
+**Pairs of cores are the benchmark's gain, not the store's.** On separate machines a process has its caches to itself anyway. Valkey's processes can be placed by the same rule. At 3.5M it then gave 4.4 / 8.8, and without it 4.0 / 7.4 in another sitting.
 
 ## The period
 
@@ -60,7 +60,7 @@ Full shape is best near 3 ms and quarter scale near 0.5 ms. The old rule looked 
 
 | Trial | Result |
 |---|---|
-| All nodes begin their rounds at the same moments | It saved 1 to 2.4 cores at full shape. Latency was the same once and worse four times (5.1 / 13.4 against 3.9 / 7.7). On real machines it would also make bursts. |
+| All nodes begin their rounds at the same moments | It saved 1 to 2.4 cores at full shape. Latency was level at first (4.9 / 8.7 against 4.7 / 9.0), and worse in the paired runs (5.1 / 13.4 against 3.9 / 7.7). On real machines it would also make bursts. |
 | Rests of a fifth of the period, and 350 µs at the servers | It looked better in three single comparisons, so we took it. In paired runs it lost: 4.7 / 10.4 and 4.6 / 10.1, against 4.4 / 8.7 and 4.4 / 8.6. |
 | No rest while only two replies are missing | 4.4 / 10.4 and 3.9 / 7.7, against 4.3 / 9.5 and 4.1 / 9.5. That is noise. |
 | No rests at all | The p99 rose from 11 to 17 ms, and from 8 to 26. |
