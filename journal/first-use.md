@@ -38,7 +38,7 @@ were only searched, for repeated code, long functions and comments that tell his
 
 | Finding | What was done |
 |---|---|
-| *Copy* meant both a replica and a hot key's value, even on one screen of `top`. | Messages, metrics and alerts say *replica*. |
+| *Copy* meant both a replica and a hot key's value, even on one screen of `top`. | The code and its messages say *replica*. |
 | `hosts.rs` held the generator, its file and the merge, and the coordinator's command held the cluster's metrics. | Both are split. |
 | A node's `--prefault`, `--no-shards` and `--gather-us`, and a coordinator's `--vouch` and `--policy`, did not say why they are off. | Each has its note. |
 | Three comments in the planner told of past runs, and *lane* and *lap* had outlived what they named. | They are rewritten. |

@@ -134,7 +134,7 @@ pub enum Refusal {
     #[error("the other memory servers have no room for two replicas of everything")]
     NoRoom,
     #[error("it holds the last replica of {0} segments and tables")]
-    LastCopies(u64),
+    LastReplicas(u64),
     #[error("the memory server cannot be used: {0}")]
     Unusable(String),
     #[error("memory servers that are down may still hold the last replica of some data: {}", .0.join(", ").escape_debug())]

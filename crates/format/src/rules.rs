@@ -6,7 +6,7 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     /// A batch commits only when both replicas have answered.
-    TwoCopies,
+    TwoReplicas,
     /// A batch commits only if the fence word, read after the write, does not name the writer.
     FenceRead,
     /// A batch commits only after all earlier ones.

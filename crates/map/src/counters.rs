@@ -99,7 +99,7 @@ counters! {
     frozen_micros,
     /// Reshapes that kept a shard frozen for over 10 ms
     long_freezes,
-    /// Copies of records that this node, as their steward, found damaged
+    /// Replicas of records that this node, as their steward, found damaged
     damaged_records,
     /// Stale tables that this node brought up to date
     catch_ups,

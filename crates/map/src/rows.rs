@@ -70,7 +70,7 @@ pub struct Tables {
     pub born: MapVersion,
     pub buckets: u32,
     /// The replicas that get every change.
-    pub copies: Extents,
+    pub replicas: Extents,
     /// The replicas that fell behind. With `replicas` they are at most two, on different servers.
     pub stale: Vec<Stale>,
 }
@@ -78,7 +78,7 @@ pub struct Tables {
 /// A table whose server went down. Nobody reads it, and what it misses goes to the log instead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stale {
-    pub copy: Extent,
+    pub replica: Extent,
     /// The version that made it stale, and the shard's epoch then. It has all earlier epochs' changes.
     pub since: MapVersion,
     pub epoch: Epoch,
@@ -112,22 +112,22 @@ impl Writers {
 }
 
 impl Tables {
-    pub fn new(born: MapVersion, buckets: u32, copies: impl IntoIterator<Item = Extent>) -> Self {
-        Self { born, buckets, copies: copies.into_iter().collect(), stale: Vec::new() }
+    pub fn new(born: MapVersion, buckets: u32, replicas: impl IntoIterator<Item = Extent>) -> Self {
+        Self { born, buckets, replicas: replicas.into_iter().collect(), stale: Vec::new() }
     }
 
     /// The current replicas, and then the stale ones.
-    pub fn all_copies(&self) -> impl Iterator<Item = Extent> {
-        self.copies.iter().copied().chain(self.stale.iter().map(|stale| stale.copy))
+    pub fn all_replicas(&self) -> impl Iterator<Item = Extent> {
+        self.replicas.iter().copied().chain(self.stale.iter().map(|stale| stale.replica))
     }
 
     pub fn stale_on(&self, server: ServerId) -> Option<&Stale> {
-        self.stale.iter().find(|stale| stale.copy.server == server)
+        self.stale.iter().find(|stale| stale.replica.server == server)
     }
 
     /// Whether no replica is left, not even one that could catch up.
     pub fn are_lost(&self) -> bool {
-        self.copies.is_empty() && self.stale.is_empty()
+        self.replicas.is_empty() && self.stale.is_empty()
     }
 
     /// The size of each replica.
@@ -172,9 +172,9 @@ impl Shard {
     /// Takes out the current table on this server. Direct readers lose a primary, so then the shard
     /// turns owned.
     pub fn unmap_table(&mut self, server: ServerId) -> Option<Extent> {
-        let at = self.tables.copies.iter().position(|copy| copy.server == server)?;
+        let at = self.tables.replicas.iter().position(|replica| replica.server == server)?;
         self.placement.owned |= at == 0;
-        Some(self.tables.copies.remove(at))
+        Some(self.tables.replicas.remove(at))
     }
 }
 
@@ -183,7 +183,7 @@ impl Shard {
 pub struct Segment {
     /// The version that allocated it: its generation, which every checksum in it covers.
     pub born: MapVersion,
-    pub copies: Extents,
+    pub replicas: Extents,
     pub state: SegmentState,
 }
 

@@ -114,7 +114,7 @@ impl Context {
         self.map.segments.get(slot.segment().index()).into_iter().for_each(prefetch_whole);
     }
 
-    /// Reads the record that `slot` points at, from either copy.
+    /// Reads the record that `slot` points at, from either replica.
     #[inline]
     pub fn read_record(&mut self, slot: Slot, reader: Reader) -> Result<(), Unreadable> {
         self.read_record_start(slot, slot.size(), reader)
@@ -155,7 +155,7 @@ impl Context {
         self.pool.read_segment(&self.map, at, length, Purpose::Segment(at, reader))
     }
 
-    /// Reads a part of a segment, from either copy.
+    /// Reads a part of a segment, from either replica.
     #[inline]
     pub fn read_span(&mut self, span: Span, reader: Reader) -> Result<(), Unreadable> {
         let born = self.map.segment(span.segment).ok_or(Unreadable::ForNow)?.born;

@@ -19,7 +19,7 @@ pub enum Purpose {
     Nothing,
     /// The fence word.
     Heartbeat,
-    /// Bytes of a segment, which either copy can give.
+    /// Bytes of a segment, which either replica can give.
     Segment(Address, Reader),
     /// A lookup's two buckets, straight from a pooled shard's primary table.
     Direct(RequestId, Epoch),
@@ -30,7 +30,7 @@ pub enum Purpose {
         page: Option<u32>,
         waiter: Waiter,
     },
-    /// One copy of a batch. The result is the fence word, read after the write.
+    /// One replica of a batch. The result is the fence word, read after the write.
     Append {
         batch: BatchNumber,
         attempt: u32,
@@ -38,7 +38,7 @@ pub enum Purpose {
     WriteBack(Swap),
     /// A change that a stale table has missed.
     CatchUp(Advance),
-    /// A part of one copy of a draft.
+    /// A part of one replica of a draft.
     Draft {
         shard: ShardId,
         born: MapVersion,

@@ -36,12 +36,12 @@ impl Row {
     fn is_lost(self, map: &Map) -> bool {
         match self {
             Self::Shard(id) => map.shards[id.index()].tables.are_lost(),
-            Self::Segment(id) => map.segment(id).is_some_and(|row| row.copies.is_empty()),
+            Self::Segment(id) => map.segment(id).is_some_and(|row| row.replicas.is_empty()),
         }
     }
 }
 
-/// One row of the map that has no copy left, if any has. The whole map is searched only when that
+/// One row of the map that has no replica left, if any has. The whole map is searched only when that
 /// row has changed.
 #[derive(Default)]
 pub struct Loss(Option<Row>);

@@ -46,14 +46,15 @@ impl World {
     }
 
     /// The fewest surviving replicas that any table or segment has. A stale table is a replica.
-    fn fewest_copies(&self) -> usize {
+    fn fewest_replicas(&self) -> usize {
         let surviving: Vec<ServerId> =
             self.map().servers.keys().copied().filter(|&id| self.survives(id)).collect();
         let count =
-            |copies: &Extents| copies.iter().filter(|c| surviving.contains(&c.server)).count();
-        let tables = self.map().shards.iter().map(|row| count(&row.tables.all_copies().collect()));
+            |replicas: &Extents| replicas.iter().filter(|c| surviving.contains(&c.server)).count();
+        let tables =
+            self.map().shards.iter().map(|row| count(&row.tables.all_replicas().collect()));
         tables
-            .chain(self.map().all_segments().map(|(_, row)| count(&row.copies)))
+            .chain(self.map().all_segments().map(|(_, row)| count(&row.replicas)))
             .min()
             .unwrap_or(2)
     }
@@ -90,7 +91,7 @@ impl World {
         {
             return;
         }
-        let fewest = self.fewest_copies();
+        let fewest = self.fewest_replicas();
         let excuses = &mut self.faults.excuses;
         excuses.unrepaired_loss = true;
         excuses.double_loss |= lost_and_used > 1;
@@ -99,9 +100,8 @@ impl World {
                 excuses.data_lost = true;
                 self.tally.add("runs that lost data", 1);
             }
-            0 => {
-                self.fail(Check::Durable, "one lost server took the last copy of something".into())
-            }
+            0 => self
+                .fail(Check::Durable, "one lost server took the last replica of something".into()),
             2 if lost_and_used == 0 => {
                 (excuses.unrepaired_loss, excuses.double_loss) = (false, false)
             }
@@ -132,8 +132,8 @@ impl World {
             Some(format!("the servers are {:?}, with {:?}", map.servers, map.globals))
         } else if let Some(recovery) = map.recoveries.iter().find(|(_, row)| !row.done) {
             Some(format!("a recovery is not done: {recovery:?}"))
-        } else if !self.faults.excuses.data_lost && self.fewest_copies() < 2 {
-            Some("a table or segment is short of a copy".into())
+        } else if !self.faults.excuses.data_lost && self.fewest_replicas() < 2 {
+            Some("a table or segment is short of a replica".into())
         } else if map.shards.iter().any(|row| !row.tables.stale.is_empty())
             && !self.faults.excuses.data_lost
         {

@@ -86,12 +86,15 @@ fn is_short(map: &Map) -> bool {
 fn shard_paths(old: &Shard, row: &Shard, map: &Map) -> [Path; 7] {
     let steward = old.placement.steward;
     let handed_over = steward != row.placement.steward && map.members.contains_key(&steward);
-    let was_short = old.tables.all_copies().count() == 1;
+    let was_short = old.tables.all_replicas().count() == 1;
     [
         ("drafts", old.draft.is_none() && row.draft.is_some()),
         ("tables shrunk", row.tables.buckets < old.tables.buckets),
-        ("drafts of one copy", row.draft.as_ref().is_some_and(|draft| draft.copies.len() == 1)),
-        ("shards with only stale tables", row.tables.copies.is_empty() && !is_lost(row)),
+        (
+            "drafts of one replica",
+            row.draft.as_ref().is_some_and(|draft| draft.replicas.len() == 1),
+        ),
+        ("shards with only stale tables", row.tables.replicas.is_empty() && !is_lost(row)),
         ("tables lost before their repair", was_short && !is_lost(old) && is_lost(row)),
         ("lost shards handed over", handed_over && is_lost(row)),
         ("moves while space is short", handed_over && is_short(map)),
@@ -101,7 +104,8 @@ fn shard_paths(old: &Shard, row: &Shard, map: &Map) -> [Path; 7] {
 fn recovery_paths(id: Incarnation, old: Option<&Recovery>, row: &Recovery, map: &Map) -> [Path; 5] {
     let held = |state| map.all_segments().filter(move |(_, segment)| segment.state == state);
     let decided = row.tail.as_ref().filter(|_| old.is_some_and(|old| old.tail.is_none()));
-    let tail_is_lost = held(SegmentState::Pinned(id)).any(|(_, segment)| segment.copies.is_empty());
+    let tail_is_lost =
+        held(SegmentState::Pinned(id)).any(|(_, segment)| segment.replicas.is_empty());
     let under_way = map.recoveries.values().filter(|row| !row.done).count();
     [
         ("recoveries", row.done),
@@ -117,7 +121,7 @@ fn recovery_paths(id: Incarnation, old: Option<&Recovery>, row: &Recovery, map: 
 
 fn server_paths(id: ServerId, old: &Map, map: &Map) -> [Path; 2] {
     let joined = !old.servers.contains_key(&id);
-    let repair_waits = map.all_segments().any(|(_, segment)| segment.copies.len() == 1);
+    let repair_waits = map.all_segments().any(|(_, segment)| segment.replicas.len() == 1);
     let none_up = map.servers.values().all(|server| !server.up);
     [
         (

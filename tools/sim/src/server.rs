@@ -102,13 +102,15 @@ impl World {
     pub(crate) fn damage(&mut self, s: usize) {
         let s = *self.faults.damaged.get_or_insert(s);
         let (Some(server), map) = (&mut self.servers[s], self.raft.state.map()) else { return };
-        let is_here = |copy: &&Extent| map.servers[&copy.server].incarnation == server.incarnation;
+        let is_here =
+            |replica: &&Extent| map.servers[&replica.server].incarnation == server.incarnation;
         let sealed = map.all_segments().filter(|(_, row)| row.state == SegmentState::Sealed);
-        let copies = Vec::from_iter(sealed.filter_map(|(_, row)| row.copies.iter().find(is_here)));
-        for copy in copies {
+        let replicas =
+            Vec::from_iter(sealed.filter_map(|(_, row)| row.replicas.iter().find(is_here)));
+        for replica in replicas {
             for _ in 0..self.setup.segment_bytes / BYTES_FOR_FLIP {
                 let offset =
-                    copy.offset + self.dice.below(self.setup.segment_bytes as usize) as u64;
+                    replica.offset + self.dice.below(self.setup.segment_bytes as usize) as u64;
                 let flipped = server.region.bytes()[offset as usize] ^ 1 << self.dice.below(8);
                 server.run(Verb::Write { offset, bytes: &[flipped] });
             }

@@ -62,16 +62,16 @@ impl Balance {
             let live = f64::from(findings.seen(id)) / block;
             let movable = if row.state == SegmentState::Sealed { live } else { 0.0 };
             sealed += movable;
-            for copy in &row.copies {
-                let (all, own_sealed) = held.entry(copy.server).or_default();
+            for replica in &row.replicas {
+                let (all, own_sealed) = held.entry(replica.server).or_default();
                 (*all, *own_sealed) = (*all + live, *own_sealed + movable);
             }
         }
         // What the round moved, or clients wrote meanwhile, is not in the findings.
         let newer = Vec::from_iter(map.all_segments().filter(|(_, row)| row.born > findings.round));
         let moved = (findings.moved_bytes as f64 / block / newer.len() as f64).min(1.0);
-        for copy in newer.iter().flat_map(|(_, row)| &row.copies) {
-            held.entry(copy.server).or_default().0 += moved;
+        for replica in newer.iter().flat_map(|(_, row)| &row.replicas) {
+            held.entry(replica.server).or_default().0 += moved;
         }
         let live: f64 = held.values().map(|(all, _)| all).sum();
         let size: u64 = map.servers.values().map(|row| row.region_bytes).sum();

@@ -28,10 +28,12 @@ impl Cleaner {
             return None;
         }
         let mut sealed = view.map.all_segments().filter(|(_, row)| row.state.writer().is_none());
-        sealed.any(|(id, row)| row.copies.is_empty() || self.damaged.contains_key(&id)).then(|| {
-            let damaged = self.damaged.iter().map(|(id, born)| (*id, *born)).collect();
-            Step::Forfeit { ordinal: view.state.tally.rounds_begun, damaged }
-        })
+        sealed.any(|(id, row)| row.replicas.is_empty() || self.damaged.contains_key(&id)).then(
+            || {
+                let damaged = self.damaged.iter().map(|(id, born)| (*id, *born)).collect();
+                Step::Forfeit { ordinal: view.state.tally.rounds_begun, damaged }
+            },
+        )
     }
 
     /// The shards whose tables are lost, by their stewards.

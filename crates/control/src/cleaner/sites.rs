@@ -36,7 +36,7 @@ struct Need {
 impl Need {
     /// A repair goes before growth, since it needs less.
     fn of(tables: &Tables, wanted_bytes: u64, map: &Map) -> Self {
-        let beside = survivor(tables, map).map(|copy| copy.server);
+        let beside = survivor(tables, map).map(|replica| replica.server);
         Self { bytes: if beside.is_some() { tables.bytes() } else { wanted_bytes }, beside }
     }
 
@@ -163,7 +163,7 @@ impl Clearer {
         }
         for (id, row) in view.map.all_segments() {
             if let SegmentState::Open(writer) = row.state
-                && row.copies.iter().any(|copy| view.state.pool.is_in_site(copy, view.map))
+                && row.replicas.iter().any(|replica| view.state.pool.is_in_site(replica, view.map))
             {
                 all.entry(writer).or_default().push((id, row.born));
             }
@@ -203,7 +203,7 @@ impl Clearer {
     fn unasked(&self, view: View) -> impl Iterator<Item = Need> {
         let short = view.map.all_shards().filter(move |(id, row)| {
             let unasked = !self.wishes.get(id).is_some_and(Wish::waits) && row.draft.is_none();
-            unasked && !row.tables.are_lost() && Homes::of(&row.tables.copies).short(view.map)
+            unasked && !row.tables.are_lost() && Homes::of(&row.tables.replicas).short(view.map)
         });
         short.map(move |(_, row)| Need::of(&row.tables, row.tables.bytes(), view.map))
     }
@@ -243,13 +243,15 @@ type Gaps = BTreeMap<ServerId, Vec<Range<u64>>>;
 fn gaps_between(is_fixed: impl Fn(SegmentId, SegmentState) -> bool, view: View) -> Gaps {
     let map = view.map;
     let tables = map.shards.iter().flat_map(|row| row.draft.iter().chain([&row.tables]));
-    let tables = tables.flat_map(|each| each.all_copies().map(|copy| (copy, each.bytes())));
+    let tables = tables.flat_map(|each| each.all_replicas().map(|replica| (replica, each.bytes())));
     let segments = map.all_segments().filter(|(id, row)| is_fixed(*id, row.state));
-    let segments = segments.flat_map(|(_, row)| &row.copies);
+    let segments = segments.flat_map(|(_, row)| &row.replicas);
     let mut fixed: BTreeMap<ServerId, BTreeMap<u64, u64>> =
         map.servers.iter().map(|(id, row)| (*id, [(row.region_bytes, 0)].into())).collect();
-    for (copy, bytes) in tables.chain(segments.map(|it| (*it, map.settings.segment_bytes.into()))) {
-        fixed.entry(copy.server).or_default().insert(copy.offset, bytes);
+    for (replica, bytes) in
+        tables.chain(segments.map(|it| (*it, map.settings.segment_bytes.into())))
+    {
+        fixed.entry(replica.server).or_default().insert(replica.offset, bytes);
     }
     let between = |extents: BTreeMap<u64, u64>| {
         let mut from = FIRST_EXTENT;

@@ -45,7 +45,7 @@ impl Cleaner {
             running.advanced = advanced;
         }
         let unreadable =
-            |id| view.map.segment(id).is_some_and(|s| !Homes::of(&s.copies).readable(view.map));
+            |id| view.map.segment(id).is_some_and(|s| !Homes::of(&s.replicas).readable(view.map));
         let starved = supply.free <= supply.deep
             || round.live_bytes > 0 && round.victims.iter().copied().any(unreadable);
         let patience = if starved { STARVED } else { STALL * (1 << self.abandoned.min(4)) };

@@ -70,21 +70,21 @@ pub(super) fn candidates(
         Some(idle) => f64::from(u8::from(id != idle)),
         None => 0.5,
     };
-    let in_site = |copy: &Extent| state.pool.is_in_site(copy, map);
+    let in_site = |replica: &Extent| state.pool.is_in_site(replica, map);
     let sealed = map.all_segments().filter(|(_, row)| row.state == SegmentState::Sealed);
     let mut all: Vec<Candidate> = sealed
         .filter_map(|(id, row)| {
-            let homes = Homes::of(&row.copies);
+            let homes = Homes::of(&row.replicas);
             let live = findings.and_then(|findings| findings.live(id, state));
             let live =
                 live.map_or(1.0, |bytes| f64::from(bytes) / f64::from(map.settings.segment_bytes));
             let frees =
-                row.copies.iter().filter(|it| !in_site(it)).map(|it| worth(it.server)).sum();
+                row.replicas.iter().filter(|it| !in_site(it)).map(|it| worth(it.server)).sum();
             (live == 0.0 || homes.readable(map)).then_some(Candidate {
                 id,
                 born: row.born,
                 homes,
-                in_site: row.copies.iter().any(in_site),
+                in_site: row.replicas.iter().any(in_site),
                 live,
                 frees,
                 mover: findings.and_then(|findings| findings.mover(id)),

@@ -45,9 +45,9 @@ impl Leader {
         if !view.state.formed() || self.may_lose_more(view) {
             return Ok(Progress::Pending(losses));
         }
-        let has_last_copy =
-            |id: &&ServerId| !map.servers[*id].up && view.state.last_copies(**id) > 0;
-        let away = Vec::from_iter(map.servers.keys().filter(has_last_copy));
+        let has_last_replica =
+            |id: &&ServerId| !map.servers[*id].up && view.state.last_replicas(**id) > 0;
+        let away = Vec::from_iter(map.servers.keys().filter(has_last_replica));
         if !away.is_empty() && !give_up_servers {
             let addresses = away.iter().map(|id| map.servers[id].address.clone());
             return Err(Refusal::MayReturn(addresses.collect()));

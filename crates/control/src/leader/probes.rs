@@ -81,7 +81,7 @@ impl Target {
         let Some(successor) = self.successor(id, view).filter(|_| !view.map.servers[&id].up) else {
             return false;
         };
-        match (successor, view.state.last_copies(id)) {
+        match (successor, view.state.last_replicas(id)) {
             (Successor::SamePlace, 0) => true,
             (Successor::SamePlace, _) | (Successor::Elsewhere, 0) => self.has_lasted(view),
             (Successor::Elsewhere, _) => false,
@@ -164,7 +164,7 @@ impl Probes {
         if let Some(id) = view.state.server_at(address) {
             let held_up = target.successor(id, view) == Some(Successor::Elsewhere)
                 && !view.map.servers[&id].up
-                && view.state.last_copies(id) > 0;
+                && view.state.last_replicas(id) > 0;
             return held_up.then_some(
                 "the name may lead to the wrong host, and the server that had it holds last replicas; \
                  if that one is gone for good, run `hotshard remove --lose-data`, then `hotshard add`",

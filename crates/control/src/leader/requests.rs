@@ -75,8 +75,8 @@ impl Leader {
             return Ok(Progress::Done);
         }
         let server = view.state.server_at(&address).filter(|_| !lose_data);
-        if let Some(last_copies @ 1..) = server.map(|server| view.state.last_copies(server)) {
-            return Err(Refusal::LastCopies(last_copies));
+        if let Some(last_replicas @ 1..) = server.map(|server| view.state.last_replicas(server)) {
+            return Err(Refusal::LastReplicas(last_replicas));
         }
         let revision = view.state.roster.revision;
         self.batcher.push(Step::Watch { address, watched: false, revision });

@@ -81,7 +81,7 @@ impl ServerWatch {
 struct Load {
     /// What one byte adds.
     unit: f64,
-    copies: f64,
+    replicas: f64,
     primaries: f64,
 }
 
@@ -102,7 +102,7 @@ impl Loads {
     fn add(&mut self, homes: [ServerId; 2], bytes: f64) {
         for (id, primary) in homes.into_iter().zip([bytes, 0.0]) {
             let load = self.0.get_mut(&id).expect("tables lie on mapped servers");
-            load.copies += bytes * load.unit;
+            load.replicas += bytes * load.unit;
             load.primaries += primary * load.unit;
         }
     }
@@ -112,7 +112,7 @@ impl Loads {
             let most = self.0.values().map(of).fold(0.0, f64::max);
             self.0.values().all(|load| of(load) >= EVEN * most)
         };
-        even(|load| load.copies) && even(|load| load.primaries)
+        even(|load| load.replicas) && even(|load| load.primaries)
     }
 
     /// Whether a table should go from one server to the other, by this measure.
@@ -124,13 +124,13 @@ impl Loads {
     /// Finds better homes for these tables, the primary first, and counts them as moved there.
     fn improve(&mut self, tables: &Tables, view: View) -> Option<[ServerId; 2]> {
         let (old, bytes) = (homes(tables), tables.bytes() as f64);
-        let copies = |id: &ServerId| self.0[id].copies;
+        let replicas = |id: &ServerId| self.0[id].replicas;
         let fits = |id: &ServerId| view.state.pool.has_room(*id, tables.bytes());
-        let heavier = usize::from(copies(&old[1]) > copies(&old[0]));
+        let heavier = usize::from(replicas(&old[1]) > replicas(&old[0]));
         let others = self.0.keys().copied().filter(|id| !old.contains(id) && fits(id));
-        let lightest = others.min_by(|a, b| copies(a).total_cmp(&copies(b)));
+        let lightest = others.min_by(|a, b| replicas(a).total_cmp(&replicas(b)));
         let mut new = old;
-        match lightest.filter(|to| self.narrows(old[heavier], *to, bytes, |load| load.copies)) {
+        match lightest.filter(|to| self.narrows(old[heavier], *to, bytes, |load| load.replicas)) {
             Some(to) => new[heavier] = to,
             None if self.narrows(old[0], old[1], bytes, |load| load.primaries) => new.reverse(),
             None => return None,
@@ -148,5 +148,5 @@ impl Loads {
 }
 
 fn homes(tables: &Tables) -> [ServerId; 2] {
-    [0, 1].map(|nth| tables.copies[nth].server)
+    [0, 1].map(|nth| tables.replicas[nth].server)
 }

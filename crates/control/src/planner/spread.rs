@@ -22,7 +22,7 @@ pub(super) fn drain(board: &mut Board, offload: bool) {
         pieces.sort_by(|a, b| b.heat.total_cmp(&a.heat));
         for piece in pieces {
             let poolable = board.poolable(&piece);
-            let lost = board.view.map.shards[piece.id.index()].tables.copies.is_empty();
+            let lost = board.view.map.shards[piece.id.index()].tables.replicas.is_empty();
             let owns =
                 |at: usize| lost || (offload || !poolable) && board.nodes[at].room() >= piece.bytes;
             let takers = board.open().filter(|at| poolable || owns(*at));

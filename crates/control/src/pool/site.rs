@@ -25,9 +25,9 @@ impl Site {
 
 impl Pool {
     /// Whether this replica of a segment is in the way of a table.
-    pub fn is_in_site(&self, copy: &Extent, map: &Map) -> bool {
-        let block = copy.offset..copy.offset + u64::from(map.settings.segment_bytes);
-        !self.arenas[&copy.server].site.overlap(&block).is_empty()
+    pub fn is_in_site(&self, replica: &Extent, map: &Map) -> bool {
+        let block = replica.offset..replica.offset + u64::from(map.settings.segment_bytes);
+        !self.arenas[&replica.server].site.overlap(&block).is_empty()
     }
 }
 

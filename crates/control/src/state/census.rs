@@ -23,8 +23,8 @@ pub(crate) enum Kind {
 pub(crate) struct Homes([Option<ServerId>; 2]);
 
 impl Homes {
-    pub fn of(copies: &[Extent]) -> Self {
-        Self([0, 1].map(|nth| copies.get(nth).map(|copy| copy.server)))
+    pub fn of(replicas: &[Extent]) -> Self {
+        Self([0, 1].map(|nth| replicas.get(nth).map(|replica| replica.server)))
     }
 
     pub fn servers(self) -> impl Iterator<Item = ServerId> {
@@ -66,12 +66,12 @@ impl Census {
 
     pub fn replace_shard(&mut self, old: Option<&Shard>, new: &Shard) {
         let parts = |Shard { tables, draft, .. }: &Shard| {
-            let current = tables.all_copies().take(tables.copies.len().max(1)).collect();
-            let draft = draft.as_ref().map(|draft| draft.copies.clone());
+            let current = tables.all_replicas().take(tables.replicas.len().max(1)).collect();
+            let draft = draft.as_ref().map(|draft| draft.replicas.clone());
             [
                 Some(current),
                 draft,
-                (!tables.stale.is_empty()).then(|| tables.all_copies().collect()),
+                (!tables.stale.is_empty()).then(|| tables.all_replicas().collect()),
             ]
         };
         let both = old.map(parts).unwrap_or_default().into_iter().zip(parts(new));
@@ -91,8 +91,8 @@ impl Census {
 
     /// Orders a new pair so that the server with fewer primaries of these kinds gets this one.
     pub fn order(&self, mut pair: [Extent; 2], kinds: &[Kind]) -> Extents {
-        pair.sort_by_key(|copy| {
-            self.count(|kind, homes| homes.0[0] == Some(copy.server) && kinds.contains(&kind))
+        pair.sort_by_key(|replica| {
+            self.count(|kind, homes| homes.0[0] == Some(replica.server) && kinds.contains(&kind))
         });
         pair.into()
     }

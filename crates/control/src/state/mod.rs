@@ -278,8 +278,8 @@ impl State {
     }
 
     fn put_segment(&mut self, id: SegmentId, row: Option<Segment>) {
-        let old = self.map.segment(id).map(|old| &old.copies);
-        self.census.replace(Kind::Segment, old, row.as_ref().map(|row| &row.copies));
+        let old = self.map.segment(id).map(|old| &old.replicas);
+        self.census.replace(Kind::Segment, old, row.as_ref().map(|row| &row.replicas));
         self.change(Change::Segment(id, row));
     }
 }

@@ -99,7 +99,7 @@ impl State {
             return;
         };
         let gone =
-            |span: &Span| self.map.segment(span.segment).is_none_or(|row| row.copies.is_empty());
+            |span: &Span| self.map.segment(span.segment).is_none_or(|row| row.replicas.is_empty());
         let lost = tail.lost || tail.records.iter().any(gone);
         let left = self.map.all_shards().filter(|(_, shard)| shard.placement.steward == evicted);
         let left: Vec<ShardId> = left.map(|(id, _)| id).collect();

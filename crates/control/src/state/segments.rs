@@ -62,9 +62,9 @@ impl State {
         let ids = (0..wanted).rev().zip(avoid).map(|(more, avoid)| {
             let pair =
                 self.pool.take_segment(&self.map, avoid, more).expect("the supply was checked");
-            let copies = self.census.order(pair, &[Kind::Segment]);
+            let replicas = self.census.order(pair, &[Kind::Segment]);
             let id = self.pool.take_id(&self.map);
-            self.put_segment(id, Some(Segment { born: self.next_version(), copies, state }));
+            self.put_segment(id, Some(Segment { born: self.next_version(), replicas, state }));
             id
         });
         let ids = ids.collect();
@@ -110,8 +110,8 @@ impl State {
 
     pub(super) fn retire_segment(&mut self, id: SegmentId) {
         let version = self.barrier();
-        for &copy in &self.map.segment(id).expect("the segment is mapped").copies {
-            self.pool.retire(copy, Content::Segment, version, &self.map);
+        for &replica in &self.map.segment(id).expect("the segment is mapped").replicas {
+            self.pool.retire(replica, Content::Segment, version, &self.map);
         }
         self.pool.retire_id(id, version);
         self.put_segment(id, None);
@@ -146,7 +146,7 @@ impl State {
         }
         let doomed = self.map.all_segments().filter(|(id, row)| {
             row.state == SegmentState::Sealed
-                && (row.copies.is_empty() || damaged.contains(&(*id, row.born)))
+                && (row.replicas.is_empty() || damaged.contains(&(*id, row.born)))
         });
         let victims: Vec<SegmentId> = doomed.map(|(id, _)| id).collect();
         victims.iter().for_each(|id| self.set_segment_state(*id, SegmentState::Forfeit));
@@ -190,7 +190,7 @@ impl State {
         self.map.globals.round = None;
         self.tally.rounds_finished += 1;
         for id in round.victims {
-            let homes = Homes::of(&self.map.segment(id).expect("a victim is mapped").copies);
+            let homes = Homes::of(&self.map.segment(id).expect("a victim is mapped").replicas);
             self.tally.segments_cleaned += 1;
             self.tally.segments_repaired += u64::from(homes.short(&self.map));
             self.retire_segment(id);

@@ -57,7 +57,7 @@ impl State {
     }
 
     /// How many of a server's segments and tables have no replica on another server that is up.
-    pub(crate) fn last_copies(&self, server: ServerId) -> u64 {
+    pub(crate) fn last_replicas(&self, server: ServerId) -> u64 {
         self.census.count(|kind, homes| {
             let other_is_up = homes.servers().any(|id| id != server && self.map.servers[&id].up);
             kind != Kind::Draft && homes.include(server) && !other_is_up
@@ -164,16 +164,16 @@ impl State {
         };
         self.drop_drafts(id);
         self.drop_tables(id);
-        let hit = self.map.all_segments().filter(|(_, row)| Homes::of(&row.copies).include(id));
+        let hit = self.map.all_segments().filter(|(_, row)| Homes::of(&row.replicas).include(id));
         let hit: Vec<(SegmentId, Segment)> = hit.map(|(each, row)| (each, row.clone())).collect();
         let mut broken_logs = BTreeSet::new();
         for (segment, mut row) in hit {
-            row.copies.retain(|copy| copy.server != id);
-            broken_logs.extend(row.state.writer().filter(|_| row.copies.is_empty()));
+            row.replicas.retain(|replica| replica.server != id);
+            broken_logs.extend(row.state.writer().filter(|_| row.replicas.is_empty()));
             self.put_segment(segment, Some(row));
         }
         self.drop_stale(|stale| {
-            stale.copy.server == id || broken_logs.iter().any(|by| stale.writers.include(*by))
+            stale.replica.server == id || broken_logs.iter().any(|by| stale.writers.include(*by))
         });
         self.pool.arenas.remove(&id);
         self.change(Change::Server(id, None));
@@ -184,9 +184,9 @@ impl State {
     }
 
     fn drop_drafts(&mut self, server: ServerId) {
-        let here = |tables: &Tables| Homes::of(&tables.copies).include(server);
+        let here = |tables: &Tables| Homes::of(&tables.replicas).include(server);
         // A draft of one replica needs a current table for its other.
-        let needs = |draft: &Tables, tables| here(draft) || draft.copies.len() == 1 && tables;
+        let needs = |draft: &Tables, tables| here(draft) || draft.replicas.len() == 1 && tables;
         self.edit_shards(
             |row| row.draft.as_ref().is_some_and(|draft| needs(draft, here(&row.tables))),
             |state, row| state.retire_tables(&row.draft.take().expect("it has a draft")),
@@ -195,10 +195,10 @@ impl State {
 
     fn drop_tables(&mut self, server: ServerId) {
         self.edit_shards(
-            |row| Homes::of(&row.tables.copies).include(server),
+            |row| Homes::of(&row.tables.replicas).include(server),
             |state, row| {
-                let copy = row.unmap_table(server);
-                state.retire_tables(&Tables::new(row.tables.born, row.tables.buckets, copy));
+                let replica = row.unmap_table(server);
+                state.retire_tables(&Tables::new(row.tables.born, row.tables.buckets, replica));
             },
         );
     }

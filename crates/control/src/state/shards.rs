@@ -9,12 +9,12 @@ use crate::pool::{Content, usable};
 
 /// Whether nodes could read these tables directly.
 pub(crate) fn poolable(tables: &Tables, map: &Map) -> bool {
-    tables.copies.first().is_some_and(|primary| map.servers[&primary.server].up)
+    tables.replicas.first().is_some_and(|primary| map.servers[&primary.server].up)
 }
 
 /// The table that a repair can keep, if the shard has just one on a usable server.
 pub(crate) fn survivor(tables: &Tables, map: &Map) -> Option<Extent> {
-    let mut left = tables.copies.iter().filter(|copy| usable(&map.servers[&copy.server]));
+    let mut left = tables.replicas.iter().filter(|replica| usable(&map.servers[&replica.server]));
     left.next().copied().filter(|_| left.next().is_none())
 }
 
@@ -42,19 +42,19 @@ impl State {
     }
 
     fn draft_one(&mut self, tables: &Tables, beside: ServerId) -> Option<Tables> {
-        let copy = self.pool.take_second_table(&self.map, tables.bytes(), beside)?;
-        Some(Tables::new(self.next_version(), tables.buckets, [copy]))
+        let replica = self.pool.take_second_table(&self.map, tables.bytes(), beside)?;
+        Some(Tables::new(self.next_version(), tables.buckets, [replica]))
     }
 
     /// Gives a draft of one replica its other replica, out of the tables that it replaces. The steward has
     /// written each slot to the same place in both.
     fn complete(&self, draft: &mut Tables, old: &mut Tables) {
-        let [new] = draft.copies[..] else { return };
-        let others = old.copies.iter().copied().filter(|copy| copy.server != new.server);
-        let kept = others.min_by_key(|copy| !usable(&self.map.servers[&copy.server]));
+        let [new] = draft.replicas[..] else { return };
+        let others = old.replicas.iter().copied().filter(|replica| replica.server != new.server);
+        let kept = others.min_by_key(|replica| !usable(&self.map.servers[&replica.server]));
         let kept = kept.expect("such a draft is dropped when a current table goes");
-        old.copies.retain(|copy| *copy != kept);
-        draft.copies = self.census.order([kept, new], &[Kind::Tables]);
+        old.replicas.retain(|replica| *replica != kept);
+        draft.replicas = self.census.order([kept, new], &[Kind::Tables]);
     }
 
     pub(super) fn move_tables(&mut self, id: ShardId, epoch: Epoch, homes: [ServerId; 2]) {
@@ -65,8 +65,8 @@ impl State {
         };
         let free = row.epoch == epoch && row.draft.is_none();
         if free && self.may_propose(row.placement.steward) && homes.into_iter().all(takes) {
-            let copies = homes.map(|server| self.pool.take_table(server, bytes));
-            let draft = Tables::new(self.next_version(), buckets, copies);
+            let replicas = homes.map(|server| self.pool.take_table(server, bytes));
+            let draft = Tables::new(self.next_version(), buckets, replicas);
             self.put_shard(id, Shard { draft: Some(draft), ..row });
         }
     }
@@ -113,7 +113,7 @@ impl State {
         let freed = if stays && old.placement.owned { old.tables.bytes() } else { 0 };
         let index_bytes = self.holding(placement.steward).index_bytes - freed + tables.bytes();
         // A shard with no table left has nothing to load.
-        index_bytes <= member.applicant.index_budget || tables.copies.is_empty()
+        index_bytes <= member.applicant.index_budget || tables.replicas.is_empty()
     }
 
     /// Puts in a shard's new row, with the barriers raised for what direct readers lose by it.
@@ -121,7 +121,7 @@ impl State {
         let old = &self.map.shards[id.index()];
         let was_pooled = !old.placement.owned;
         let has_readers = was_pooled || old.direct_until > self.map.globals.settled;
-        if has_readers && old.tables.copies.first() != row.tables.copies.first() {
+        if has_readers && old.tables.replicas.first() != row.tables.replicas.first() {
             row.retabled = self.barrier();
         }
         if was_pooled && row.placement.owned {
@@ -149,14 +149,14 @@ impl State {
 
     pub(super) fn new_tables(&mut self, buckets: u32) -> Option<Tables> {
         let pair = self.pool.take_tables(&self.map, u64::from(buckets) * BUCKET_BYTES)?;
-        let copies = self.census.order(pair, &[Kind::Tables, Kind::Draft]);
-        Some(Tables::new(self.next_version(), buckets, copies))
+        let replicas = self.census.order(pair, &[Kind::Tables, Kind::Draft]);
+        Some(Tables::new(self.next_version(), buckets, replicas))
     }
 
     pub(super) fn retire_tables(&mut self, tables: &Tables) {
         let version = self.barrier();
-        for copy in tables.all_copies() {
-            self.pool.retire(copy, Content::Table { bytes: tables.bytes() }, version, &self.map);
+        for replica in tables.all_replicas() {
+            self.pool.retire(replica, Content::Table { bytes: tables.bytes() }, version, &self.map);
         }
     }
 

@@ -52,15 +52,16 @@ impl State {
     pub(super) fn leave_tables_behind(&mut self, server: ServerId) {
         let version = self.next_version();
         self.edit_shards(
-            |row| row.tables.all_copies().any(|copy| copy.server == server),
+            |row| row.tables.all_replicas().any(|replica| replica.server == server),
             |_, row| {
                 let tables = &mut row.tables;
-                if let Some(stale) = tables.stale.iter_mut().find(|it| it.copy.server == server) {
+                if let Some(stale) = tables.stale.iter_mut().find(|it| it.replica.server == server)
+                {
                     stale.left = version;
-                } else if tables.all_copies().count() > 1 {
-                    let copy = row.unmap_table(server).expect("a table is current or stale");
+                } else if tables.all_replicas().count() > 1 {
+                    let replica = row.unmap_table(server).expect("a table is current or stale");
                     let (epoch, writers) = (row.epoch, Writers::only(row.placement.steward));
-                    let stale = Stale { copy, since: version, epoch, left: version, writers };
+                    let stale = Stale { replica, since: version, epoch, left: version, writers };
                     row.tables.stale.push(stale);
                 }
             },
@@ -78,12 +79,12 @@ impl State {
         (server, left): (ServerId, MapVersion),
     ) {
         let Some(mut row) = self.stewarded(from, id, epoch) else { return };
-        let named = |stale: &Stale| (stale.copy.server, stale.left) == (server, left);
+        let named = |stale: &Stale| (stale.replica.server, stale.left) == (server, left);
         if let Some(at) = row.tables.stale.iter().position(named)
             && self.map.servers[&server].up
         {
             let stale = row.tables.stale.remove(at);
-            row.tables.copies.push(stale.copy);
+            row.tables.replicas.push(stale.replica);
             self.replace_shard(id, row);
         }
     }

@@ -98,7 +98,7 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
             let behind = map.all_shards().filter(|(_, row)| !row.tables.stale.is_empty());
             let (shard, row) = pick(behind.collect::<Vec<_>>().into_iter(), b)?;
             let stale = pick(row.tables.stale.iter(), c)?;
-            let (epoch, server, left) = (row.epoch, stale.copy.server, stale.left);
+            let (epoch, server, left) = (row.epoch, stale.replica.server, stale.left);
             Step::Proposal(row.placement.steward, Proposal::CaughtUp { shard, epoch, server, left })
         }
         28 if c >= 48 => {
@@ -159,13 +159,13 @@ type Use = (ServerId, u64, u64, MapVersion);
 
 fn uses(map: &Map) -> Vec<Use> {
     let tables = map.shards.iter().flat_map(|row| row.draft.iter().chain([&row.tables]));
-    let tables = tables.map(|each| (each.all_copies().collect(), each.bytes(), each.born));
+    let tables = tables.map(|each| (each.all_replicas().collect(), each.bytes(), each.born));
     let segments =
-        map.all_segments().map(|(_, row)| (row.copies.clone(), SEGMENT.into(), row.born));
+        map.all_segments().map(|(_, row)| (row.replicas.clone(), SEGMENT.into(), row.born));
     let mut all = Vec::new();
-    for (copies, bytes, born) in tables.chain(segments) {
-        assert!(copies.len() < 2 || copies[0].server != copies[1].server);
-        all.extend(copies.iter().map(|&Extent { server, offset }| (server, offset, bytes, born)));
+    for (replicas, bytes, born) in tables.chain(segments) {
+        assert!(replicas.len() < 2 || replicas[0].server != replicas[1].server);
+        all.extend(replicas.iter().map(|&Extent { server, offset }| (server, offset, bytes, born)));
     }
     all.sort();
     all
@@ -231,7 +231,7 @@ fn check_shard(old: &Shard, new: &Shard, map: &Map) {
         assert_eq!(new.direct_until, map.version);
     }
     let has_readers = !old.placement.owned || old.direct_until > map.globals.settled;
-    if has_readers && old.tables.copies.first() != new.tables.copies.first() {
+    if has_readers && old.tables.replicas.first() != new.tables.replicas.first() {
         assert_eq!(new.retabled, map.version);
     }
     let steward = new.placement.steward;
@@ -240,12 +240,14 @@ fn check_shard(old: &Shard, new: &Shard, map: &Map) {
     }
     assert!(map.members.contains_key(&steward) || !map.recoveries[&steward].done);
     assert!(
-        new.tables.copies.len() < 2 || new.tables.copies.iter().all(|c| map.servers[&c.server].up)
+        new.tables.replicas.len() < 2
+            || new.tables.replicas.iter().all(|c| map.servers[&c.server].up)
     );
-    assert!(new.placement.owned || !new.tables.copies.is_empty());
+    assert!(new.placement.owned || !new.tables.replicas.is_empty());
     assert!(new.tables.stale.iter().all(|stale| stale.writers.include(steward)));
     assert!(
-        new.tables.stale.is_empty() || new.tables.copies.iter().all(|c| map.servers[&c.server].up)
+        new.tables.stale.is_empty()
+            || new.tables.replicas.iter().all(|c| map.servers[&c.server].up)
     );
 }
 
@@ -266,7 +268,7 @@ fn check_rows(old: &Map, state: &State) {
     let oldest_stale = map.shards.iter().flat_map(|row| &row.tables.stale).map(|it| it.since).min();
     let mut census = Census::default();
     for (id, row) in map.all_segments() {
-        census.replace(Kind::Segment, None, Some(&row.copies));
+        census.replace(Kind::Segment, None, Some(&row.replicas));
         assert!(match row.state {
             SegmentState::Open(by) => map.members.contains_key(&by) || !map.recoveries[&by].done,
             SegmentState::Pinned(evicted) => map.recoveries[&evicted].room.contains(&id),
@@ -329,7 +331,7 @@ fn an_empty_server_gets_more_than_its_share_but_not_every_segment() {
     let mut state = formed();
     let open = |state: &mut State, count| {
         let ids = state.open_segments(SegmentState::Sealed, std::iter::repeat_n(&[][..], count));
-        let homes = |id: &SegmentId| Homes::of(&state.map.segment(*id).unwrap().copies);
+        let homes = |id: &SegmentId| Homes::of(&state.map.segment(*id).unwrap().replicas);
         ids.unwrap().iter().map(homes).collect::<Vec<Homes>>()
     };
     state.apply(command(vec![Step::ServerGone(ServerId(3)), Step::ServerGone(ServerId(4))]));

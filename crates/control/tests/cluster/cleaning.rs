@@ -117,7 +117,7 @@ fn a_restarted_server_is_filled_again_under_load() {
     let used = || cluster.status().server_list.into_iter().map(|server| server.used_bytes);
     assert!(used().min().unwrap() * 10 > used().max().unwrap() * 9, "{:#?}", cluster.status());
     assert_eq!(cluster.world.records.refused, 0);
-    assert!(cluster.map().all_segments().all(|(_, row)| row.copies.len() == 2));
+    assert!(cluster.map().all_segments().all(|(_, row)| row.replicas.len() == 2));
     cluster.world.records.assert_none_freed(cluster.map());
 }
 
@@ -191,7 +191,7 @@ fn churned_around_large_tables(seed: u64) -> Cluster {
 }
 
 #[test]
-fn large_tables_get_their_second_copies_back_while_puts_go_on() {
+fn large_tables_get_their_second_replicas_back_while_puts_go_on() {
     for seed in 1..=6 {
         let mut cluster = churned_around_large_tables(seed);
         cluster.world.servers[0].incarnation += 100;
@@ -304,12 +304,12 @@ fn status_warns_while_the_pool_could_not_take_the_loss_of_a_server() {
 /// Each server's live records, as a part of an even share.
 fn shares_of_records(cluster: &Cluster) -> Vec<f64> {
     let (map, records) = (cluster.map(), &cluster.world.records);
-    let copies =
-        || records.homes.iter().flatten().flat_map(|(id, _)| &map.segment(*id).unwrap().copies);
-    let even = copies().count() as f64 / map.servers.len() as f64;
+    let replicas =
+        || records.homes.iter().flatten().flat_map(|(id, _)| &map.segment(*id).unwrap().replicas);
+    let even = replicas().count() as f64 / map.servers.len() as f64;
     map.servers
         .keys()
-        .map(|id| copies().filter(|copy| copy.server == *id).count() as f64 / even)
+        .map(|id| replicas().filter(|replica| replica.server == *id).count() as f64 / even)
         .collect()
 }
 
@@ -354,7 +354,7 @@ fn mostly_tables(seed: u64, segments: u64) -> Cluster {
 
 /// The records and both replicas of each table fit on three servers, but no third replica beside them.
 #[test]
-fn a_large_table_is_repaired_if_there_is_room_for_its_missing_copy() {
+fn a_large_table_is_repaired_if_there_is_room_for_its_missing_replica() {
     for seed in 1..=12 {
         let mut cluster = mostly_tables(seed, 100);
         cluster.world.records.put_rate = 100.0;
@@ -379,11 +379,12 @@ fn status_warns_if_a_large_table_could_not_be_repaired() {
 }
 
 #[test]
-fn each_side_of_a_large_pool_has_a_copy_of_nearly_every_segment() {
+fn each_side_of_a_large_pool_has_a_replica_of_nearly_every_segment() {
     let cluster = filled(&Shape { servers: 12, segments_per_server: 200, ..Shape::default() }, 60);
     let map = cluster.map();
-    let side = |copy: &hotshard_map::Extent| map.side(copy.server.index());
-    let split = map.all_segments().filter(|(_, row)| side(&row.copies[0]) != side(&row.copies[1]));
+    let side = |replica: &hotshard_map::Extent| map.side(replica.server.index());
+    let split =
+        map.all_segments().filter(|(_, row)| side(&row.replicas[0]) != side(&row.replicas[1]));
     let (split, all) = (split.count(), map.all_segments().count());
     assert!(all > 500 && split * 100 >= all * 99, "{split} of {all}");
 }

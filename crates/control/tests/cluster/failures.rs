@@ -364,7 +364,7 @@ fn a_paused_server_goes_down_fast_and_comes_back_as_it_was() {
     assert!(
         cluster.map().shards.iter().all(|row| row
             .tables
-            .copies
+            .replicas
             .iter()
             .all(|c| c.server != servers[0]))
     );

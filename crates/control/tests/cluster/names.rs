@@ -62,7 +62,7 @@ fn a_name_that_is_wrong_for_a_second_drops_no_server() {
 }
 
 #[test]
-fn last_copies_are_never_given_up_on_the_word_of_a_name() {
+fn last_replicas_are_never_given_up_on_the_word_of_a_name() {
     let (mut cluster, pairs) = (with_strangers(), [[0, 4], [1, 5]]);
     let before = incarnations(&cluster);
     mislead(&mut cluster, &pairs);

@@ -51,13 +51,13 @@ fn a_server_is_added_and_another_drained_and_restarted() {
 }
 
 #[test]
-fn removing_a_server_loses_no_last_copy_unasked_and_outlasts_an_election() {
+fn removing_a_server_loses_no_last_replica_unasked_and_outlasts_an_election() {
     let mut cluster = Cluster::formed(&Shape::default());
     cluster.load(50);
     let remove =
         |nth, lose_data| Request::RemoveServer { address: format!("server-{nth}"), lose_data };
     complete(&mut cluster, remove(0, false), 100);
-    assert!(matches!(ask(&mut cluster, remove(1, false)), Err(Refusal::LastCopies(_))));
+    assert!(matches!(ask(&mut cluster, remove(1, false)), Err(Refusal::LastReplicas(_))));
     assert_eq!(ask(&mut cluster, remove(7, true)), Err(Refusal::Unknown));
     cluster.world.servers[0].incarnation += 100;
     cluster.elect(1);
@@ -83,8 +83,8 @@ fn bad_settings_are_named() {
 /// For each server, its primaries and all its tables.
 fn tables(cluster: &Cluster) -> Vec<(usize, usize)> {
     let map = cluster.map();
-    let count = |id, copies| {
-        let on = |row: &&Shard| row.tables.copies.iter().take(copies).any(|c| c.server == id);
+    let count = |id, replicas| {
+        let on = |row: &&Shard| row.tables.replicas.iter().take(replicas).any(|c| c.server == id);
         map.shards.iter().filter(on).count()
     };
     map.servers.keys().map(|&id| (count(id, 1), count(id, 2))).collect()

@@ -149,7 +149,7 @@ fn record<'a>(
 ) -> Option<Record<'a>> {
     let record = Record::decode(bytes, at, &ctx.checksums);
     if record.is_none() {
-        ctx.pool.avoid_copy(server, at);
+        ctx.pool.avoid_replica(server, at);
     }
     record
 }

@@ -91,7 +91,7 @@ impl Origin {
             // A key with no read stays open, and so comes back to the node.
             if let Some((at, length)) = ctx.known_record(slot, asked.version)
                 && let Ok((server, offset)) =
-                    ctx.pool.best_copy(&ctx.map, at, |server| reads[server].1.len())
+                    ctx.pool.best_replica(&ctx.map, at, |server| reads[server].1.len())
             {
                 reads[server].1.push(Read { at, offset, length, batch, part: part as u32 });
                 chosen[batch as usize].1 += 1;

@@ -42,7 +42,7 @@ pub fn ask(
     let shard = &ctx.map.shards[of.shard().index()];
     let mut asked = Asked { version: ctx.map.version, steward: Incarnation::default() };
     if !shard.placement.owned
-        && let Some(primary) = shard.tables.copies.first()
+        && let Some(primary) = shard.tables.replicas.first()
         && (ctx.peers.allows_direct_read(shard.placement.steward, ctx.now)
             || !upheld(Rule::DirectLease))
     {
@@ -153,7 +153,7 @@ impl Origin {
         let Some((lookups, part)) = self.open(request) else { return };
         let of = lookups.fingerprint(part, &ctx.map.settings);
         let shard = ctx.shard(of.shard());
-        let primary = shard.tables.copies.first().map(|copy| copy.server);
+        let primary = shard.tables.replicas.first().map(|replica| replica.server);
         let same = !shard.placement.owned && shard.epoch == epoch && primary == Some(server);
         let counts = same && ctx.holds_lease() || !upheld(Rule::DirectReadCheck);
         let Some(buckets) = buckets.filter(|_| counts) else { return self.retry(ctx, request) };
@@ -175,7 +175,9 @@ impl Origin {
         request: RequestId,
         mut slots: Vec<Slot>,
     ) {
-        slots.sort_by_key(|slot| ctx.map.segment(slot.segment()).map(|row| !row.copies.is_empty()));
+        slots.sort_by_key(|slot| {
+            ctx.map.segment(slot.segment()).map(|row| !row.replicas.is_empty())
+        });
         let Some(slot) = slots.pop() else { return self.answer(request, Answer::Absent) };
         if !slots.is_empty() {
             self.candidates.insert(request, slots);

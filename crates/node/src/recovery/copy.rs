@@ -142,15 +142,15 @@ impl Copying {
     fn write(&mut self, ctx: &mut Context, evicted: Incarnation, row: &Recovery) -> Option<()> {
         for piece in &mut self.pieces {
             let segment = row.room[piece.segment];
-            let room = ctx.map.segment(segment).filter(|room| room.copies.len() == 2)?;
+            let room = ctx.map.segment(segment).filter(|room| room.replicas.len() == 2)?;
             let bytes = piece.batch.bytes_for(
                 Address { segment, born: room.born, offset: piece.offset },
                 &ctx.checksums,
             );
-            for copy in &room.copies {
-                let write = Verb::Write { offset: copy.offset + u64::from(piece.offset), bytes };
+            for replica in &room.replicas {
+                let write = Verb::Write { offset: replica.offset + u64::from(piece.offset), bytes };
                 let purpose = Purpose::Recovery(evicted, Step::Write { attempt: row.attempt });
-                ctx.pool.send(copy.server, &[write], purpose).then_some(())?;
+                ctx.pool.send(replica.server, &[write], purpose).then_some(())?;
                 self.unanswered += 1;
             }
         }

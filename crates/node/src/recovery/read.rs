@@ -1,6 +1,6 @@
 //! Fencing an evicted node and reading its unsealed segments.
 //!
-//! A batch commits only if both copies say "not fenced" after the write. So a copy that is read
+//! A batch commits only if both replicas say "not fenced" after the write. So a replica that is read
 //! after its server was fenced holds every batch that ever committed, or will, in that segment.
 
 use std::cmp::Reverse;
@@ -25,7 +25,7 @@ enum Fence {
     Raised,
 }
 
-/// One segment, as read from one of its copies.
+/// One segment, as read from one of its replicas.
 pub struct Scan {
     pub start: Address,
     pub bytes: Vec<u8>,
@@ -47,7 +47,7 @@ impl Scan {
 pub struct Reading {
     fences: BTreeMap<ServerId, Fence>,
     pub scans: Vec<Scan>,
-    /// Both copies of a segment are gone.
+    /// Both replicas of a segment are gone.
     pub lost: bool,
 }
 
@@ -65,18 +65,18 @@ impl Reading {
         // The reads are spread over the servers, since a slow link makes them the longest step.
         let mut sources: Vec<ServerId> = self.scans.iter().filter_map(|scan| scan.source).collect();
         for scan in self.scans.iter_mut().filter(|scan| !scan.done) {
-            let copies = ctx
+            let replicas = ctx
                 .map
                 .segment(scan.start.segment)
-                .map(|row| row.copies.clone())
+                .map(|row| row.replicas.clone())
                 .unwrap_or_default();
-            self.lost |= copies.is_empty();
-            for copy in &copies {
-                let fence = self.fences.entry(copy.server).or_insert(Fence::Low(0));
+            self.lost |= replicas.is_empty();
+            for replica in &replicas {
+                let fence = self.fences.entry(replica.server).or_insert(Fence::Low(0));
                 if let Fence::Low(expected) = *fence
                     && raise_fence(
                         ctx,
-                        copy.server,
+                        replica.server,
                         seat,
                         (expected, evicted),
                         Purpose::Recovery(evicted, Step::Fence { expected }),
@@ -86,28 +86,28 @@ impl Reading {
                 }
             }
             // A slow source is waited for: it is marked down, and its link dropped, if it stays so.
-            let fenced = copies.iter().filter(|copy| {
-                self.fences[&copy.server] == Fence::Raised && ctx.pool.is_ready(copy.server)
+            let fenced = replicas.iter().filter(|replica| {
+                self.fences[&replica.server] == Fence::Raised && ctx.pool.is_ready(replica.server)
             });
-            let best = fenced.max_by_key(|copy| {
-                let others = sources.iter().filter(|&&source| source == copy.server).count();
+            let best = fenced.max_by_key(|replica| {
+                let others = sources.iter().filter(|&&source| source == replica.server).count();
                 (
-                    scan.source == Some(copy.server),
-                    ctx.pool.is_healthy(copy.server),
+                    scan.source == Some(replica.server),
+                    ctx.pool.is_healthy(replica.server),
                     Reverse(others),
                 )
             });
-            let Some(copy) = best.filter(|_| !scan.waiting) else { continue };
-            if scan.source != Some(copy.server) {
-                sources.push(copy.server);
-                *scan = Scan { source: Some(copy.server), ..Scan::new(scan.start) };
+            let Some(replica) = best.filter(|_| !scan.waiting) else { continue };
+            if scan.source != Some(replica.server) {
+                sources.push(replica.server);
+                *scan = Scan { source: Some(replica.server), ..Scan::new(scan.start) };
             }
             let (segment, offset) = (scan.start.segment, scan.bytes.len() as u32);
             let length = if offset == 0 { CHUNKS.0 } else { CHUNKS.1 }
                 .min(ctx.map.settings.segment_bytes - offset);
-            let read = Verb::Read { offset: copy.offset + u64::from(offset), length };
+            let read = Verb::Read { offset: replica.offset + u64::from(offset), length };
             scan.waiting = ctx.pool.send(
-                copy.server,
+                replica.server,
                 &[read],
                 Purpose::Recovery(evicted, Step::Read { segment, offset }),
             );

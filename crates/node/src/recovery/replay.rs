@@ -31,12 +31,14 @@ impl Replaying {
             let read: Result<(), Unreadable> =
                 ctx.read_span(self.spans[which as usize], Reader::Tail(evicted, which));
             self.reading += usize::from(read.is_ok());
-            // With both copies of a part of the tail gone, the map takes the shards for lost.
+            // With both replicas of a part of the tail gone, the map takes the shards for lost.
             read == Err(Unreadable::ForNow)
         });
         self.slots.poll(
             ctx,
-            |slot, tables| tables.copies.iter().copied().find(|copy| copy.server == slot.server),
+            |slot, tables| {
+                tables.replicas.iter().copied().find(|replica| replica.server == slot.server)
+            },
             |slot| Purpose::Recovery(evicted, Step::Replay(slot)),
         );
         self.unread.is_empty() && self.reading == 0 && self.slots.is_done()
@@ -48,8 +50,8 @@ impl Replaying {
         for entry in batch.entries {
             let Entry::Update(update) = entry else { continue };
             let new = update.slot.placed(at.segment, at.offset);
-            for copy in &ctx.shard(update.shard).tables.copies {
-                self.slots.push(update.shard, copy.server, update.position, new);
+            for replica in &ctx.shard(update.shard).tables.replicas {
+                self.slots.push(update.shard, replica.server, update.position, new);
             }
         }
     }

@@ -92,7 +92,7 @@ fn a_scan_ignores_the_replies_in_a_recovered_tail() {
 }
 
 #[test]
-fn a_scan_finds_the_good_copy_of_each_damaged_record() {
+fn a_scan_finds_the_good_replica_of_each_damaged_record() {
     assert_reaches(&["damaged_records", "whole scans"], 6, |seed| {
         let mut plan = plan(seed);
         (plan.setup.servers, plan.setup.first_buckets) = (2, 32);

@@ -141,7 +141,7 @@ macro_rules! rules {
 }
 
 rules! {
-    two_copies: TwoCopies, themed(Theme::Zombies);
+    two_replicas: TwoReplicas, themed(Theme::Zombies);
     fence_read: FenceRead, themed(Theme::Zombies);
     commit_in_order: CommitInOrder, gap_in_the_log;
     forward_only: ForwardOnly, late_replay;

@@ -1,4 +1,4 @@
-//! The node's side of the pool: one link to each memory server, and reads that hedge between copies.
+//! The node's side of the pool: one link to each memory server, and reads that hedge between replicas.
 
 mod server;
 
@@ -36,8 +36,8 @@ const HEDGE_EVERY: Duration = Duration::from_millis(2);
 const HEDGE_SHARE: usize = 32;
 const HEDGE_AHEAD: usize = 4 << 20;
 
-/// The most bad copies that are remembered. One that is forgotten is just read again.
-const BAD_COPIES: usize = 1 << 14;
+/// The most bad replicas that are remembered. One that is forgotten is just read again.
+const BAD_REPLICAS: usize = 1 << 14;
 
 /// In reading a whole segment, which may well be an empty spare: the first read, and the later ones.
 pub const CHUNKS: (u32, u32) = (4 << 10, 256 << 10);
@@ -45,9 +45,9 @@ pub const CHUNKS: (u32, u32) = (4 << 10, 256 << 10);
 /// Why a segment cannot be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unreadable {
-    /// It is not in this node's map, or no copy is within reach or has room on its link.
+    /// It is not in this node's map, or no replica is within reach or has room on its link.
     ForNow,
-    /// Both copies are gone.
+    /// Both replicas are gone.
     Lost,
 }
 
@@ -56,7 +56,7 @@ pub trait Token: Default {
     /// For a read of the fence word. The default is for a result that is of no use.
     const HEARTBEAT: Self;
 
-    /// Where it reads, if either copy of a segment can give the result.
+    /// Where it reads, if either replica of a segment can give the result.
     fn address(&self) -> Option<Address>;
 
     fn holds_up_a_lookup(&self) -> bool;
@@ -73,7 +73,7 @@ pub struct Pool<T> {
     rows: Arc<BTreeMap<ServerId, hotshard_map::Server>>,
     seat: Seat,
     me: Incarnation,
-    /// Breaks ties between copies.
+    /// Breaks ties between replicas.
     turn: usize,
     /// Servers whose links broke, with the tokens that will get no result.
     pub broken: Vec<(ServerId, Vec<T>)>,
@@ -82,8 +82,8 @@ pub struct Pool<T> {
     verbs: u64,
     /// The bytes of hedged reads that replies have not paid for yet.
     hedged: usize,
-    /// Copies that did not hold the record that was expected there.
-    bad_copies: FxHashMap<Address, ServerId>,
+    /// Replicas that did not hold the record that was expected there.
+    bad_replicas: FxHashMap<Address, ServerId>,
 }
 
 impl<T: Token> Pool<T> {
@@ -119,7 +119,7 @@ impl<T: Token> Pool<T> {
         server.is_none_or(|server| !server.ready || server.slow && server.has_stopped(now))
     }
 
-    /// Whether new lookups should wait. One full link is no reason, since the other copies can be
+    /// Whether new lookups should wait. One full link is no reason, since the other replicas can be
     /// read, and neither is a server that has stopped.
     pub fn is_congested(&self, now: Moment) -> bool {
         let congested = |server: &&Server<T>| server.is_full(1) && server.waited(now) < SILENT;
@@ -152,7 +152,7 @@ impl<T: Token> Pool<T> {
         !self.fenced
     }
 
-    /// Reads from the copy that is likely to answer first.
+    /// Reads from the replica that is likely to answer first.
     #[inline]
     pub fn read_segment(
         &mut self,
@@ -161,7 +161,7 @@ impl<T: Token> Pool<T> {
         length: u32,
         token: T,
     ) -> Result<(), Unreadable> {
-        let (server, offset) = self.best_copy(map, at, |_| 0)?;
+        let (server, offset) = self.best_replica(map, at, |_| 0)?;
         if !self.servers[server].takes(&token) {
             return Err(Unreadable::ForNow);
         }
@@ -169,46 +169,47 @@ impl<T: Token> Pool<T> {
         Ok(())
     }
 
-    /// Makes the next read of this address go to the other copy. By chance alone, a request that needs
-    /// several damaged records might never get the good copy of each.
-    pub fn avoid_copy(&mut self, server: ServerId, at: Address) {
-        if self.bad_copies.len() >= BAD_COPIES {
-            self.bad_copies.clear();
+    /// Makes the next read of this address go to the other replica. By chance alone, a request that needs
+    /// several damaged records might never get the good replica of each.
+    pub fn avoid_replica(&mut self, server: ServerId, at: Address) {
+        if self.bad_replicas.len() >= BAD_REPLICAS {
+            self.bad_replicas.clear();
         }
-        self.bad_copies.insert(at, server);
+        self.bad_replicas.insert(at, server);
     }
 
-    /// The copy that is likely to answer first: its server's place in the pool, and the offset there.
+    /// The replica that is likely to answer first: its server's place in the pool, and the offset there.
     /// `planned` gives, by a server's place, the reads that it will get by other links.
     #[inline]
-    pub fn best_copy(
+    pub fn best_replica(
         &mut self,
         map: &Map,
         at: Address,
         planned: impl Fn(usize) -> usize,
     ) -> Result<(usize, u64), Unreadable> {
         let segment = map.segment(at.segment).filter(|segment| segment.born == at.born);
-        let copies = &segment.ok_or(Unreadable::ForNow)?.copies;
-        if copies.is_empty() {
+        let replicas = &segment.ok_or(Unreadable::ForNow)?.replicas;
+        if replicas.is_empty() {
             return Err(Unreadable::Lost);
         }
         self.turn ^= 1;
-        let bad = self.bad_copies.get(&at).copied();
-        let ready = copies.iter().enumerate().filter_map(|(which, copy)| {
-            let position = self.position(copy.server)?;
+        let bad = self.bad_replicas.get(&at).copied();
+        let ready = replicas.iter().enumerate().filter_map(|(which, replica)| {
+            let position = self.position(replica.server)?;
             let server = &self.servers[position];
             let trouble = usize::from(server.is_full(1)) + usize::from(server.slow);
-            let trouble = trouble + 4 * usize::from(bad == Some(copy.server));
-            let far = usize::from(map.side(copy.server.index()) != map.side(self.seat.index()));
+            let trouble = trouble + 4 * usize::from(bad == Some(replica.server));
+            let far = usize::from(map.side(replica.server.index()) != map.side(self.seat.index()));
             let cost = (trouble << 40 | far << 39 | (server.outstanding + planned(position)) << 1)
                 + (which ^ self.turn);
-            server.ready.then_some((cost, position, copy.offset + u64::from(at.offset)))
+            server.ready.then_some((cost, position, replica.offset + u64::from(at.offset)))
         });
-        let (_, position, offset) = ready.min_by_key(|copy| copy.0).ok_or(Unreadable::ForNow)?;
+        let (_, position, offset) =
+            ready.min_by_key(|replica| replica.0).ok_or(Unreadable::ForNow)?;
         Ok((position, offset))
     }
 
-    /// Moves the segment reads that wait on a slow server to their other copies. In an overload
+    /// Moves the segment reads that wait on a slow server to their other replicas. In an overload
     /// every server seems slow, so only a small share is moved, and only to links with room.
     fn hedge(&mut self, slow: usize, map: &Map, counters: &mut Counters) {
         let mut sent = std::mem::take(&mut self.servers[slow].sent);
@@ -217,7 +218,7 @@ impl<T: Token> Pool<T> {
                 break;
             }
             if let Some(at) = token.address()
-                && let Ok((other, offset)) = self.best_copy(map, at, |_| 0)
+                && let Ok((other, offset)) = self.best_replica(map, at, |_| 0)
                 && self.servers[other].is_healthy()
                 && !self.servers[other].is_full(1)
             {

@@ -42,7 +42,7 @@ pub struct Server<T> {
     pub ready: bool,
     /// A reply is overdue.
     pub slow: bool,
-    /// When its reads may next be moved to other copies.
+    /// When its reads may next be moved to other replicas.
     pub hedging: Every,
     pub up: bool,
     /// The version of the map under which verbs are issued now.

@@ -69,7 +69,7 @@ impl CatchUp {
     pub fn follow_map(&mut self, ctx: &mut Context) {
         self.targets.retain(|&(shard, server), target| {
             let row = &ctx.map.shards[shard.index()];
-            let current = row.tables.copies.iter().any(|copy| copy.server == server);
+            let current = row.tables.replicas.iter().any(|replica| replica.server == server);
             ctx.counters.catch_ups += u64::from(current && row.epoch == target.terms.0);
             row.tables.stale_on(server).is_some_and(|it| (row.epoch, it.left) == target.terms)
         });
@@ -111,10 +111,10 @@ impl CatchUp {
         let mut tables: Vec<&Stale> = Vec::new();
         for &shard in shards {
             let row = ctx.shard(shard);
-            let is_back = |stale: &&Stale| ctx.map.servers[&stale.copy.server].up;
+            let is_back = |stale: &&Stale| ctx.map.servers[&stale.replica.server].up;
             for stale in row.tables.stale.iter().filter(is_back) {
                 let target = Target { terms: (row.epoch, stale.left), first_epoch: stale.epoch };
-                self.targets.insert((shard, stale.copy.server), target);
+                self.targets.insert((shard, stale.replica.server), target);
                 if tables.iter().all(|other| other.writers != stale.writers) {
                     tables.push(stale);
                 }
@@ -133,7 +133,7 @@ impl CatchUp {
         // A segment that is gone was not needed: the map drops a stale table with any part of its log.
         self.unread.retain(|(at, _)| {
             let row = ctx.map.segment(at.segment);
-            row.is_some_and(|row| row.born == at.born && !row.copies.is_empty())
+            row.is_some_and(|row| row.born == at.born && !row.replicas.is_empty())
         });
         for which in (0..self.unread.len()).rev() {
             if self.reading >= READS_IN_FLIGHT || self.slots.is_backed_up() {
@@ -172,7 +172,7 @@ impl CatchUp {
             ctx,
             |slot, tables| {
                 self.targets.get(&(slot.shard, slot.server))?;
-                Some(tables.stale_on(slot.server)?.copy)
+                Some(tables.stale_on(slot.server)?.replica)
             },
             Purpose::CatchUp,
         );

@@ -68,7 +68,7 @@ impl Missed {
             } else if catch_up.slots.is_backed_up() {
                 return;
             } else {
-                let position = ((swap.offset - stale.copy.offset) / SLOT_BYTES as u64) as u32;
+                let position = ((swap.offset - stale.replica.offset) / SLOT_BYTES as u64) as u32;
                 let update = Update { shard, epoch: row.epoch, position, slot: swap.new };
                 let Some(batch) = log.add_missed(ctx, update) else { return };
                 self.uncommitted.push_back((batch, swap, update));

@@ -224,7 +224,7 @@ impl Log {
             if hedge && !(is_late() && self.hedging.free_at() <= ctx.now + HEDGE_AHEAD) {
                 continue;
             }
-            let Some((address, copies)) =
+            let Some((address, replicas)) =
                 self.segments.place(ctx, (number, closed.stream), closed.batch.length(), hedge)
             else {
                 all_placed &= hedge;
@@ -235,12 +235,13 @@ impl Log {
                 self.hedging.spend(ctx.last_pool_round, closed.length as u64, HEDGE_RATE);
             }
             (closed.address, closed.attempt) = (Some(address), closed.attempt + 1);
-            closed.awaited = copies.iter().map(|copy| copy.server).collect();
+            closed.awaited = replicas.iter().map(|replica| replica.server).collect();
             let bytes = closed.batch.bytes_for(address, &ctx.checksums);
-            for copy in copies {
-                let write = Verb::Write { offset: copy.offset + u64::from(address.offset), bytes };
+            for replica in replicas {
+                let write =
+                    Verb::Write { offset: replica.offset + u64::from(address.offset), bytes };
                 let purpose = Purpose::Append { batch: number, attempt: closed.attempt };
-                let sent = ctx.pool.send(copy.server, &[write, ctx.pool.fence_read()], purpose);
+                let sent = ctx.pool.send(replica.server, &[write, ctx.pool.fence_read()], purpose);
                 assert!(sent, "a batch is placed only on servers that are ready");
             }
         }
@@ -261,7 +262,7 @@ impl Log {
         if !stored {
             closed.address = None;
         }
-        closed.awaited.retain(|awaited| *awaited != server && upheld(Rule::TwoCopies));
+        closed.awaited.retain(|awaited| *awaited != server && upheld(Rule::TwoReplicas));
     }
 
     /// Commits the next batch if it can be, and returns its place and its key queues.

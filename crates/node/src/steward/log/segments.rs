@@ -25,7 +25,7 @@ const MISSED_LULL: Duration = Duration::from_secs(1);
 struct Open {
     /// Where the next batch goes.
     next: Address,
-    copies: Extents,
+    replicas: Extents,
     /// It may be sealed when the trim mark reaches this.
     needed: BatchNumber,
     closed: bool,
@@ -46,7 +46,7 @@ impl Open {
     }
 
     fn is_on(&self, server: ServerId) -> bool {
-        self.copies.iter().any(|copy| copy.server == server)
+        self.replicas.iter().any(|replica| replica.server == server)
     }
 }
 
@@ -76,7 +76,7 @@ impl Segments {
             let next = Address { segment: id, born: row.born, offset: 0 };
             self.open.push(Open {
                 next,
-                copies: row.copies.clone(),
+                replicas: row.replicas.clone(),
                 needed: BatchNumber(0),
                 closed: false,
                 stream: None,
@@ -85,10 +85,10 @@ impl Segments {
         }
     }
 
-    /// Closes the segments with a copy on a server that may take no more appends.
+    /// Closes the segments with a replica on a server that may take no more appends.
     pub fn follow_servers(&mut self, ctx: &Context) {
         for open in &mut self.open {
-            open.closed |= !is_whole(ctx, &open.copies);
+            open.closed |= !is_whole(ctx, &open.replicas);
         }
         self.stale = true;
     }
@@ -113,7 +113,7 @@ impl Segments {
         loop {
             let first = |usable: &dyn Fn(ServerId) -> bool| {
                 let fit = self.open.iter().enumerate().filter(|(_, open)| {
-                    !open.closed && open.copies.iter().all(|copy| usable(copy.server))
+                    !open.closed && open.replicas.iter().all(|replica| usable(replica.server))
                 });
                 let rank = |open: &Open| {
                     (open.stream != Some(stream), open.stream.is_some(), open.is_for_missed())
@@ -131,7 +131,7 @@ impl Segments {
                     (open.stream, open.missed) = (Some(stream), Some(ctx.now));
                 }
                 open.stream.get_or_insert(stream);
-                return Some((address, open.copies.clone()));
+                return Some((address, open.replicas.clone()));
             }
             assert!(address.offset > 0, "a batch fits in an empty segment");
             (open.closed, self.stale) = (true, true);
@@ -219,14 +219,14 @@ impl Steward {
     }
 }
 
-/// Whether a copy on this server counts as one of the two.
+/// Whether a replica on this server counts as one of the two.
 pub fn is_usable(ctx: &Context, server: ServerId) -> bool {
     ctx.map.servers.get(&server).is_some_and(|row| row.up && !row.draining)
 }
 
 /// Whether both replicas count.
-pub fn is_whole(ctx: &Context, copies: &Extents) -> bool {
-    copies.len() == 2 && copies.iter().all(|copy| is_usable(ctx, copy.server))
+pub fn is_whole(ctx: &Context, replicas: &Extents) -> bool {
+    replicas.len() == 2 && replicas.iter().all(|replica| is_usable(ctx, replica.server))
 }
 
 /// The bytes that the pool holds, with two replicas of each.

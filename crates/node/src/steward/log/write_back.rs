@@ -46,7 +46,7 @@ impl WriteBack {
     #[inline]
     pub fn begin(&mut self, ctx: &mut Context, log: &mut Log, of: Fingerprint, logged: &Logged) {
         let tables = &ctx.shard(of.shard()).tables;
-        let (born, replicas) = (tables.born, tables.copies.clone());
+        let (born, replicas) = (tables.born, tables.replicas.clone());
         let Logged { batch, position, old, new, awaits_primary, .. } = *logged;
         let swap = |Extent { server, offset }, awaited| {
             let offset = offset + u64::from(position) * SLOT_BYTES as u64;
@@ -57,7 +57,7 @@ impl WriteBack {
             self.send(ctx, swap(table, which == 0 && awaits_primary));
         }
         for stale in &ctx.shard(of.shard()).tables.stale {
-            self.missed.add(log, swap(stale.copy, false));
+            self.missed.add(log, swap(stale.replica, false));
         }
     }
 
@@ -108,7 +108,7 @@ impl WriteBack {
         for swap in swaps {
             let tables = &ctx.shard(swap.of.shard()).tables;
             let mapped = tables.born == swap.born;
-            if mapped && tables.copies.iter().any(|replica| replica.server == swap.server) {
+            if mapped && tables.replicas.iter().any(|replica| replica.server == swap.server) {
                 self.send(ctx, swap);
                 continue;
             }

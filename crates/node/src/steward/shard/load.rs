@@ -43,7 +43,7 @@ impl Loader {
                 let row = ctx.shard(shard.id);
                 let fits = planned + row.tables.bytes() <= ctx.config.index_budget();
                 // With no table left, a whole index can still be saved, and a part of one cannot.
-                shard.loading.keep = match row.tables.copies.is_empty() {
+                shard.loading.keep = match row.tables.replicas.is_empty() {
                     true => shard.index.keys().is_some(),
                     false => row.placement.owned && fits,
                 };
@@ -117,7 +117,7 @@ pub fn install(
     server: ServerId,
     bytes: Option<&[u8]>,
 ) -> bool {
-    let primary = ctx.shard(shard.id).tables.copies.first().map(|replica| replica.server);
+    let primary = ctx.shard(shard.id).tables.replicas.first().map(|replica| replica.server);
     let bytes = bytes.filter(|_| shard.epoch == epoch && primary == Some(server));
     match (bytes, page) {
         (Some(bytes), Some(page)) => shard.index.install_page(page, bytes),

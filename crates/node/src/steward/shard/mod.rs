@@ -252,7 +252,7 @@ impl ShardState {
     ) -> Result<(), Unreadable> {
         let tables = &ctx.shard(self.id).tables;
         let missing = if tables.are_lost() { Unreadable::Lost } else { Unreadable::ForNow };
-        let primary = *tables.copies.first().ok_or(missing)?;
+        let primary = *tables.replicas.first().ok_or(missing)?;
         let reads = ranges.map(|range| Verb::Read {
             offset: primary.offset + u64::from(range.start) * BUCKET_BYTES,
             length: range.len() as u32 * BUCKET_BYTES as u32,

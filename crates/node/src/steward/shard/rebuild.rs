@@ -100,16 +100,16 @@ impl Image {
         shard: ShardId,
         buckets: std::ops::Range<u32>,
     ) -> Option<u64> {
-        self.draft.copies.iter().all(|replica| ctx.pool.is_ready(replica.server)).then_some(())?;
+        self.draft.replicas.iter().all(|replica| ctx.pool.is_ready(replica.server)).then_some(())?;
         let start = u64::from(buckets.start) * BUCKET_BYTES;
         let slots: Vec<_> =
             buckets.flat_map(|bucket| self.index.slots(bucket)).map(Slot::to_bytes).collect();
-        for replica in &self.draft.copies {
+        for replica in &self.draft.replicas {
             let write = Verb::Write { offset: replica.offset + start, bytes: slots.as_flattened() };
             let purpose = Purpose::Draft { shard, born: self.draft.born };
             self.in_flight += u32::from(ctx.pool.send(replica.server, &[write], purpose));
         }
-        Some((self.draft.copies.len() * slots.as_flattened().len()) as u64)
+        Some((self.draft.replicas.len() * slots.as_flattened().len()) as u64)
     }
 
     /// Does one piece of the work, and returns its size in bytes.
@@ -190,7 +190,7 @@ impl Rebuild {
 fn lacks_a_replica(ctx: &Context, shard: &ShardState) -> bool {
     ctx.shard(shard.id)
         .tables
-        .copies
+        .replicas
         .iter()
         .filter(|replica| is_usable(ctx, replica.server))
         .count()
@@ -216,7 +216,7 @@ fn is_due(ctx: &Context, shard: &ShardState) -> bool {
     let row = ctx.shard(shard.id);
     let readable = shard.index.keys().is_some()
         || shard.loading.forfeit
-        || row.tables.copies.iter().any(|replica| ctx.pool.is_ready(replica.server));
+        || row.tables.replicas.iter().any(|replica| ctx.pool.is_ready(replica.server));
     let grows = shard.fill.crowded && shard.index.buckets() < Cursor::BUCKETS;
     let shrinks = shard.fill.sparse.wanted.is_some() && ctx.map.globals.space.has_room();
     (grows || shrinks || lacks_a_replica(ctx, shard) || row.draft.is_some())
@@ -254,11 +254,11 @@ impl Rebuilder {
         self.inserts += u64::from(std::mem::take(&mut shard.fill.inserts));
         shard.fill.sparse.follow(&shard.index, ctx.map.settings.first_buckets, ctx.now);
         let tables = &ctx.shard(shard.id).tables;
-        if tables.copies.is_empty() && shard.index.keys().is_none() && !shard.loading.forfeit {
+        if tables.replicas.is_empty() && shard.index.keys().is_none() && !shard.loading.forfeit {
             // There is nothing left to rebuild from.
             shard.rebuild = None;
         }
-        if tables.copies.len() == 2 && !shard.is_frozen() && !is_due(ctx, shard) {
+        if tables.replicas.len() == 2 && !shard.is_frozen() && !is_due(ctx, shard) {
             // A stale table has caught up first.
             shard.rebuild.take_if(|rebuild| !rebuild.has_draft());
         }

@@ -247,7 +247,7 @@ impl Cleaner {
         let victims = ctx.map.all_segments().filter(|(id, _)| self.victims[id.index()]);
         let aims = victims.map(|(_, row)| match row.state {
             SegmentState::Forfeit => Aim::Forfeit,
-            _ if is_whole(ctx, &row.copies) => Aim::Space,
+            _ if is_whole(ctx, &row.replicas) => Aim::Space,
             _ => Aim::Repair,
         });
         self.effort.begin(self.expected(), aims.max().unwrap_or_default(), backlog(ctx, shards));
@@ -331,9 +331,9 @@ pub fn footprint(size: u32, segment_bytes: u32) -> u32 {
     }
 }
 
-/// The part of the segments that are short of a copy which falls to this many shards, in bytes.
+/// The part of the segments that are short of a replica which falls to this many shards, in bytes.
 fn backlog(ctx: &Context, shards: usize) -> u64 {
-    let short = ctx.map.all_segments().filter(|(_, row)| !is_whole(ctx, &row.copies)).count();
+    let short = ctx.map.all_segments().filter(|(_, row)| !is_whole(ctx, &row.replicas)).count();
     let bytes = short as u64 * u64::from(ctx.map.settings.segment_bytes);
     bytes / ctx.map.shards.len().max(1) as u64 * shards as u64
 }

@@ -37,7 +37,7 @@ impl Damage {
                 tracing::warn!(%server, segment = %at.segment, at.offset, "a record is damaged");
                 server
             });
-        let hopeless = row.copies.iter().all(|it| [first, server].contains(&it.server));
+        let hopeless = row.replicas.iter().all(|it| [first, server].contains(&it.server));
         self.segments.extend(hopeless.then_some(at.segment));
         hopeless
     }
@@ -55,7 +55,7 @@ mod tests {
         let mut ctx = Context::new(Config::for_tests());
         let mut damage = Damage::default();
         let (segment, born) = (SegmentId(0), MapVersion(9));
-        let row = Segment { born, copies: Default::default(), state: SegmentState::Sealed };
+        let row = Segment { born, replicas: Default::default(), state: SegmentState::Sealed };
         ctx.map.change(Change::Segment(segment, Some(row)));
         for (born, damaged) in [(MapVersion(3), 0), (born, 1)] {
             let at = Address { segment, born, offset: 0 };

@@ -18,7 +18,7 @@ use crate::steward::spare::BUSY;
 const PAGE: u64 = 50_000;
 const RECORD: u64 = 20_000;
 const BYTE: u64 = 30;
-/// The least multiples while copies are missing and while puts wait.
+/// The least multiples while replicas are missing and while puts wait.
 const REPAIRING: f64 = 2.0;
 const SHORTAGE: f64 = 16.0;
 /// A large repair is paced to take this long, up to the multiple for a shortage. Until it ends, the
@@ -84,7 +84,7 @@ pub struct Effort {
     /// The work that all its records will be, by the last survey.
     expected: u64,
     pub aim: Aim,
-    /// This node's part of the segments that are short of a copy, in bytes: as this round began, and as
+    /// This node's part of the segments that are short of a replica, in bytes: as this round began, and as
     /// the repair did. The last rounds keep the pace of the first, or each would get the whole time anew.
     backlog: u64,
     first_backlog: u64,

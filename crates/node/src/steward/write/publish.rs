@@ -26,7 +26,7 @@ impl Writes {
     fn commit(&mut self, ctx: &mut Context, parts: &mut Parts<'_>, id: QueueId, at: Address) {
         let (of, Some(logged)) = (id.of, self.queues.commit(id)) else { return };
         logged.new = logged.new.placed(at.segment, at.offset);
-        let has_table = !ctx.shard(of.shard()).tables.copies.is_empty();
+        let has_table = !ctx.shard(of.shard()).tables.replicas.is_empty();
         logged.awaits_primary = logged.exposed && has_table && upheld(Rule::WriteThrough);
         parts.write_back.begin(ctx, parts.log, of, logged);
     }

@@ -46,13 +46,17 @@ pub struct Steward {
     unwritten: Option<Vec<usize>>,
 }
 
-fn whole(copies: &Extents, map: &Map) -> bool {
-    copies.iter().map(|copy| &map.servers[&copy.server]).filter(|s| s.up && !s.draining).count()
+fn whole(replicas: &Extents, map: &Map) -> bool {
+    replicas
+        .iter()
+        .map(|replica| &map.servers[&replica.server])
+        .filter(|s| s.up && !s.draining)
+        .count()
         == 2
 }
 
 fn has_room(id: SegmentId, used: u32, map: &Map, world: &World) -> bool {
-    used < world.records.per_segment() && whole(&map.segment(id).unwrap().copies, map)
+    used < world.records.per_segment() && whole(&map.segment(id).unwrap().replicas, map)
 }
 
 impl Steward {
@@ -243,7 +247,9 @@ impl Steward {
         while let Some(&key) = keys[later.min(keys.len())..].last() {
             let home = world.records.homes[key].and_then(|(id, _)| map.segment(id));
             if let Some(home) = home.filter(|row| row.state == SegmentState::Victim) {
-                if self.is_stuck || !home.copies.iter().any(|copy| map.servers[&copy.server].up) {
+                if self.is_stuck
+                    || !home.replicas.iter().any(|replica| map.servers[&replica.server].up)
+                {
                     return;
                 } else if self.append(key, map, world) {
                     world.records.moved += 1;
@@ -281,7 +287,7 @@ fn repair(shard: ShardId, map: &Map) -> Option<Proposal> {
     let (epoch, placement) = (row.epoch, row.placement);
     match &row.draft {
         Some(draft) => Some(Proposal::Reshape { shard, epoch, placement, adopt: Some(draft.born) }),
-        None if whole(&row.tables.copies, map) => None,
+        None if whole(&row.tables.replicas, map) => None,
         None => Some(Proposal::Draft { shard, epoch, buckets: row.tables.buckets }),
     }
 }
