@@ -162,7 +162,7 @@ impl Server {
 
     /// How long after one look at the sockets the next may come, once all that had come is served.
     fn rest(&self) -> Duration {
-        REST_FOR_CONNECTION * self.active.saturating_sub(FEW_CONNECTIONS).min(32) as u32
+        hotshard_wire::knob::micros('s').unwrap_or(REST_FOR_CONNECTION * self.active.saturating_sub(FEW_CONNECTIONS).min(32) as u32)
     }
 
     fn turn(&mut self, events: &[Ready], now: u64) {

@@ -30,7 +30,7 @@ impl FrameCost {
         if span >= SPAN {
             let most = DEAREST_FRAME.mul_f64((sent - self.began.1) as f64);
             let share = self.spent.min(most).div_duration_f64(span);
-            self.needed = (3 * self.needed + period.mul_f64(share / SHARE)) / 4;
+            self.needed = (3 * self.needed + period.mul_f64(share / Some(hotshard_wire::knob::get('o')).filter(|&it| it > 0).map_or(SHARE, |it| it as f64 / 100.0))) / 4;
             (self.began, self.spent) = ((now, sent), Duration::ZERO);
         }
     }

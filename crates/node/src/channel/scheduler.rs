@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
+use hotshard_wire::knob;
 use super::frame_cost::FrameCost;
 
 /// The period for each link that a round uses. An exchange of frames takes about 10 µs of the two
@@ -177,6 +178,10 @@ impl Scheduler {
         let own = least.max((self.period * (SMOOTHING - 1) + own) / SMOOTHING);
         let own = own.max(self.cost.needed).max(self.peers_need).min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
+        self.period = knob::micros('p').unwrap_or(self.period);
+        if knob::get('a') > 0 {
+            self.last_round.0 -= now.0 % self.period.as_nanos() as u64;
+        }
     }
 
     /// The period to tell peers: this node's own if its rounds are paced, or else zero.
@@ -212,7 +217,7 @@ impl Scheduler {
     /// How long input may be left unread after a look. A round's frames come one by one, and waking
     /// for each costs more than the frame does.
     pub fn rest(&self, now: Moment) -> Duration {
-        Some(self.pace(now) / RESTS).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
+        Some(self.pace(now) / Some(knob::get('n') as u32).filter(|&it| it > 0).unwrap_or(RESTS)).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
     }
 
     /// How long a steward may keep peers' lookups waiting while it works on writes, if any are likely.
