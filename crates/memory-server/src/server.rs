@@ -33,10 +33,13 @@ const IDLE_NANOS: u64 = 2_000_000_000;
 const SWEEP_NANOS: u64 = 100_000_000;
 /// A sleep can overshoot by this much, so the last stretch before a departure is spent polling.
 const OVERSHOOT_NANOS: u64 = 80_000;
-/// Waking for a frame costs more than serving it. So a server rests this long for each connection
-/// that has just sent one, beyond the few that would not fill a rest.
-const REST_FOR_CONNECTION: Duration = Duration::from_micros(7);
+/// Waking for a frame costs more than serving it. So a server with more than a few connections that
+/// have just sent one rests between looks: for this part of the time between one connection's frames,
+/// and at most this long for each connection.
+const RESTS: u32 = 8;
+const REST_FOR_CONNECTION: Duration = Duration::from_micros(14);
 const FEW_CONNECTIONS: usize = 16;
+const LONGEST_REST: Duration = Duration::from_micros(400);
 /// With this few, callers are likely to wait for each reply, and the time to wake would be a good
 /// part of their wait. With more, it spins only while it is busy.
 const SPIN_CONNECTIONS: usize = 8;
@@ -61,6 +64,10 @@ pub struct Server {
     leaving: Leaving,
     /// The connections that had just sent a frame at the last sweep.
     active: usize,
+    /// The frames served by the last sweep.
+    frames_swept: u64,
+    /// How long after one look at the sockets the next may come, once all that had come is served.
+    rest: Duration,
     next_sweep: u64,
     next_warning: u64,
 }
@@ -93,6 +100,8 @@ impl Server {
             departures: BinaryHeap::new(),
             leaving: Leaving::default(),
             active: 0,
+            frames_swept: 0,
+            rest: Duration::ZERO,
             next_sweep: 0,
             next_warning: 0,
         })
@@ -147,22 +156,17 @@ impl Server {
                 looked = if input { start } else { looked };
                 duty.worked(start, end);
                 if input
-                    && (self.active <= SPIN_CONNECTIONS || duty.is_busy() && self.rest().is_zero())
+                    && (self.active <= SPIN_CONNECTIONS || duty.is_busy() && self.rest.is_zero())
                 {
                     spin.worked(end);
                 }
             } else if departure - start > OVERSHOOT_NANOS && !spin.again() {
                 if !mem::replace(&mut rested, true) && departure == u64::MAX {
-                    thread::sleep(self.rest().saturating_sub(Duration::from_nanos(start - looked)));
+                    thread::sleep(self.rest.saturating_sub(Duration::from_nanos(start - looked)));
                 }
                 sleep_until = self.next_sweep.min(departure - OVERSHOOT_NANOS);
             }
         }
-    }
-
-    /// How long after one look at the sockets the next may come, once all that had come is served.
-    fn rest(&self) -> Duration {
-        REST_FOR_CONNECTION * self.active.saturating_sub(FEW_CONNECTIONS).min(32) as u32
     }
 
     fn turn(&mut self, events: &[Ready], now: u64) {
@@ -298,6 +302,8 @@ impl Server {
         let active =
             self.clients.iter().filter(|(_, client)| client.last_active + JUST_NANOS > now);
         self.active = active.count();
+        let frames = self.counters.frames.get();
+        self.rest = rest(self.active, frames - mem::replace(&mut self.frames_swept, frames));
         let silent =
             |client: &Client| client.last_active + IDLE_NANOS < now && !client.is_holding();
         let suspects = self.clients.iter().filter(|(_, client)| silent(client));
@@ -318,6 +324,15 @@ impl Server {
             None => self.counters.failed_handshakes.add(1),
         }
     }
+}
+
+/// The rest for this many active connections, which sent `frames` since the last sweep.
+fn rest(active: usize, frames: u64) -> Duration {
+    if active <= FEW_CONNECTIONS {
+        return Duration::ZERO;
+    }
+    let gap = Duration::from_nanos(SWEEP_NANOS * active as u64 / frames.max(1));
+    (gap / RESTS).min(REST_FOR_CONNECTION * active as u32).min(LONGEST_REST)
 }
 
 fn count_frame(counters: &Counters, outcome: Result<Tally, Refusal>, next_warning: &mut u64) {

@@ -214,7 +214,7 @@ pub struct Shape {
     pub nodes_sharing: u32,
     /// When there are too few cores for each process to have its own, keep each on a group of
     /// this many. With 0 all share all
-    #[arg(long, value_name = "N", default_value_t = 2)]
+    #[arg(long, value_name = "N", default_value_t = 3)]
     pub group_cores: usize,
     /// Give all nodes the same memory. Otherwise, of over 12, those that are to steward get more
     #[arg(long)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hotshard_format::time::Moment;
 
 /// The share of a node's thread that frames may take.
-const SHARE: f64 = 0.4;
+const SHARE: f64 = 1.0 / 3.0;
 /// Time beyond this for each frame sent went to copying bytes, which a longer period would not save.
 const DEAREST_FRAME: Duration = Duration::from_micros(40);
 const SPAN: Duration = Duration::from_millis(20);
@@ -53,7 +53,7 @@ mod tests {
     #[test]
     fn the_need_follows_what_a_round_costs_and_not_the_present_period() {
         for period in [500, 4000].map(Duration::from_micros) {
-            assert_eq!([needed(5, period), needed(20, period)], [125, 500]);
+            assert_eq!([needed(5, period), needed(20, period)], [150, 600]);
         }
     }
 

@@ -30,8 +30,8 @@ const SMOOTHING: u32 = 16;
 /// A node's timers must run at least this often.
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
 /// The rests in a period. A sleep shorter than the least costs more than it saves.
-const RESTS: u32 = 8;
-const LEAST_REST: Duration = Duration::from_micros(100);
+const RESTS: u32 = 5;
+const LEAST_REST: Duration = Duration::from_micros(160);
 /// A round waits for its slowest steward, so a steward's other work is cut into turns of this length.
 /// That is ten times what it costs to begin one.
 const TURN: Duration = Duration::from_micros(100);
@@ -175,7 +175,9 @@ impl Scheduler {
         let own = least.max(QUEUE_GAIN * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
         // One stall of a server is no reason to make the next rounds late too.
         let own = least.max((self.period * (SMOOTHING - 1) + own) / SMOOTHING);
-        let own = own.max(self.cost.needed).max(self.peers_need).min(LONGEST_PERIOD);
+        // A node with no more links than this one has its frames allowed for already.
+        let needed = self.cost.needed.max(self.peers_need).saturating_sub(least);
+        let own = own.max(needed).min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
     }
 
@@ -377,7 +379,7 @@ mod tests {
             }
             (scheduler.round_due(started(0), at(1)) - at(0)).as_micros()
         };
-        assert!((2990..=3000).contains(&period_for([3; 4])));
+        assert!((2990..=3000).contains(&period_for([4; 4])));
         assert!((1000..1500).contains(&period_for([0, 5, 0, 0])));
     }
 }
