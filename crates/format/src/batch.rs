@@ -27,8 +27,9 @@ struct Head {
 }
 
 const HEAD: usize = size_of::<Head>();
-/// A builder reserves twice the last batch's length for the next, up to this.
-const MOST_RESERVED: usize = 160 << 10;
+/// A builder keeps the buffers of this many batches for use again, unless they are larger than this.
+const SPARES: usize = 2;
+const MOST_KEPT: usize = 256 << 10;
 
 /// The most that a reply takes in a batch, apart from an old value.
 pub const MOST_REPLY: usize = 48;
@@ -85,6 +86,7 @@ pub struct Builder {
     trailer: Vec<u8>,
     /// Where the records start.
     starts: Vec<u32>,
+    spares: Vec<Batch>,
 }
 
 impl Builder {
@@ -113,7 +115,10 @@ impl Builder {
 
     /// Ends the batch, and leaves the builder empty.
     pub fn finish(&mut self, number: BatchNumber, marks: Marks, checksums: &Checksums) -> Batch {
-        let next = Vec::with_capacity((2 * self.length()).min(MOST_RESERVED));
+        let next = self.spares.pop().unwrap_or_else(|| Batch {
+            bytes: Vec::with_capacity((2 * self.length()).min(MOST_KEPT)),
+            ..Batch::default()
+        });
         let mut head = Head {
             checksum: 0.into(),
             number: number.0.into(),
@@ -123,14 +128,24 @@ impl Builder {
             trailer_length: (self.trailer.len() as u32).into(),
         };
         head.checksum = head.content(&self.trailer, checksums).into();
-        let mut bytes = std::mem::replace(&mut self.bytes, next);
+        let mut bytes = std::mem::replace(&mut self.bytes, next.bytes);
         bytes.resize(bytes.len().max(HEAD), 0);
         bytes[..HEAD].copy_from_slice(head.as_bytes());
         bytes.extend_from_slice(&self.trailer);
         bytes.resize(bytes.len().next_multiple_of(8), 0);
         self.trailer.clear();
-        let starts = std::iter::once(0).chain(self.starts.drain(..)).collect();
-        Batch { bytes, starts, address: None }
+        self.starts.push(0);
+        Batch { bytes, starts: std::mem::replace(&mut self.starts, next.starts), address: None }
+    }
+
+    /// Takes back a batch that has been written. Its buffers are likelier than new ones to be in the
+    /// processor's cache.
+    pub fn recycle(&mut self, mut batch: Batch) {
+        if self.spares.len() < SPARES && batch.bytes.capacity() <= MOST_KEPT {
+            batch.bytes.clear();
+            batch.starts.clear();
+            self.spares.push(batch);
+        }
     }
 }
 
@@ -225,6 +240,12 @@ mod tests {
         ) {
             let checksums = Checksums::new(seed);
             let mut builder = Builder::default();
+            for _ in 0..2 {
+                builder.record(7, Record { value: &[0xFF; 99], ..Record::default() }, &checksums);
+                let mut earlier = builder.finish(BatchNumber(0), Marks::default(), &checksums);
+                earlier.bytes_for(FIRST, &checksums);
+                builder.recycle(earlier);
+            }
             let records = pairs.iter().map(|(key, value)| Record { key, value, ..Record::default() });
             for record in records.clone() {
                 let slot = builder.record(7, record, &checksums);

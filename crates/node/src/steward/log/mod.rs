@@ -48,7 +48,7 @@ const TRIM_EVERY: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 struct Closed {
-    /// Dropped at the commit.
+    /// Given back at the commit.
     batch: Batch,
     stream: Stream,
     length: usize,
@@ -274,10 +274,12 @@ impl Log {
             let closed =
                 self.get(number).filter(|closed| closed.awaited.is_empty() && !closed.committed)?;
             let address = closed.address?;
-            (closed.committed, closed.batch) = (true, Batch::default());
+            closed.committed = true;
+            let (stream, batch) = (closed.stream, std::mem::take(&mut closed.batch));
             let (length, at, queues) =
                 (closed.length, closed.at, std::mem::take(&mut closed.queues));
             self.window.answered(length, at, now);
+            self.open.recycle(stream, batch);
             Some((address, queues))
         })
     }

@@ -3,7 +3,7 @@
 
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
-use hotshard_format::batch::Builder;
+use hotshard_format::batch::{Batch, Builder};
 
 /// Which kind of records a batch or a segment is for.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -52,6 +52,11 @@ impl Streams {
             self.used.len() - 1
         });
         (&mut self.batches[stream as usize], nth as u64)
+    }
+
+    /// Takes back one of the stream's batches once it is committed.
+    pub fn recycle(&mut self, stream: Stream, batch: Batch) {
+        self.batches[stream as usize].builder.recycle(batch);
     }
 
     pub fn has(&self, of: Fingerprint) -> bool {
