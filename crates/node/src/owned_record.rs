@@ -2,6 +2,7 @@
 
 use hotshard_format::record::{Kind, Record, Role};
 use hotshard_format::time::UnixMillis;
+use hotshard_wire::prefetch::prefetch_start;
 
 #[derive(Clone, Debug)]
 pub struct OwnedRecord {
@@ -22,6 +23,12 @@ impl OwnedRecord {
         let (value, ids) = rest.split_at(self.value_length as usize);
         let expires = (self.expires.0 != 0).then_some(self.expires);
         Record { key, role: self.role, kind: self.kind, value, expires, ids }
+    }
+
+    /// Starts to load its bytes, or the first of many.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_start(&self.parts);
     }
 
     /// The memory that it takes outside itself.

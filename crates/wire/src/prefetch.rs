@@ -30,6 +30,12 @@ pub fn prefetch_span(start: *const u8, bytes: usize) {
     (0..before + bytes).step_by(64).for_each(|line| prefetch_at(first.wrapping_add(line)));
 }
 
+/// Starts to load a slice. Past 1 KiB, the processor keeps ahead of a copy by itself.
+#[inline(always)]
+pub fn prefetch_start(bytes: &[u8]) {
+    prefetch_span(bytes.as_ptr(), bytes.len().min(1024));
+}
+
 /// Starts to load all of a small value.
 #[inline(always)]
 pub fn prefetch_whole<T>(value: &T) {

@@ -25,7 +25,7 @@ impl Steward {
     /// Queues a lookup.
     #[inline]
     pub fn lookup(&mut self, asker: Asker, of: Fingerprint) {
-        self.shards.prefetch_state(of.shard());
+        self.shards.prefetch_address(of.shard());
         self.reads.queue(asker, of);
     }
 

@@ -2,7 +2,6 @@
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Seat, ShardId};
-use hotshard_wire::prefetch::{prefetch_at, prefetch_whole};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -110,9 +109,10 @@ impl Filter {
 }
 
 #[derive(Default)]
+#[repr(C)]
 pub struct Cache {
-    entries: FxHashMap<u32, Cached>,
     filter: Filter,
+    entries: FxHashMap<u32, Cached>,
     pub bytes: u64,
 }
 
@@ -128,11 +128,8 @@ impl Cache {
     }
 
     #[inline]
-    pub fn prefetch(&self, tag: u32) {
-        if let Some(cached) = self.get(tag) {
-            prefetch_whole(cached);
-            prefetch_at(cached.record.get().key.as_ptr());
-        }
+    pub fn may_have(&self, tag: u32) -> bool {
+        self.filter.may_have(tag)
     }
 
     /// Adds a record if it fits in `room`, and takes its size from that.
@@ -151,7 +148,7 @@ impl Cache {
     /// Follows a write that has become visible, so whose copies are recalled. The entry goes if
     /// there is no record to put in it, or no room for a longer one.
     pub fn replace(&mut self, tag: u32, record: Option<OwnedRecord>, room: &mut u64) {
-        let Some(cached) = self.entries.get_mut(&tag) else {
+        let Some(cached) = self.may_have(tag).then(|| self.entries.get_mut(&tag)).flatten() else {
             return record.into_iter().for_each(|record| self.admit(tag, record, room));
         };
         self.bytes -= cached.bytes();

@@ -53,7 +53,7 @@ impl Reads {
     pub fn answer_waiting(&mut self, ctx: &mut Context, (shards, queues, log): Sources<'_>) {
         let mut waiting = std::mem::take(&mut self.waiting);
         for stride in waiting.chunks(STRIDE) {
-            shards.prefetch(stride.iter().map(|&(_, of)| of));
+            shards.prefetch_for_lookups(stride.iter().map(|&(_, of)| of)).prefetch_searches();
             stride
                 .iter()
                 .for_each(|&(asker, of)| self.answer(ctx, (shards, queues, log), asker, of));
@@ -105,7 +105,6 @@ impl Reads {
         Asker { peer, request }: Asker,
         of: Fingerprint,
     ) -> Option<bool> {
-        let grants_copies = shard.grants_copies();
         let cached = shard.cache.get_mut(of.tag())?;
         cached.requested();
         let (length, now) = (cached.record.get().value.len(), ctx.now);
@@ -115,10 +114,11 @@ impl Reads {
         });
         let granted = cached.read(ctx, self.horizon)
             && has_room_for_copy
-            && grants_copies
+            && shard.grants_copies()
             && ctx.config.tuning.grants_copies()
             && !ctx.has_direct_readers(of.shard())
             && queues.logged_mut(of).is_none();
+        let cached = shard.cache.get_mut(of.tag())?;
         if granted {
             cached.share_with(peer.seat);
             ctx.counters.grants += 1;

@@ -7,7 +7,7 @@
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::slot::{BUCKET_SLOTS, Slot, buckets_of};
-use hotshard_wire::prefetch::prefetch;
+use hotshard_wire::prefetch::{prefetch, prefetch_whole};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use wide::i32x4;
@@ -101,18 +101,22 @@ struct Resident<T> {
 
 type Page = Resident<Box<[Bucket]>>;
 
+#[repr(C)]
 pub struct Index {
-    buckets: u32,
     pages: Vec<Option<Page>>,
-    /// Single buckets whose pages are not here.
-    loose: FxHashMap<u32, Resident<Box<Bucket>>>,
+    buckets: u32,
     /// The number of buckets in `pages`, and of the keys in them.
     paged: u32,
     keys: u32,
     pub tally: Tally,
+    /// Single buckets whose pages are not here.
+    loose: FxHashMap<u32, Resident<Box<Bucket>>>,
 }
 
 impl Index {
+    /// How many of its first bytes a search of a page reads.
+    pub const FOR_SEARCH: usize = std::mem::offset_of!(Self, paged);
+
     /// An index of a table of this size, with nothing in memory.
     pub fn new(buckets: u32) -> Self {
         let pages = (0..buckets.div_ceil(PAGE_BUCKETS)).map(|_| None).collect();
@@ -180,8 +184,14 @@ impl Index {
     #[inline]
     pub fn prefetch_pages(&self, tag: u32) {
         for bucket in buckets_of(tag, self.buckets) {
-            prefetch(&self.pages[(bucket / PAGE_BUCKETS) as usize]);
+            prefetch_whole(&self.pages[(bucket / PAGE_BUCKETS) as usize]);
         }
+    }
+
+    /// Starts to bring in the address of the bucket with this position.
+    #[inline]
+    pub fn prefetch_page(&self, position: u32) {
+        self.pages.get(page_of(position) as usize).into_iter().for_each(prefetch_whole);
     }
 
     /// Starts to bring in the slot at a position, and the tags beside it.

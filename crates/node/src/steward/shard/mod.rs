@@ -37,27 +37,33 @@ use crate::purpose::Purpose;
 pub const STRIDE: usize = 32;
 
 /// The public fields belong to the parts that answer, write and clean. The rest is the shard's own life.
+///
+/// The fields lie in order of use, so that a request has few cache lines to load: first those that
+/// every lookup reads, then those of a write.
+#[repr(C, align(64))]
 pub struct ShardState {
+    pub cache: Cache,
+    pub load: ShardLoad,
+    /// Logged changes that direct readers may see before this node does.
+    exposed: u32,
     pub id: ShardId,
+    /// Key queues that are to relocate or expire a record.
+    pub in_upkeep: u32,
+    pub index: Index,
     pub epoch: Epoch,
     stage: Stage,
     /// The previous steward has said that it answers no more.
     released: bool,
-    /// The birth of the tables that `index` mirrors.
-    born: MapVersion,
-    pub index: Index,
-    loading: Loading,
-    fill: Fill,
     rebuild: Option<Box<Rebuild>>,
     unpublished: Unpublished,
-    pub cache: Cache,
     pub histories: Histories,
+    /// The birth of the tables that `index` mirrors.
+    born: MapVersion,
+    loading: Loading,
+    fill: Fill,
     pub cleaning: Cleaning,
-    /// Key queues that are to relocate or expire a record.
-    pub in_upkeep: u32,
     /// A record may have an expiry time and no timer.
     pub lacks_timers: bool,
-    pub load: ShardLoad,
 }
 
 #[derive(Default)]
@@ -87,13 +93,15 @@ struct Fill {
 struct Unpublished {
     /// Empty slots that logged changes will fill.
     reserved: FxHashSet<u32>,
-    /// Logged changes that direct readers may see before this node does.
-    exposed: u32,
     /// The shard has nothing in the log once the batches before this are finished.
     needed: BatchNumber,
 }
 
 impl ShardState {
+    /// How many of its first bytes a lookup reads, and a write.
+    const FOR_LOOKUP: usize = std::mem::offset_of!(Self, index) + Index::FOR_SEARCH;
+    const FOR_WRITE: usize = std::mem::offset_of!(Self, born);
+
     fn new(id: ShardId, row: &Shard, released: bool) -> Self {
         Self {
             id,
@@ -109,6 +117,7 @@ impl ShardState {
             cache: Cache::default(),
             histories: Histories::default(),
             cleaning: Cleaning::default(),
+            exposed: 0,
             in_upkeep: 0,
             lacks_timers: true,
             load: ShardLoad { shard: id, ..ShardLoad::default() },
@@ -142,7 +151,7 @@ impl ShardState {
 
     #[inline]
     pub fn has_exposed_changes(&self) -> bool {
-        self.unpublished.exposed > 0
+        self.exposed > 0
     }
 
     /// The shard has nothing in the log once the batches before this are finished.
@@ -184,7 +193,7 @@ impl ShardState {
             self.unpublished.reserved.insert(position);
         }
         let exposed = ctx.has_direct_readers(self.id);
-        self.unpublished.exposed += u32::from(exposed);
+        self.exposed += u32::from(exposed);
         exposed
     }
 
@@ -192,7 +201,7 @@ impl ShardState {
     #[inline]
     pub fn publish(&mut self, logged: &Logged) {
         self.index.set(logged.position, logged.new);
-        self.unpublished.exposed -= u32::from(logged.exposed);
+        self.exposed -= u32::from(logged.exposed);
         if logged.old.is_empty() {
             self.unpublished.reserved.remove(&logged.position);
         }
@@ -203,10 +212,10 @@ impl ShardState {
 
     /// Its counts agree with the `changes` that its key queues have logged, and with a recount.
     pub fn audit(&self, changes: &[&Logged], in_upkeep: usize) {
-        let Unpublished { reserved, exposed, needed } = &self.unpublished;
+        let Unpublished { reserved, needed } = &self.unpublished;
         let inserts = changes.iter().filter(|change| change.old.is_empty());
         assert_eq!(*reserved, inserts.map(|change| change.position).collect());
-        assert_eq!(*exposed as usize, changes.iter().filter(|change| change.exposed).count());
+        assert_eq!(self.exposed as usize, changes.iter().filter(|change| change.exposed).count());
         assert!(changes.iter().all(|change| change.batch < *needed));
         assert_eq!(self.in_upkeep as usize, in_upkeep);
         assert_eq!(self.cache.bytes, self.cache.recount());

@@ -3,10 +3,41 @@
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::ShardId;
-use hotshard_wire::prefetch::{prefetch, prefetch_whole};
+use hotshard_wire::prefetch::{prefetch, prefetch_span, prefetch_whole};
 
 use super::index::Search;
 use super::{STRIDE, ShardState};
+use crate::steward::read::cache::Cached;
+
+/// The tags of a stride of requests, with their shards. Each loop over them loads only what the loop
+/// before has asked for, and is so short that the processor overlaps its misses.
+pub struct Ahead<'a>(ArrayVec<(&'a ShardState, u32), STRIDE>);
+
+impl<'a> Ahead<'a> {
+    /// Starts to load the slots that have the tags, and the cached records.
+    #[inline]
+    pub fn prefetch_searches(&self) {
+        self.0.iter().for_each(|(shard, tag)| shard.index.prefetch_pages(*tag));
+        let mut searches = ArrayVec::<_, STRIDE>::new();
+        searches.extend(self.0.iter().filter_map(|(shard, tag)| shard.index.search(*tag)));
+        let cached = self.prefetch_cached();
+        searches.iter().for_each(Search::prefetch_slots);
+        cached.iter().for_each(|cached| cached.record.prefetch());
+    }
+
+    /// Starts to load the tags' entries in the value caches.
+    #[inline]
+    pub fn prefetch_cached(&self) -> ArrayVec<&'a Cached, STRIDE> {
+        // A branch on the filter would be mispredicted, which ends the overlap.
+        let (mut likely, mut count) = ([0; STRIDE], 0);
+        for (at, (shard, tag)) in self.0.iter().enumerate() {
+            likely[count] = at;
+            count += usize::from(shard.cache.may_have(*tag));
+        }
+        let found = likely[..count].iter().filter_map(|&at| self.0[at].0.cache.get(self.0[at].1));
+        found.inspect(|cached| prefetch_whole::<Cached>(cached)).collect()
+    }
+}
 
 #[derive(Default)]
 pub struct Shards {
@@ -26,26 +57,31 @@ impl Shards {
         self.by_id.get_mut(id.index())?.as_deref_mut()
     }
 
-    /// Overlaps the cache misses of up to [`STRIDE`] searches that are about to be made.
+    /// Starts to load the address of the shard's state.
     #[inline]
-    pub fn prefetch(&self, searches: impl Iterator<Item = Fingerprint>) {
-        let mut shards = ArrayVec::<_, STRIDE>::new();
-        shards.extend(searches.filter_map(|of| Some((self.get(of.shard())?, of.tag()))));
-        shards.iter().for_each(|(shard, tag)| shard.index.prefetch_pages(*tag));
-        let mut searches = ArrayVec::<_, STRIDE>::new();
-        searches.extend(shards.iter().filter_map(|(shard, tag)| shard.index.search(*tag)));
-        shards.iter().for_each(|(shard, tag)| shard.cache.prefetch(*tag));
-        searches.iter().for_each(Search::prefetch_slots);
+    pub fn prefetch_address(&self, id: ShardId) {
+        self.by_id.get(id.index()).into_iter().for_each(prefetch);
     }
 
-    /// Starts to load what a lookup reads of the shard's own state.
+    /// Starts to load what up to [`STRIDE`] lookups read of their shards' own state.
     #[inline]
-    pub fn prefetch_state(&self, id: ShardId) {
-        if let Some(shard) = self.get(id) {
-            prefetch(&shard.index);
-            prefetch_whole(&shard.cache);
-            prefetch(&shard.load);
+    pub fn prefetch_for_lookups(&self, keys: impl Iterator<Item = Fingerprint>) -> Ahead<'_> {
+        self.prefetch(keys, ShardState::FOR_LOOKUP)
+    }
+
+    #[inline]
+    pub fn prefetch_for_writes(&self, keys: impl Iterator<Item = Fingerprint>) -> Ahead<'_> {
+        self.prefetch(keys, ShardState::FOR_WRITE)
+    }
+
+    #[inline]
+    fn prefetch(&self, keys: impl Iterator<Item = Fingerprint>, bytes: usize) -> Ahead<'_> {
+        let mut ahead = Ahead(ArrayVec::new());
+        ahead.0.extend(keys.filter_map(|of| Some((self.get(of.shard())?, of.tag()))));
+        for &(shard, _) in &ahead.0 {
+            prefetch_span(std::ptr::from_ref(shard).cast(), bytes);
         }
+        ahead
     }
 
     pub fn all(&self) -> impl Iterator<Item = &ShardState> {

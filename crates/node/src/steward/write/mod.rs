@@ -109,7 +109,7 @@ impl Writes {
                 break;
             }
             let stride = self.queues.next_ready();
-            parts.shards.prefetch(stride.iter().copied());
+            parts.shards.prefetch_for_writes(stride.iter().copied()).prefetch_searches();
             for &of in &stride {
                 let found =
                     parts.shards.get(of.shard()).and_then(|shard| shard.index.find(of.tag()));
