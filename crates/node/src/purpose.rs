@@ -9,7 +9,7 @@ use hotshard_format::slot::Slot;
 
 use crate::advance::Advance;
 use crate::channel::pool::Token;
-use crate::steward::{Swap, Waiter};
+use crate::steward::{QueueId, Swap, Waiter};
 
 /// Each purpose comes back exactly once: with the result, or with none if the link broke.
 #[derive(Debug, Default)]
@@ -46,6 +46,15 @@ pub enum Purpose {
     /// The header and the fence words, for a sweep.
     Header,
     Recovery(Incarnation, Step),
+}
+
+impl Purpose {
+    /// The key queue that will take a step with the result.
+    #[inline]
+    pub fn key_queue(&self) -> Option<QueueId> {
+        let Self::Segment(_, Reader::Write(id, _) | Reader::Key(id, _)) = self else { return None };
+        Some(*id)
+    }
 }
 
 impl Token for Purpose {
@@ -90,9 +99,9 @@ pub enum Reader {
     /// An origin wants the replies in an evicted steward's decided tail.
     Replies(Incarnation),
     /// A key's queue wants the record that its writes apply to.
-    Write(Fingerprint, Slot),
+    Write(QueueId, Slot),
     /// A key's queue wants only a record's head and key.
-    Key(Fingerprint, Slot),
+    Key(QueueId, Slot),
     Cache(Fingerprint, Slot),
     /// A recoverer wants this batch of the decided tail.
     Tail(Incarnation, u32),

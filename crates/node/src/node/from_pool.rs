@@ -16,7 +16,7 @@ impl Node {
     pub(super) fn pool_frame(&mut self, at: usize, body: &[u8]) -> Option<()> {
         let was_ready = self.ctx.pool.is_ready_at(at);
         let (server, mut purposes, mut results) = self.ctx.pool.answered(at, body, self.ctx.now)?;
-        let mut pending = purposes.drain(..);
+        let (mut pending, mut queues_ahead) = (purposes.drain(..), 0);
         for (purpose, _) in pending.as_slice() {
             if let Purpose::Segment(_, Reader::Lookup(request)) = purpose {
                 self.origin.prefetch_job(*request);
@@ -25,10 +25,13 @@ impl Node {
         pending.as_slice().iter().take(AHEAD).for_each(|(purpose, _)| self.prefetch(purpose));
         while let Some((purpose, length)) = pending.next() {
             pending.as_slice().get(AHEAD - 1).inspect(|(later, _)| self.prefetch(later));
-            if let Some((Purpose::Segment(_, Reader::Write(of, _) | Reader::Key(of, _)), _)) =
-                pending.as_slice().get(AHEAD / 2 - 1)
-            {
-                self.life.steward.prefetch_step(*of);
+            if let Some(id) = purpose.key_queue() {
+                if queues_ahead == 0 {
+                    let later = pending.as_slice().iter().filter_map(|(it, _)| it.key_queue());
+                    let ids = std::iter::once(id).chain(later);
+                    queues_ahead = self.life.steward.prefetch_reading(&self.ctx, ids);
+                }
+                queues_ahead -= 1;
             }
             let (result, rest) = results.split_at(length as usize);
             self.result(server, purpose, Some(result));
@@ -45,12 +48,8 @@ impl Node {
 
     #[inline]
     fn prefetch(&self, purpose: &Purpose) {
-        match *purpose {
-            Purpose::Segment(_, Reader::Lookup(request)) => self.origin.prefetch(request),
-            Purpose::Segment(_, Reader::Write(of, _) | Reader::Key(of, _)) => {
-                self.life.steward.prefetch_queue_of(of)
-            }
-            _ => {}
+        if let Purpose::Segment(_, Reader::Lookup(request)) = *purpose {
+            self.origin.prefetch(request);
         }
     }
 
@@ -69,12 +68,12 @@ impl Node {
         let mut record = |at| record(ctx, server, at, result?);
         match purpose {
             Purpose::Heartbeat => drop(result.map(|word| ctx.pool.passes_fence(word))),
-            Purpose::Segment(at, Reader::Write(of, slot)) => match record(at) {
-                None if result.is_some() => life.steward.misread(ctx, (server, at), of, slot),
-                record => life.steward.record_read(ctx, of, slot, record),
+            Purpose::Segment(at, Reader::Write(id, slot)) => match record(at) {
+                None if result.is_some() => life.steward.misread(ctx, (server, at), id, slot),
+                record => life.steward.record_read(ctx, id, slot, record),
             },
-            Purpose::Segment(_, Reader::Key(of, slot)) => {
-                life.steward.key_read(ctx, of, slot, result)
+            Purpose::Segment(_, Reader::Key(id, slot)) => {
+                life.steward.key_read(ctx, id, slot, result)
             }
             Purpose::Segment(at, Reader::Cache(of, slot)) => {
                 record(at).into_iter().for_each(|record| life.steward.warmed(of, slot, record));

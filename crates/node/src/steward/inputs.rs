@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, SegmentId, ServerId, ShardId};
@@ -13,9 +14,9 @@ use hotshard_format::write::Write;
 use hotshard_map::Advice;
 
 use super::read::scan;
-use super::shard::index::Search;
-use super::shard::{load, rebuild};
-use super::{Asker, Steward, Swap, Waiter};
+use super::shard::{STRIDE, load, rebuild};
+use super::write::work::Fresh;
+use super::{Asker, QueueId, Steward, Swap, Waiter};
 use crate::advance::Advance;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
@@ -113,50 +114,28 @@ impl Steward {
         self.write_back.resume(ctx, &mut self.log, |of| self.writes.in_primary(of));
     }
 
-    /// Starts to load a key queue whose read is about to be taken in.
-    #[inline]
-    pub fn prefetch_queue_of(&self, of: Fingerprint) {
-        self.writes.queues.prefetch(of);
-        self.shards.get(of.shard()).map(|shard| shard.index.search(of.tag()));
-        self.reads.sketch.prefetch(of);
-    }
-
-    /// Some time after [`Self::prefetch_queue_of`], starts to load what that has shown the way to.
-    #[inline]
-    pub fn prefetch_step(&self, of: Fingerprint) {
-        self.writes.queues.prefetch_first_write(of);
-        let search = self.shards.get(of.shard()).and_then(|shard| shard.index.search(of.tag()));
-        search.inspect(Search::prefetch_slots);
+    /// Starts to load the first of the key queues whose reads are about to be taken in, and says how many.
+    pub fn prefetch_reading(&mut self, ctx: &Context, ids: impl Iterator<Item = QueueId>) -> usize {
+        let stride: ArrayVec<_, STRIDE> = ids.take(STRIDE).collect();
+        let (writes, parts) = self.writing();
+        writes.prefetch_reading(ctx, &parts, &stride);
+        stride.len()
     }
 
     /// Takes in the record for one of a key queue's slots.
     pub fn record_read(
         &mut self,
         ctx: &mut Context,
-        of: Fingerprint,
+        id: QueueId,
         slot: Slot,
         record: Option<Record<'_>>,
     ) {
-        let (writes, mut parts) = self.writing();
-        match record {
-            Some(record) => writes.advance(ctx, &mut parts, of, Some((slot, record))),
-            None => writes.queues.stall(of),
-        }
+        self.resume(ctx, id, record.map(|record| Fresh::Record(slot, Some(record))));
     }
 
     /// Takes in the start of such a record.
-    pub fn key_read(
-        &mut self,
-        ctx: &mut Context,
-        of: Fingerprint,
-        slot: Slot,
-        bytes: Option<&[u8]>,
-    ) {
-        let (writes, mut parts) = self.writing();
-        match bytes {
-            Some(bytes) => writes.probed(ctx, &mut parts, of, slot, bytes),
-            None => writes.queues.stall(of),
-        }
+    pub fn key_read(&mut self, ctx: &mut Context, id: QueueId, slot: Slot, bytes: Option<&[u8]>) {
+        self.resume(ctx, id, bytes.map(|bytes| Fresh::Start(slot, Record::decode_key(bytes))));
     }
 
     /// `server` answered a key queue's read with bytes that are not the slot's record.
@@ -164,14 +143,20 @@ impl Steward {
         &mut self,
         ctx: &mut Context,
         (server, at): (ServerId, Address),
-        of: Fingerprint,
+        id: QueueId,
         slot: Slot,
     ) {
-        if self.cleaner.damage.misread(ctx, server, at) {
-            let (writes, mut parts) = self.writing();
-            writes.record_lost(ctx, &mut parts, of, slot);
-        } else {
-            self.writes.queues.stall(of);
+        let is_lost = self.cleaner.damage.misread(ctx, server, at);
+        self.resume(ctx, id, is_lost.then_some(Fresh::Record(slot, None)));
+    }
+
+    /// Lets a key queue go on with what it has read, or has it try again later.
+    #[inline]
+    fn resume(&mut self, ctx: &mut Context, id: QueueId, fresh: Option<Fresh<'_>>) {
+        let (writes, mut parts) = self.writing();
+        match fresh {
+            Some(fresh) => writes.advance(ctx, &mut parts, id, fresh),
+            None => writes.queues.stall(id),
         }
     }
 
@@ -202,8 +187,9 @@ impl Steward {
                 asker.turn_away(ctx, Unreadable::ForNow)
             }
             Waiter::KeyQueue => {
-                let (writes, mut parts) = self.writing();
-                writes.advance(ctx, &mut parts, of, None);
+                if let Some(id) = self.writes.queues.find(of) {
+                    self.resume(ctx, id, Some(Fresh::Nothing));
+                }
             }
             Waiter::Load => self.loader.page_came(),
             Waiter::Cleaner => self.cleaner.fetched(ctx, &mut self.shards, of.shard(), page),

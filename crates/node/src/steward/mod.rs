@@ -32,6 +32,7 @@ use self::shard::reshape::Reshaper;
 use self::spare::{Reading, Spare};
 use self::upkeep::clean::Cleaner;
 use self::upkeep::reap::Reaper;
+pub use self::write::queue_table::QueueId;
 use self::write::{Parts, Writes};
 use crate::context::Context;
 use crate::pace::Every;

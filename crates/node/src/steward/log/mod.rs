@@ -29,6 +29,7 @@ use crate::channel::window::Window;
 use crate::context::Context;
 use crate::pace::{Every, Pace};
 use crate::purpose::Purpose;
+use crate::steward::QueueId;
 use crate::steward::log::segments::{Segments, capacity};
 use crate::steward::log::streams::{Stream, Streams};
 use crate::steward::log::write_back::WriteBack;
@@ -59,7 +60,7 @@ struct Closed {
     /// The servers that have not answered it.
     awaited: ArrayVec<ServerId, 2>,
     committed: bool,
-    queues: Vec<Fingerprint>,
+    queues: Vec<QueueId>,
     unpublished: usize,
     /// No write in it has an earlier limit.
     limit: Moment,
@@ -151,7 +152,7 @@ impl Log {
     #[inline]
     pub fn open_batch(
         &mut self,
-        of: Fingerprint,
+        id: QueueId,
         stream: Stream,
         limit: Moment,
     ) -> (BatchNumber, &mut Builder) {
@@ -159,7 +160,7 @@ impl Log {
         self.overdue_at = Some(self.overdue_at().min(limit));
         let first = self.open_number();
         let (batch, nth) = self.open.open(stream);
-        batch.queues.push(of);
+        batch.queues.push(id);
         (BatchNumber(first.0 + nth), &mut batch.builder)
     }
 
@@ -264,7 +265,7 @@ impl Log {
     }
 
     /// Commits the next batch if it can be, and returns its place and its key queues.
-    pub fn next_committed(&mut self, now: Moment) -> Option<(Address, Vec<Fingerprint>)> {
+    pub fn next_committed(&mut self, now: Moment) -> Option<(Address, Vec<QueueId>)> {
         while self.get(self.committed).is_some_and(|closed| closed.committed) {
             self.committed = self.committed.next();
         }
@@ -325,9 +326,8 @@ impl Log {
                 assert!(!is_committed && self.open.has(of), "an open batch lacks a key queue");
                 continue;
             };
-            assert!(
-                closed.committed == is_committed && (is_committed || closed.queues.contains(&of))
-            );
+            let is_listed = || closed.queues.iter().any(|id| id.of == of);
+            assert!(closed.committed == is_committed && (is_committed || is_listed()));
             counts[at(batch)][0] += 1;
         }
         write_back.missed().for_each(|swap| counts[at(swap.batch)][1] += 1);

@@ -5,6 +5,8 @@ use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::batch::{Batch, Builder};
 
+use crate::steward::QueueId;
+
 /// Which kind of records a batch or a segment is for.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Stream {
@@ -21,7 +23,7 @@ pub enum Stream {
 #[derive(Default)]
 pub struct OpenBatch {
     pub builder: Builder,
-    pub queues: Vec<Fingerprint>,
+    pub queues: Vec<QueueId>,
 }
 
 /// One open batch for each stream. They are numbered in the order of their first use, so they must
@@ -60,7 +62,7 @@ impl Streams {
     }
 
     pub fn has(&self, of: Fingerprint) -> bool {
-        self.batches.iter().any(|batch| batch.queues.contains(&of))
+        self.batches.iter().any(|batch| batch.queues.iter().any(|id| id.of == of))
     }
 
     /// The next batch, which the caller closes.

@@ -45,7 +45,6 @@ impl Reads {
 
     #[inline]
     pub fn queue(&mut self, asker: Asker, of: Fingerprint) {
-        self.sketch.prefetch(of);
         self.waiting.push((asker, of));
     }
 
@@ -53,6 +52,7 @@ impl Reads {
     pub fn answer_waiting(&mut self, ctx: &mut Context, (shards, queues, log): Sources<'_>) {
         let mut waiting = std::mem::take(&mut self.waiting);
         for stride in waiting.chunks(STRIDE) {
+            stride.iter().for_each(|&(_, of)| self.sketch.prefetch(of));
             shards.prefetch_for_lookups(stride.iter().map(|&(_, of)| of)).prefetch_searches();
             stride
                 .iter()

@@ -199,7 +199,7 @@ impl Index {
     pub fn prefetch_slot(&self, position: u32) {
         if let Some(bucket) = self.bucket(position / SLOTS) {
             prefetch(&bucket.tags);
-            prefetch(&bucket.rest[(position % SLOTS) as usize]);
+            prefetch_whole(&bucket.rest[(position % SLOTS) as usize]);
         }
     }
 

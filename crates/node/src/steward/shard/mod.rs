@@ -21,7 +21,7 @@ use rustc_hash::FxHashSet;
 
 use self::index::Index;
 use self::rebuild::Rebuild;
-pub use self::set::Shards;
+pub use self::set::{Ahead, Shards};
 use self::size::Sparseness;
 use self::stage::Stage;
 use super::Waiter;

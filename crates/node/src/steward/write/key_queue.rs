@@ -21,28 +21,24 @@ use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
-use hotshard_wire::prefetch::prefetch_whole;
-use rustc_hash::{FxHashMap, FxHashSet};
-use smallvec::SmallVec;
+use rustc_hash::FxHashSet;
 
 use super::ids::Chore;
-use super::work::{KeyProbe, Logged, Queued, Task};
+use super::queue_table::{QueueId, QueueTable};
+use super::work::{Kept, Logged, Queued, Task};
 use crate::context::Context;
-use crate::owned_record::OwnedRecord;
 use crate::pace::Every;
 use crate::steward::RECHECK;
 use crate::steward::shard::{STRIDE, ShardState};
 
-const SPARE_QUEUES: usize = 4096;
 /// The most that queued writes may add up to. Beyond it they are refused.
 const QUEUE_BYTES: usize = 64 << 20;
 /// The longest wait for a log that moves.
 const PATIENCE: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
+#[derive(Default, PartialEq, Eq)]
 enum Stage {
     /// In the list of those that the next poll runs.
     #[default]
@@ -58,9 +54,9 @@ enum Stage {
     /// heartbeats and barriers.
     AwaitingLog,
     /// In the list of a batch that is not committed.
-    Logged(Logged),
+    Logged,
     /// In the list of those whose change may not be published yet.
-    Committed(Logged),
+    Committed,
 }
 
 /// What a queue that still has work waits for.
@@ -75,20 +71,21 @@ pub enum Wait {
 #[derive(Default)]
 pub struct KeyQueue {
     stage: Stage,
+    /// It has one just while it is `Logged` or `Committed`.
+    logged: Option<Logged>,
     writes: VecDeque<Queued>,
     /// What `writes` count against the limit.
-    bytes: usize,
+    bytes: u32,
     /// Before any write, relocate records in victims and delete expired ones.
     needs_upkeep: bool,
     /// Then read or write these chunks of ids.
-    pub chores: Vec<Chore>,
-    /// The records read for this fingerprint's slots; `None` for one that is lost.
-    pub records: SmallVec<[(Slot, Option<OwnedRecord>); 1]>,
-    pub probe: Option<KeyProbe>,
+    #[expect(clippy::box_collection, reason = "few queues have any, and all are loaded whole")]
+    chores: Option<Box<Vec<Chore>>>,
+    pub kept: Option<Box<Kept>>,
 }
 
-fn bytes(queued: &Queued) -> usize {
-    size_of::<KeyQueue>() + queued.length
+fn bytes(queued: &Queued) -> u32 {
+    (size_of::<KeyQueue>() + size_of::<Queued>() + queued.length) as u32
 }
 
 impl KeyQueue {
@@ -99,7 +96,7 @@ impl KeyQueue {
             None
         } else if self.needs_upkeep {
             Some(Task::Upkeep)
-        } else if !self.chores.is_empty() {
+        } else if self.chores.is_some() {
             Some(Task::Chore)
         } else {
             (!self.writes.is_empty()).then_some(Task::Write)
@@ -109,14 +106,13 @@ impl KeyQueue {
     /// Its change that is in the log and not published, committed or not.
     #[inline]
     pub fn logged(&self) -> Option<&Logged> {
-        let (Stage::Logged(logged) | Stage::Committed(logged)) = &self.stage else { return None };
-        Some(logged)
+        self.logged.as_ref()
     }
 
     #[inline]
     pub fn log(&mut self, logged: Logged) {
         assert!(matches!(self.stage, Stage::Running), "a key has one change in the log at a time");
-        self.stage = Stage::Logged(logged);
+        (self.stage, self.logged) = (Stage::Logged, Some(logged));
     }
 
     #[inline]
@@ -129,8 +125,28 @@ impl KeyQueue {
         self.writes.pop_front().inspect(|queued| self.bytes -= bytes(queued))
     }
 
+    /// The chore that a step for [`Task::Chore`] is about.
+    pub fn chore(&self) -> &Chore {
+        &self.chores.as_ref().expect("its task is a chore")[0]
+    }
+
+    pub fn pop_chore(&mut self) -> Option<Chore> {
+        let chore = self.chores.as_mut()?.remove(0);
+        self.chores.take_if(|left| left.is_empty());
+        Some(chore)
+    }
+
     pub fn end_upkeep(&mut self, shard: &mut ShardState) {
         shard.in_upkeep -= u32::from(std::mem::take(&mut self.needs_upkeep));
+    }
+
+    #[inline]
+    fn reset(&mut self) {
+        assert!(self.task().is_none(), "a key queue ends only when it has no work");
+        (self.stage, self.kept) = (Stage::Ready, None);
+        // Clearing starts the next writes at the same, warm place.
+        self.writes.clear();
+        self.writes.shrink_to(8);
     }
 
     /// Refuses the writes whose limit is no later than `due`.
@@ -150,7 +166,7 @@ impl KeyQueue {
 }
 
 struct LogWait {
-    of: Fingerprint,
+    id: QueueId,
     since: Moment,
     /// How far the log was committed then.
     committed: BatchNumber,
@@ -159,13 +175,11 @@ struct LogWait {
 /// The key queues that have work, and a list for each stage that nothing else keeps track of.
 #[derive(Default)]
 pub struct KeyQueues {
-    active: FxHashMap<Fingerprint, Box<KeyQueue>>,
-    #[expect(clippy::vec_box, reason = "the boxes move in and out of `active`")]
-    spare: Vec<Box<KeyQueue>>,
-    ready: VecDeque<Fingerprint>,
-    stalled: Vec<Fingerprint>,
+    active: QueueTable<KeyQueue>,
+    ready: VecDeque<QueueId>,
+    stalled: Vec<QueueId>,
     awaiting_log: VecDeque<LogWait>,
-    committed: Vec<Fingerprint>,
+    committed: Vec<QueueId>,
     retry: Every,
     /// The sum of the queues' `bytes`.
     bytes: usize,
@@ -185,6 +199,14 @@ impl KeyQueues {
         !self.ready.is_empty()
     }
 
+    pub fn awaits_log(&self) -> bool {
+        !self.awaiting_log.is_empty()
+    }
+
+    pub fn first_awaiting_log(&self) -> ArrayVec<QueueId, STRIDE> {
+        self.awaiting_log.iter().take(STRIDE).map(|wait| wait.id).collect()
+    }
+
     /// Whether some queue waits for a thing of which no message will tell.
     pub fn needs_recheck(&self) -> bool {
         !self.committed.is_empty() || !self.stalled.is_empty()
@@ -192,14 +214,14 @@ impl KeyQueues {
 
     #[inline]
     pub fn push_write(&mut self, of: Fingerprint, queued: Queued) {
-        self.bytes += bytes(&queued);
+        self.bytes += bytes(&queued) as usize;
         let queue = self.open(of);
         queue.bytes += bytes(&queued);
         queue.writes.push_back(queued);
     }
 
     pub fn push_chore(&mut self, of: Fingerprint, chore: Chore) {
-        self.open(of).chores.push(chore);
+        self.open(of).chores.get_or_insert_default().push(chore);
     }
 
     /// Has the tag's records relocated if they are in victims, and deleted if they have expired.
@@ -209,39 +231,27 @@ impl KeyQueues {
     }
 
     #[inline]
-    pub fn get_mut(&mut self, of: Fingerprint) -> Option<&mut KeyQueue> {
-        self.active.get_mut(&of).map(|queue| &mut **queue)
+    pub fn find(&self, of: Fingerprint) -> Option<QueueId> {
+        self.active.find(of)
+    }
+
+    #[inline]
+    pub fn get(&self, id: QueueId) -> Option<&KeyQueue> {
+        self.active.get(id)
     }
 
     #[inline]
     pub fn logged_mut(&mut self, of: Fingerprint) -> Option<&mut Logged> {
-        let (Stage::Logged(logged) | Stage::Committed(logged)) = &mut self.get_mut(of)?.stage
-        else {
-            return None;
-        };
-        Some(logged)
+        self.active.get_mut(self.find(of)?)?.logged.as_mut()
     }
 
     #[inline]
-    pub fn prefetch(&self, of: Fingerprint) {
-        self.active.get(&of).into_iter().for_each(|queue| prefetch_whole::<KeyQueue>(queue));
+    pub fn prefetch(&self, id: QueueId) {
+        self.active.prefetch(id);
     }
 
-    #[inline]
-    pub fn prefetch_first_write(&self, of: Fingerprint) {
-        self.active
-            .get(&of)
-            .and_then(|queue| queue.writes.front())
-            .into_iter()
-            .for_each(prefetch_whole);
-    }
-
-    /// After a burst, makes the table small enough again to stay in the processor's cache.
     pub fn shrink(&mut self) {
-        let usual = self.active.len().max(256);
-        if self.active.capacity() > 8 * usual {
-            self.active.shrink_to(4 * usual);
-        }
+        self.active.shrink();
     }
 }
 
@@ -250,23 +260,18 @@ impl KeyQueues {
     /// The queue, which starts as `Ready` if there was none.
     #[inline]
     fn open(&mut self, of: Fingerprint) -> &mut KeyQueue {
-        self.active.entry(of).or_insert_with(|| {
-            self.ready.push_back(of);
-            let queue = self.spare.pop().unwrap_or_default();
-            self.spare.last().into_iter().for_each(|next| prefetch_whole::<KeyQueue>(next));
-            queue
-        })
+        self.active.open(of, |id| self.ready.push_back(id))
     }
 
     /// Lets a queue take its `steps`, and puts it where they leave it.
     #[inline]
     pub fn run(
         &mut self,
-        of: Fingerprint,
+        id: QueueId,
         now: Moment,
         steps: impl FnOnce(&mut KeyQueue) -> Option<Wait>,
     ) {
-        let Some(queue) = self.active.get_mut(&of) else { return };
+        let Some(queue) = self.active.get_mut(id) else { return };
         assert!(
             matches!(
                 queue.stage,
@@ -277,16 +282,16 @@ impl KeyQueues {
         queue.stage = Stage::Running;
         let before = queue.bytes;
         let wait = steps(queue);
-        self.bytes -= before - queue.bytes;
+        self.bytes -= (before - queue.bytes) as usize;
         match wait {
             Some(Wait::Read) => queue.stage = Stage::Reading,
             Some(Wait::Retry) => {
                 queue.stage = Stage::Stalled;
-                self.stalled.push(of);
+                self.stalled.push(id);
             }
             Some(Wait::Log(committed)) => {
                 queue.stage = Stage::AwaitingLog;
-                let wait = LogWait { of, since: now, committed };
+                let wait = LogWait { id, since: now, committed };
                 // Upkeep and chores go first, since they make the room that writes need.
                 match queue.task() {
                     Some(Task::Write) => self.awaiting_log.push_back(wait),
@@ -294,31 +299,21 @@ impl KeyQueues {
                 }
             }
             None if queue.logged().is_some() => {}
-            None => self.close(of),
-        }
-    }
-
-    fn close(&mut self, of: Fingerprint) {
-        let mut queue = self.active.remove(&of).expect("it ran a moment ago");
-        assert!(queue.task().is_none(), "a key queue ends only when it has no work");
-        if self.spare.len() < SPARE_QUEUES {
-            queue.records.clear();
-            (queue.stage, queue.probe) = (Stage::Ready, None);
-            // Clearing starts the next writes at the same, warm place.
-            queue.writes.clear();
-            queue.writes.shrink_to(8);
-            self.spare.push(queue);
+            None => {
+                queue.reset();
+                self.active.close(id);
+            }
         }
     }
 
     #[inline]
-    pub fn next_ready(&mut self) -> ArrayVec<Fingerprint, STRIDE> {
+    pub fn next_ready(&mut self) -> ArrayVec<QueueId, STRIDE> {
         self.ready.drain(..self.ready.len().min(STRIDE)).collect()
     }
 
     /// Takes note that the queue's read has failed, or that it has waited for the log too long.
-    pub fn stall(&mut self, of: Fingerprint) {
-        self.run(of, Moment::NEVER, |_| Some(Wait::Retry));
+    pub fn stall(&mut self, id: QueueId) {
+        self.run(id, Moment::NEVER, |_| Some(Wait::Retry));
     }
 
     /// Something has changed that stalled queues may have waited for.
@@ -331,16 +326,16 @@ impl KeyQueues {
     pub fn retry_stalled(&mut self, now: Moment) {
         let pause = RECHECK.max(Duration::from_micros(10) * self.stalled.len() as u32);
         if !self.stalled.is_empty() && self.retry.due(now, pause) {
-            for of in self.stalled.drain(..) {
-                self.active.get_mut(&of).expect("a stalled queue has work").stage = Stage::Ready;
-                self.ready.push_back(of);
+            for id in self.stalled.drain(..) {
+                self.active.get_mut(id).expect("a stalled queue has work").stage = Stage::Ready;
+                self.ready.push_back(id);
             }
         }
     }
 
     #[inline]
-    pub fn next_awaiting_log(&mut self) -> Option<Fingerprint> {
-        self.awaiting_log.pop_front().map(|wait| wait.of)
+    pub fn next_awaiting_log(&mut self) -> Option<QueueId> {
+        self.awaiting_log.pop_front().map(|wait| wait.id)
     }
 
     /// Refuses the writes that have waited too long for a log that is now committed this far.
@@ -351,7 +346,7 @@ impl KeyQueues {
         {
             // A log that stands still waits for a server to be given up, and will then catch up.
             let due = if wait.committed < committed { Moment::NEVER } else { now };
-            self.run(wait.of, now, |queue| {
+            self.run(wait.id, now, |queue| {
                 queue.refuse_due(ctx, due);
                 Some(Wait::Retry)
             });
@@ -361,48 +356,44 @@ impl KeyQueues {
     /// Takes note that the batch with the queue's change is committed. The caller then tries to
     /// [`publish`](Self::publish) it.
     #[inline]
-    pub fn commit(&mut self, of: Fingerprint) -> Option<&mut Logged> {
-        let queue = self.get_mut(of)?;
-        queue.stage = match std::mem::take(&mut queue.stage) {
-            Stage::Logged(logged) => Stage::Committed(logged),
-            other => other,
-        };
-        if let Stage::Committed(logged) = &mut queue.stage { Some(logged) } else { None }
+    pub fn commit(&mut self, id: QueueId) -> Option<&mut Logged> {
+        let queue = self.active.get_mut(id)?;
+        let logged = queue.logged.as_mut()?;
+        queue.stage = Stage::Committed;
+        Some(logged)
     }
 
     /// Hands over the queue's committed change if `may_publish` agrees, and leaves it `Running`.
     #[inline]
     pub fn publish(
         &mut self,
-        of: Fingerprint,
+        id: QueueId,
         may_publish: impl FnOnce(&Logged) -> bool,
     ) -> Option<Logged> {
-        let queue = self.active.get_mut(&of)?;
-        let Stage::Committed(logged) = &queue.stage else { return None };
-        if !may_publish(logged) {
-            self.committed.push(of);
+        let queue = self.active.get_mut(id).filter(|queue| queue.stage == Stage::Committed)?;
+        if !may_publish(queue.logged()?) {
+            self.committed.push(id);
             return None;
         }
-        match std::mem::replace(&mut queue.stage, Stage::Running) {
-            Stage::Committed(logged) => Some(logged),
-            _ => unreachable!("it was committed a moment ago"),
-        }
+        queue.stage = Stage::Running;
+        queue.logged.take()
     }
 
     /// The queues whose changes could not be published so far. The caller tries each again.
     #[inline]
-    pub fn take_committed(&mut self) -> Vec<Fingerprint> {
+    pub fn take_committed(&mut self) -> Vec<QueueId> {
         std::mem::take(&mut self.committed)
     }
 
     /// Forgets what queues know of a shard that this node has lost. Their writes will be refused.
     pub fn forget(&mut self, shard: ShardId) {
-        for (&of, queue) in self.active.iter_mut().filter(|(of, _)| of.shard() == shard) {
-            queue.needs_upkeep = false;
-            queue.chores.clear();
-            if queue.logged().is_some() {
+        let all = self.active.iter().map(|(id, _)| id);
+        for id in Vec::from_iter(all.filter(|id| id.of.shard() == shard)) {
+            let queue = self.active.get_mut(id).expect("it was there a moment ago");
+            (queue.needs_upkeep, queue.chores) = (false, None);
+            if queue.logged.take().is_some() {
                 queue.stage = Stage::Stalled;
-                self.stalled.push(of);
+                self.stalled.push(id);
             }
         }
     }
@@ -412,38 +403,39 @@ impl KeyQueues {
 impl KeyQueues {
     /// Each queue is in just the list that its stage says, and the bytes add up.
     pub fn audit(&self) {
-        type Belongs = fn(&Stage) -> bool;
-        let lists: [(Vec<_>, Belongs); 4] = [
-            (self.ready.iter().collect(), |stage| matches!(stage, Stage::Ready)),
-            (self.stalled.iter().collect(), |stage| matches!(stage, Stage::Stalled)),
-            (self.awaiting_log.iter().map(|it| &it.of).collect(), |it| {
-                matches!(it, Stage::AwaitingLog)
-            }),
-            (self.committed.iter().collect(), |stage| matches!(stage, Stage::Committed(_))),
+        let lists = [
+            (self.ready.iter().copied().collect(), Stage::Ready),
+            (self.stalled.clone(), Stage::Stalled),
+            (self.awaiting_log.iter().map(|it| it.id).collect(), Stage::AwaitingLog),
+            (self.committed.clone(), Stage::Committed),
         ];
-        for (list, belongs) in lists {
-            let members = self.active.iter().filter(|(_, queue)| belongs(&queue.stage));
-            let (members, listed) = (FxHashSet::from_iter(members.map(|(of, _)| of)), list.len());
+        for (list, stage) in lists {
+            let members = self.active.iter().filter(|(_, queue)| queue.stage == stage);
+            let (members, listed) = (FxHashSet::from_iter(members.map(|(id, _)| id)), list.len());
             assert!(
                 members.len() == listed && members == list.into_iter().collect(),
                 "a list is wrong"
             );
         }
-        for queue in self.active.values() {
+        for (_, queue) in self.active.iter() {
             assert!(!matches!(queue.stage, Stage::Running), "a key queue was left running");
+            assert_eq!(
+                queue.logged.is_some(),
+                matches!(queue.stage, Stage::Logged | Stage::Committed)
+            );
             assert_eq!(queue.bytes, queue.writes.iter().map(bytes).sum());
         }
-        assert_eq!(self.bytes, self.active.values().map(|queue| queue.bytes).sum());
+        assert_eq!(self.bytes, self.active.iter().map(|(_, queue)| queue.bytes as usize).sum());
     }
 
     /// The changes that are logged and not published, each with whether it is committed.
     pub fn unpublished(&self) -> impl Iterator<Item = (Fingerprint, &Logged, bool)> {
-        self.active.iter().filter_map(|(&of, queue)| {
-            Some((of, queue.logged()?, matches!(queue.stage, Stage::Committed(_))))
+        self.active.iter().filter_map(|(id, queue)| {
+            Some((id.of, queue.logged()?, queue.stage == Stage::Committed))
         })
     }
 
     pub fn in_upkeep(&self) -> impl Iterator<Item = Fingerprint> {
-        self.active.iter().filter(|(_, queue)| queue.needs_upkeep).map(|(&of, _)| of)
+        self.active.iter().filter(|(_, queue)| queue.needs_upkeep).map(|(id, _)| id.of)
     }
 }

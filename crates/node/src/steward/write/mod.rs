@@ -1,26 +1,27 @@
 //! The write path. A write joins its key's queue, which takes steps until the write is in the log.
 //! Once that is committed, and nobody can read the old value any more, it is published.
 
+mod ahead;
 mod apply;
 mod bulk;
 pub mod ids;
 pub mod key_queue;
 mod publish;
+pub mod queue_table;
 mod step;
 pub mod work;
 
 use hotshard_format::Fingerprint;
-use hotshard_format::record::Record;
-use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Write};
 
-use self::apply::put_length;
+use self::apply::put_value;
 use self::bulk::BulkQueue;
 use self::ids::{Done, Ids};
 use self::key_queue::{KeyQueue, KeyQueues, Wait};
-use self::step::{Fresh, Pause, WriteStep, longest_entry};
-use self::work::{Key, KeyProbe, Queued};
+use self::queue_table::QueueId;
+use self::step::{Pause, WriteStep, longest_entry};
+use self::work::{Fresh, Key, Queued};
 use super::Asker;
 use super::log::Log;
 use super::log::write_back::WriteBack;
@@ -69,7 +70,7 @@ impl Writes {
     ) {
         let settings = &ctx.map.settings;
         let of = Fingerprint::of(key, settings.seed, settings.shards);
-        let longest_put = write.steps().iter().map(put_length).max().unwrap_or(0);
+        let longest_put = write.steps().iter().map(|step| put_value(step).len()).max().unwrap_or(0);
         if key.len() + longest_put > longest_entry(settings) {
             return asker.reply(ctx, Err(Error::ValueTooLong));
         }
@@ -96,11 +97,17 @@ impl Writes {
 
     /// Publishes what may be, and runs the key queues that can go on.
     pub fn serve(&mut self, ctx: &mut Context, parts: &mut Parts<'_>) {
-        self.queues.take_committed().into_iter().for_each(|of| self.publish(ctx, parts, of));
-        while !parts.log.is_crowded(ctx)
-            && let Some(of) = self.queues.next_awaiting_log()
-        {
-            self.advance(ctx, parts, of, None);
+        self.queues.take_committed().into_iter().for_each(|id| self.publish(ctx, parts, id));
+        while self.queues.awaits_log() && !parts.log.is_crowded(ctx) {
+            let stride = self.queues.first_awaiting_log();
+            self.prefetch_reading(ctx, parts, &stride);
+            for _ in stride {
+                if !parts.log.is_crowded(ctx)
+                    && let Some(id) = self.queues.next_awaiting_log()
+                {
+                    self.advance(ctx, parts, id, Fresh::Nothing);
+                }
+            }
         }
         self.queues.end_long_waits(ctx, parts.log.committed);
         self.queues.retry_stalled(ctx.now);
@@ -109,44 +116,10 @@ impl Writes {
                 break;
             }
             let stride = self.queues.next_ready();
-            parts.shards.prefetch_for_writes(stride.iter().copied()).prefetch_searches();
-            for &of in &stride {
-                let found =
-                    parts.shards.get(of.shard()).and_then(|shard| shard.index.find(of.tag()));
-                found.iter().flatten().for_each(|&(_, slot)| ctx.prefetch_segment(slot));
-            }
-            stride.iter().for_each(|&of| self.advance(ctx, parts, of, None));
+            self.prefetch_ready(ctx, parts.shards, &stride);
+            stride.iter().for_each(|&id| self.advance(ctx, parts, id, Fresh::Nothing));
         }
         self.behind = self.queues.has_ready();
-    }
-
-    /// Takes in the start of the record for a key queue's slot.
-    #[inline]
-    pub fn probed(
-        &mut self,
-        ctx: &mut Context,
-        parts: &mut Parts<'_>,
-        of: Fingerprint,
-        slot: Slot,
-        bytes: &[u8],
-    ) {
-        let Some(queue) = self.queues.get_mut(of) else { return };
-        let seen =
-            Record::decode_key(bytes).map(|record| (Key::from_slice(record.key), record.expires));
-        queue.probe = Some(KeyProbe { slot, seen });
-        self.advance(ctx, parts, of, None);
-    }
-
-    /// Takes note that the record for a key queue's slot has no good replica.
-    pub fn record_lost(
-        &mut self,
-        ctx: &mut Context,
-        parts: &mut Parts<'_>,
-        of: Fingerprint,
-        slot: Slot,
-    ) {
-        self.queues.get_mut(of).into_iter().for_each(|queue| queue.records.push((slot, None)));
-        self.advance(ctx, parts, of, None);
     }
 
     /// Takes a key queue as far as it can go. A record that has just been read for it is copied only
@@ -155,19 +128,21 @@ impl Writes {
         &mut self,
         ctx: &mut Context,
         parts: &mut Parts<'_>,
-        of: Fingerprint,
+        id: QueueId,
         fresh: Fresh<'_>,
     ) {
         let (ids, timers) = (&mut self.ids, &mut self.timers);
-        self.queues.run(of, ctx.now, |queue| {
+        self.queues.run(id, ctx.now, |queue| {
             queue.refuse_due(ctx, ctx.now);
-            let wait = take_steps(ctx, parts, (ids, timers), (of, queue), fresh);
-            if let Some((slot, record)) = fresh.filter(|_| wait.is_some()) {
-                queue.records.push((slot, Some(record.into())));
+            let wait = take_steps(ctx, parts, (ids, timers), (id, queue), fresh);
+            if wait.is_some() && !matches!(fresh, Fresh::Nothing) {
+                queue.kept.get_or_insert_default().add(fresh);
             }
             wait
         });
-        self.ids.chores.drain(..).for_each(|(of, chore)| self.queues.push_chore(of, chore));
+        if !self.ids.chores.is_empty() {
+            self.ids.chores.drain(..).for_each(|(of, chore)| self.queues.push_chore(of, chore));
+        }
         if std::mem::take(&mut self.ids.progressed) {
             self.queues.retry_soon();
         }
@@ -179,17 +154,17 @@ fn take_steps(
     ctx: &mut Context,
     parts: &mut Parts<'_>,
     (ids, timers): (&mut Ids, &mut Timers),
-    (of, queue): (Fingerprint, &mut KeyQueue),
+    (id, queue): (QueueId, &mut KeyQueue),
     fresh: Fresh<'_>,
 ) -> Option<Wait> {
     while let Some(task) = queue.task() {
-        let Some(shard) = parts.shards.get_mut(of.shard()) else {
+        let Some(shard) = parts.shards.get_mut(id.of.shard()) else {
             turn_away(ctx, queue, Unreadable::ForNow);
-            queue.chores.clear();
+            while queue.pop_chore().is_some() {}
             return None;
         };
         let (log, sketch) = (&mut *parts.log, &mut parts.reads.sketch);
-        match (WriteStep { ctx, shard, log, sketch, ids, timers, queue, of }).step(task, fresh) {
+        match (WriteStep { ctx, shard, log, sketch, ids, timers, queue, id }).step(task, fresh) {
             Ok(()) => {}
             Err(Pause::Reading) => return Some(Wait::Read),
             Err(Pause::Stalled) => return Some(Wait::Retry),
@@ -211,7 +186,7 @@ fn turn_away(ctx: &mut Context, queue: &mut KeyQueue, why: Unreadable) {
 
 fn give_up_other_work(ctx: &Context, shard: &mut ShardState, ids: &mut Ids, queue: &mut KeyQueue) {
     queue.end_upkeep(shard);
-    for chore in queue.chores.drain(..) {
+    while let Some(chore) = queue.pop_chore() {
         shard.histories.finish(shard.id, &chore, Done::Failed, ids, ctx.map.settings.seed);
     }
 }

@@ -4,9 +4,9 @@
 use hotshard_format::Fingerprint;
 use hotshard_format::checksum::Address;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_wire::prefetch::prefetch_whole;
 
-use super::work::{Change, Logged};
+use super::queue_table::QueueId;
+use super::work::{Change, Fresh, Logged};
 use super::{Parts, Writes};
 use crate::context::Context;
 use crate::steward::shard::STRIDE;
@@ -16,20 +16,16 @@ impl Writes {
     pub fn follow_commits(&mut self, ctx: &mut Context, parts: &mut Parts<'_>) {
         while let Some((at, queues)) = parts.log.next_committed(ctx.now) {
             for stride in queues.chunks(STRIDE) {
-                for &of in stride {
-                    self.queues.prefetch(of);
-                    prefetch_whole(ctx.shard(of.shard()));
-                }
-                stride.iter().for_each(|&of| self.commit(ctx, parts, of, at));
-                stride.iter().for_each(|&of| self.publish(ctx, parts, of));
+                self.prefetch_logged(ctx, parts.shards, stride);
+                stride.iter().for_each(|&id| self.commit(ctx, parts, id, at));
+                stride.iter().for_each(|&id| self.publish(ctx, parts, id));
             }
         }
     }
 
-    fn commit(&mut self, ctx: &mut Context, parts: &mut Parts<'_>, of: Fingerprint, at: Address) {
-        let Some(logged) = self.queues.commit(of) else { return };
+    fn commit(&mut self, ctx: &mut Context, parts: &mut Parts<'_>, id: QueueId, at: Address) {
+        let (of, Some(logged)) = (id.of, self.queues.commit(id)) else { return };
         logged.new = logged.new.placed(at.segment, at.offset);
-        parts.shards.get(of.shard()).inspect(|shard| shard.index.prefetch_slot(logged.position));
         let has_table = !ctx.shard(of.shard()).tables.copies.is_empty();
         logged.awaits_primary = logged.exposed && has_table && upheld(Rule::WriteThrough);
         parts.write_back.begin(ctx, parts.log, of, logged);
@@ -41,7 +37,8 @@ impl Writes {
     }
 
     /// Makes a key queue's committed change visible if it may be. If not, a later poll tries again.
-    pub(super) fn publish(&mut self, ctx: &mut Context, parts: &mut Parts<'_>, of: Fingerprint) {
+    pub(super) fn publish(&mut self, ctx: &mut Context, parts: &mut Parts<'_>, id: QueueId) {
+        let of = id.of;
         let Some(shard) = parts.shards.get_mut(of.shard()) else { return };
         let may_publish = |logged: &Logged| {
             let recalled = matches!(logged.change, Change::Relocation)
@@ -49,7 +46,7 @@ impl Writes {
                 || shard.cache.get_mut(of.tag()).is_none_or(|cached| cached.is_recalled(ctx));
             !logged.awaits_primary && recalled && shard.barriers_passed(ctx)
         };
-        let Some(logged) = self.queues.publish(of, may_publish) else { return };
+        let Some(logged) = self.queues.publish(id, may_publish) else { return };
         shard.publish(&logged);
         if let Change::Value(record) = logged.change {
             parts.reads.replace_cached(shard, of.tag(), record);
@@ -59,6 +56,6 @@ impl Writes {
         for asker in logged.readers {
             parts.reads.answer(ctx, (parts.shards, &mut self.queues, parts.log), asker, of);
         }
-        self.advance(ctx, parts, of, None);
+        self.advance(ctx, parts, id, Fresh::Nothing);
     }
 }

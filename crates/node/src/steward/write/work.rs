@@ -1,8 +1,10 @@
-//! What a key queue holds: writes that have not begun, and the change that it has logged.
+//! What a key queue holds: writes that have not begun, what it has read for them, and the change that
+//! it has logged.
 
 use hotshard_format::ids::BatchNumber;
+use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
-use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Outcome, Write};
 use smallvec::SmallVec;
 
@@ -49,10 +51,60 @@ pub struct Logged {
     pub readers: Vec<Asker>,
 }
 
-/// What the start of a record showed: its key and expiry, or `None` if all of it must be read.
-pub struct KeyProbe {
-    pub slot: Slot,
-    pub seen: Option<(Key, Option<UnixMillis>)>,
+/// What has just been read for a key queue, and is still in the frame that brought it.
+#[derive(Clone, Copy)]
+pub enum Fresh<'a> {
+    Nothing,
+    /// A slot's record, or `None` if it is lost.
+    Record(Slot, Option<Record<'a>>),
+    /// Its key and expiry, or `None` if its start showed that all of it must be read.
+    Start(Slot, Option<Record<'a>>),
+}
+
+/// The same, copied for a key queue that had to wait.
+#[derive(Default)]
+pub struct Kept {
+    records: Vec<(Slot, Option<OwnedRecord>)>,
+    start: Option<(Slot, Option<OwnedRecord>)>,
+}
+
+impl Kept {
+    pub fn add(&mut self, fresh: Fresh<'_>) {
+        match fresh {
+            Fresh::Nothing => {}
+            Fresh::Record(slot, record) => self.records.push((slot, record.map(Into::into))),
+            Fresh::Start(slot, record) => self.start = Some((slot, record.map(Into::into))),
+        }
+    }
+}
+
+/// All that a key queue has read.
+#[derive(Clone, Copy)]
+pub struct Readings<'a>(pub Fresh<'a>, pub Option<&'a Kept>);
+
+impl<'a> Readings<'a> {
+    /// What [`Fresh::Record`] has said of the slot, if anything.
+    #[inline]
+    pub fn record(self, slot: Slot) -> Option<Option<Record<'a>>> {
+        match self.0 {
+            Fresh::Record(read, record) if read == slot => Some(record),
+            _ => find(&self.1?.records, slot),
+        }
+    }
+
+    /// What [`Fresh::Start`] has said of it.
+    #[inline]
+    pub fn start(self, slot: Slot) -> Option<Option<Record<'a>>> {
+        match self.0 {
+            Fresh::Start(read, record) if read == slot => Some(record),
+            _ => find(self.1?.start.as_slice(), slot),
+        }
+    }
+}
+
+fn find(kept: &[(Slot, Option<OwnedRecord>)], slot: Slot) -> Option<Option<Record<'_>>> {
+    let (_, record) = kept.iter().find(|(read, _)| *read == slot)?;
+    Some(record.as_ref().map(OwnedRecord::get))
 }
 
 /// What a key queue's next step is for.

@@ -62,12 +62,13 @@ pub fn returns_value(step: &Write) -> bool {
     )
 }
 
-/// The length of the value that a step stores as it is.
-pub fn put_length(step: &Write) -> usize {
+/// The value that a step stores as it is.
+#[inline]
+pub fn put_value(step: &Write) -> &[u8] {
     match step {
-        Write::Put { value, .. } => value.len(),
-        Write::PutHash { fields, .. } => fields.fields().as_bytes().len(),
-        _ => 0,
+        Write::Put { value, .. } => value,
+        Write::PutHash { fields, .. } => fields.fields().as_bytes(),
+        _ => &[],
     }
 }
 
@@ -150,7 +151,7 @@ impl<'a> State<'a> {
     /// The same, but a write that would add the key or lengthen its value fails and leaves no id.
     pub fn apply_unless_it_grows(&mut self, write: Write, terms: Terms) -> Result<Outcome, Error> {
         let length = |state: &Self| state.value.as_ref().map(|it| it.len().max(LONGEST_COUNTER));
-        let is_bounded = |step| put_length(step) + growth(step) == 0;
+        let is_bounded = |step| put_value(step).len() + growth(step) == 0;
         if self.value.is_some() && write.steps().iter().all(is_bounded) {
             return self.apply(write, terms);
         }

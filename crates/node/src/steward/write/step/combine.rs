@@ -11,7 +11,7 @@ use super::{Applied, Known, Pause, WriteStep, longest_entry};
 use crate::steward::shard::index::Candidates;
 use crate::steward::write::apply::{MOST_WORK, State, Terms, growth, is_blind, returns_value};
 use crate::steward::write::ids::{self, Gate, Passage, forgetting_time, remember_until};
-use crate::steward::write::work::{Change, Queued, Replies};
+use crate::steward::write::work::{Change, Key, Queued, Replies};
 
 /// One key, while its writes are applied.
 struct Group<'a> {
@@ -60,7 +60,7 @@ impl WriteStep<'_> {
         &mut self,
         mut known: impl ExactSizeIterator<Item = Known<'r>> + Clone,
     ) -> Result<(), Pause> {
-        let key = self.queue.writes()[0].key.clone();
+        let key = Key::from_slice(&self.queue.writes()[0].key);
         let (slots, any_lost) = (known.len(), known.clone().any(|(.., record)| record.is_none()));
         let is_own = |record: Record<'_>| record.key == &key[..] && record.role != Role::Chunk;
         let own = known.find(|(.., record)| record.is_some_and(is_own));
@@ -68,7 +68,7 @@ impl WriteStep<'_> {
             Some((position, slot, Some(record))) => {
                 (State::of(record, forgetting_time(self.ctx)), Some((position, slot)))
             }
-            _ => (State::default(), self.shard.vacancy(self.of.tag())),
+            _ => (State::default(), self.shard.vacancy(self.id.of.tag())),
         };
         self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));
         let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
@@ -95,12 +95,12 @@ impl WriteStep<'_> {
         };
         let record = state.record(&key);
         let hot = replies.len() > 1
-            || self.shard.cache.get(self.of.tag()).is_some()
-            || self.sketch.sees(self.of);
+            || self.shard.cache.get(self.id.of.tag()).is_some()
+            || self.sketch.sees(self.id.of);
         let is_alone = slots == usize::from(own.is_some());
         let cached = record.filter(|record| hot && is_alone && record.role == Role::Value);
         if let Some(at) = own.and_then(|(.., record)| record?.expires).filter(|_| is_alone) {
-            self.timers.cancel(at, self.of);
+            self.timers.cancel(at, self.id.of);
         }
         self.log(position, old, record, Change::Value(cached.map(Into::into)), (replies, limit));
         Ok(())
@@ -165,7 +165,7 @@ impl WriteStep<'_> {
         self.shard.load.lookups += requests as u32 - writes;
         self.ctx.counters.writes_served += requests as u64;
         self.ctx.counters.ids_repeated += state.ids.repeats as u64;
-        if let Some(cached) = self.shard.cache.get_mut(self.of.tag()) {
+        if let Some(cached) = self.shard.cache.get_mut(self.id.of.tag()) {
             cached.requested();
         }
     }

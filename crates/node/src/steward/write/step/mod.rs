@@ -5,12 +5,11 @@ mod upkeep;
 
 use std::borrow::Cow;
 
-use hotshard_format::Fingerprint;
 use hotshard_format::batch::{Entry, USUAL_REPLY, Update};
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
-use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_format::time::Moment;
 use hotshard_map::{Settings, Space};
 
 use crate::channel::pool::Unreadable;
@@ -27,7 +26,8 @@ use crate::steward::upkeep::timers::Timers;
 use crate::steward::write::apply::is_blind;
 use crate::steward::write::ids::Ids;
 use crate::steward::write::key_queue::KeyQueue;
-use crate::steward::write::work::{Change, Key, Logged, Replies, Task};
+use crate::steward::write::queue_table::QueueId;
+use crate::steward::write::work::{Change, Fresh, Logged, Readings, Replies, Task};
 use crate::steward::{Asker, Waiter};
 
 /// Why a key queue cannot go on now.
@@ -39,9 +39,6 @@ pub enum Pause {
     /// Its writes cannot be served here.
     TurnAway(Unreadable),
 }
-
-/// A record that is still in the frame that brought it.
-pub type Fresh<'a> = Option<(Slot, Record<'a>)>;
 
 /// The replies to the writes of one change, and the earliest of their limits.
 type Applied = (Replies, Moment);
@@ -58,7 +55,7 @@ pub struct WriteStep<'a> {
     pub ids: &'a mut Ids,
     pub timers: &'a mut Timers,
     pub queue: &'a mut KeyQueue,
-    pub of: Fingerprint,
+    pub id: QueueId,
 }
 
 /// The most that a key and its value may add up to, so that a batch has room for replies too.
@@ -73,12 +70,20 @@ impl From<Unreadable> for Pause {
 }
 
 impl WriteStep<'_> {
+    #[inline]
     pub fn step(&mut self, task: Task, fresh: Fresh<'_>) -> Result<(), Pause> {
+        let kept = self.queue.kept.take();
+        let result = self.step_with(task, Readings(fresh, kept.as_deref()));
+        self.queue.kept = kept.filter(|_| self.queue.logged().is_none());
+        result
+    }
+
+    fn step_with(&mut self, task: Task, readings: Readings<'_>) -> Result<(), Pause> {
         if !self.shard.takes_writes(self.ctx) || self.log.is_backed_up() {
             return Err(Pause::Stalled);
         }
-        let Some(found) = self.shard.index.find(self.of.tag()) else {
-            self.shard.fetch_buckets(self.ctx, self.of, Waiter::KeyQueue)?;
+        let Some(found) = self.shard.index.find(self.id.of.tag()) else {
+            self.shard.fetch_buckets(self.ctx, self.id.of, Waiter::KeyQueue)?;
             return Err(Pause::Reading);
         };
         let most_bytes = match task {
@@ -91,29 +96,24 @@ impl WriteStep<'_> {
             return Err(Pause::Stalled);
         }
         if let (Task::Write, &[(position, slot)]) = (task, &found[..])
-            && let Some((key, expires)) = self.check_key_only(slot)?
+            && let Some(Record { key, expires, .. }) = self.check_key_only(slot, readings)?
         {
             self.wait_for_window()?;
-            let record = Record { key: &key, expires, ..Record::default() };
+            let record = Record { key, expires, ..Record::default() };
             return self.combine([(position, slot, Some(record))].into_iter());
         }
-        self.read_records(&found, fresh)?;
+        self.read_records(&found, readings)?;
         self.wait_for_window()?;
-        let records = std::mem::take(&mut self.queue.records);
+        let cached = self.shard.cache.get(self.id.of.tag()).map(|cached| cached.record.clone());
         let known = found.iter().map(|&(position, slot)| {
-            let kept = || records.iter().find(|(read, _)| *read == slot)?.1.as_ref();
-            let fresh = fresh.filter(|(read, _)| *read == slot).map(|(_, record)| record);
-            (position, slot, fresh.or_else(|| kept().map(OwnedRecord::get)))
+            let record = readings.record(slot);
+            (position, slot, record.unwrap_or_else(|| cached.as_ref().map(OwnedRecord::get)))
         });
-        let result = match task {
+        match task {
             Task::Upkeep => self.relocate_or_expire(known),
             Task::Chore => self.do_chore(known),
             Task::Write => self.combine(known),
-        };
-        if self.queue.logged().is_none() {
-            self.queue.records = records;
         }
-        result
     }
 
     /// This comes after the reads, so that a key queue waits for the log only once.
@@ -126,7 +126,11 @@ impl WriteStep<'_> {
     ///
     /// The checksum goes unread, which is sound here: the lease has held since before the read, so
     /// the slot was this steward's and its segment was not reused.
-    fn check_key_only(&mut self, slot: Slot) -> Result<Option<(Key, Option<UnixMillis>)>, Pause> {
+    fn check_key_only<'r>(
+        &mut self,
+        slot: Slot,
+        readings: Readings<'r>,
+    ) -> Result<Option<Record<'r>>, Pause> {
         let Some(first) = self.queue.writes().front().filter(|first| is_blind(&first.write)) else {
             return Ok(None);
         };
@@ -134,33 +138,29 @@ impl WriteStep<'_> {
         if self.ctx.map.globals.space != Space::Ample
             || !slot.is_visible()
             || slot.size() <= length
-            || self.shard.cache.get(self.of.tag()).is_some()
+            || self.shard.cache.get(self.id.of.tag()).is_some()
         {
             return Ok(None);
         }
-        if let Some(probe) = self.queue.probe.as_ref().filter(|probe| probe.slot == slot) {
-            return Ok(probe.seen.clone().filter(|(key, _)| *key == first.key));
+        if let Some(start) = readings.start(slot) {
+            return Ok(start.filter(|start| start.key == &first.key[..]));
         }
-        let read = self.ctx.read_record_start(slot, length, Reader::Key(self.of, slot));
+        let read = self.ctx.read_record_start(slot, length, Reader::Key(self.id, slot));
         read.map_or(Ok(None), |()| Err(Pause::Reading))
     }
 
-    /// Makes sure that the key queue has the record of each slot. A tag is never taken for the key.
-    fn read_records(&mut self, found: &Candidates, fresh: Fresh<'_>) -> Result<(), Pause> {
+    /// Makes sure that each slot's record is read, cached or lost. A tag is never taken for the key.
+    #[inline]
+    fn read_records(&mut self, found: &Candidates, readings: Readings<'_>) -> Result<(), Pause> {
         for &(_, slot) in found {
-            let kept = self.queue.records.iter().map(|(read, _)| *read);
-            if fresh.map(|(read, _)| read).into_iter().chain(kept).any(|read| read == slot) {
+            if readings.record(slot).is_some() || self.shard.cache.get(self.id.of.tag()).is_some() {
                 continue;
             }
-            let record = match self.shard.cache.get(self.of.tag()) {
-                Some(cached) => Some(cached.record.clone()),
-                None => match self.ctx.read_record(slot, Reader::Write(self.of, slot)) {
-                    Ok(()) => return Err(Pause::Reading),
-                    Err(Unreadable::ForNow) => return Err(Pause::Stalled),
-                    Err(Unreadable::Lost) => None,
-                },
-            };
-            self.queue.records.push((slot, record));
+            match self.ctx.read_record(slot, Reader::Write(self.id, slot)) {
+                Ok(()) => return Err(Pause::Reading),
+                Err(Unreadable::ForNow) => return Err(Pause::Stalled),
+                Err(Unreadable::Lost) => {}
+            }
         }
         Ok(())
     }
@@ -175,13 +175,13 @@ impl WriteStep<'_> {
         change: Change,
         (replies, limit): Applied,
     ) -> BatchNumber {
-        let (ctx, shard, tag) = (&mut *self.ctx, &mut *self.shard, self.of.tag());
+        let (ctx, shard, tag) = (&mut *self.ctx, &mut *self.shard, self.id.of.tag());
         let stream = match change {
             Change::Relocation => Stream::Moved,
             Change::Value(Some(_)) => Stream::Hot,
             Change::Value(None) => Stream::New,
         };
-        let (batch, builder) = self.log.open_batch(self.of, stream, limit);
+        let (batch, builder) = self.log.open_batch(self.id, stream, limit);
         let new = record
             .map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums))
             .after(old);
@@ -198,7 +198,7 @@ impl WriteStep<'_> {
         self.log.close_if_long(ctx);
         ctx.counters.records += 1;
         if let Some(at) = record.and_then(|record| record.expires) {
-            self.timers.set(at, self.of, ctx.config.memory_budget);
+            self.timers.set(at, self.id.of, ctx.config.memory_budget);
             self.timers.written += u64::from(stream != Stream::Moved);
         }
         let room = |slot: Slot| match slot.is_empty() {
@@ -217,7 +217,7 @@ impl WriteStep<'_> {
         if let Some(entry) = shard.cache.get_mut(tag).filter(|_| matches!(change, Change::Value(_)))
         {
             entry.written(ctx.peers.len());
-            entry.recall(ctx, self.of);
+            entry.recall(ctx, self.id.of);
         }
         let (awaits_primary, readers) = (false, Vec::new());
         self.queue.log(Logged {

@@ -42,7 +42,7 @@ impl WriteStep<'_> {
             let expired = record.is_some_and(|record| record.has_expired(self.ctx.wall));
             if !expired && !self.is_in_victim(slot) {
                 if let Some(at) = record.and_then(|record| record.expires) {
-                    self.timers.set(at, self.of, self.ctx.config.memory_budget);
+                    self.timers.set(at, self.id.of, self.ctx.config.memory_budget);
                 }
                 continue;
             }
@@ -77,14 +77,14 @@ impl WriteStep<'_> {
 
     /// The most that the first chore adds to the log, or `None` if it has ended without a step.
     pub(super) fn plan_chore(&mut self) -> Option<usize> {
-        let chore = &self.queue.chores[0];
+        let chore = self.queue.chore();
         match self.shard.histories.need(chore) {
             Some(Need::Read) => return Some(0),
             Some(Need::Write(ids)) if self.ctx.map.globals.space.has_room() => {
                 return Some(chore.key.len() + size_of_val(ids) + MOST_FRAMING);
             }
             Some(Need::Write(_)) => self.end_chore(Done::Written(None)),
-            None => drop(self.queue.chores.remove(0)),
+            None => drop(self.queue.pop_chore()),
         }
         None
     }
@@ -93,7 +93,7 @@ impl WriteStep<'_> {
         &mut self,
         mut known: impl Iterator<Item = Known<'r>> + Clone,
     ) -> Result<(), Pause> {
-        let chore = &self.queue.chores[0];
+        let chore = self.queue.chore();
         let any_lost = known.clone().any(|(.., record)| record.is_none());
         let is_own = |record: Record<'_>| record.role == Role::Chunk && record.key == chore.key;
         let own = known.find(|(.., record)| record.is_some_and(is_own));
@@ -106,7 +106,7 @@ impl WriteStep<'_> {
         let (key, ids) = (chore.key.clone(), ids.to_vec());
         let place = own
             .map(|(position, slot, _)| (position, slot))
-            .or_else(|| self.shard.vacancy(self.of.tag()));
+            .or_else(|| self.shard.vacancy(self.id.of.tag()));
         let (position, old) = place.ok_or(Pause::Stalled)?;
         let (value, expires) = (ids.as_bytes(), Some(Seen::latest(&ids).wall()));
         let record = Record { key: &key, role: Role::Chunk, value, expires, ..Record::default() };
@@ -117,7 +117,8 @@ impl WriteStep<'_> {
     }
 
     fn end_chore(&mut self, done: Done<'_>) {
-        let (chore, seed) = (self.queue.chores.remove(0), self.ctx.map.settings.seed);
-        self.shard.histories.finish(self.of.shard(), &chore, done, self.ids, seed);
+        let chore = self.queue.pop_chore().expect("its task is a chore");
+        let seed = self.ctx.map.settings.seed;
+        self.shard.histories.finish(self.id.of.shard(), &chore, done, self.ids, seed);
     }
 }
