@@ -68,6 +68,16 @@ pub enum Wait {
     Log(BatchNumber),
 }
 
+/// Whether a queue is to relocate records in victims and delete expired ones, before any write.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Upkeep {
+    #[default]
+    Unasked,
+    Due,
+    /// Its logged change is all that there was to do.
+    Ending,
+}
+
 #[derive(Default)]
 pub struct KeyQueue {
     stage: Stage,
@@ -76,9 +86,8 @@ pub struct KeyQueue {
     writes: VecDeque<Queued>,
     /// What `writes` count against the limit.
     bytes: u32,
-    /// Before any write, relocate records in victims and delete expired ones.
-    needs_upkeep: bool,
-    /// Then read or write these chunks of ids.
+    upkeep: Upkeep,
+    /// The chunks of ids to read or write, after upkeep and before any write.
     #[expect(clippy::box_collection, reason = "few queues have any, and all are loaded whole")]
     chores: Option<Box<Vec<Chore>>>,
     pub kept: Option<Box<Kept>>,
@@ -94,7 +103,7 @@ impl KeyQueue {
     pub fn task(&self) -> Option<Task> {
         if self.logged().is_some() {
             None
-        } else if self.needs_upkeep {
+        } else if self.upkeep == Upkeep::Due {
             Some(Task::Upkeep)
         } else if self.chores.is_some() {
             Some(Task::Chore)
@@ -137,7 +146,12 @@ impl KeyQueue {
     }
 
     pub fn end_upkeep(&mut self, shard: &mut ShardState) {
-        shard.in_upkeep -= u32::from(std::mem::take(&mut self.needs_upkeep));
+        shard.in_upkeep -= u32::from(std::mem::take(&mut self.upkeep) != Upkeep::Unasked);
+    }
+
+    /// Has upkeep end when the logged change is published, unless it is asked for again before that.
+    pub fn end_upkeep_when_published(&mut self) {
+        self.upkeep = Upkeep::Ending;
     }
 
     #[inline]
@@ -227,7 +241,8 @@ impl KeyQueues {
     /// Has the tag's records relocated if they are in victims, and deleted if they have expired.
     pub fn ask_upkeep(&mut self, shard: &mut ShardState, tag: u32) {
         let queue = self.open(Fingerprint::new(shard.id, tag));
-        shard.in_upkeep += u32::from(!std::mem::replace(&mut queue.needs_upkeep, true));
+        shard.in_upkeep +=
+            u32::from(std::mem::replace(&mut queue.upkeep, Upkeep::Due) == Upkeep::Unasked);
     }
 
     #[inline]
@@ -368,12 +383,16 @@ impl KeyQueues {
     pub fn publish(
         &mut self,
         id: QueueId,
-        may_publish: impl FnOnce(&Logged) -> bool,
+        shard: &mut ShardState,
+        may_publish: impl FnOnce(&mut ShardState, &Logged) -> bool,
     ) -> Option<Logged> {
         let queue = self.active.get_mut(id).filter(|queue| queue.stage == Stage::Committed)?;
-        if !may_publish(queue.logged()?) {
+        if !may_publish(shard, queue.logged()?) {
             self.committed.push(id);
             return None;
+        }
+        if queue.upkeep == Upkeep::Ending {
+            queue.end_upkeep(shard);
         }
         queue.stage = Stage::Running;
         queue.logged.take()
@@ -390,7 +409,7 @@ impl KeyQueues {
         let all = self.active.iter().map(|(id, _)| id);
         for id in Vec::from_iter(all.filter(|id| id.of.shard() == shard)) {
             let queue = self.active.get_mut(id).expect("it was there a moment ago");
-            (queue.needs_upkeep, queue.chores) = (false, None);
+            (queue.upkeep, queue.chores) = (Upkeep::Unasked, None);
             if queue.logged.take().is_some() {
                 queue.stage = Stage::Stalled;
                 self.stalled.push(id);
@@ -436,6 +455,6 @@ impl KeyQueues {
     }
 
     pub fn in_upkeep(&self) -> impl Iterator<Item = Fingerprint> {
-        self.active.iter().filter(|(_, queue)| queue.needs_upkeep).map(|(id, _)| id.of)
+        self.active.iter().filter(|(_, queue)| queue.upkeep != Upkeep::Unasked).map(|(id, _)| id.of)
     }
 }

@@ -9,7 +9,7 @@ use super::queue_table::QueueId;
 use super::work::{Change, Fresh, Logged};
 use super::{Parts, Writes};
 use crate::context::Context;
-use crate::steward::shard::STRIDE;
+use crate::steward::shard::{STRIDE, ShardState};
 
 impl Writes {
     /// Goes on with the changes of each batch that has just been committed.
@@ -40,13 +40,13 @@ impl Writes {
     pub(super) fn publish(&mut self, ctx: &mut Context, parts: &mut Parts<'_>, id: QueueId) {
         let of = id.of;
         let Some(shard) = parts.shards.get_mut(of.shard()) else { return };
-        let may_publish = |logged: &Logged| {
+        let may_publish = |shard: &mut ShardState, logged: &Logged| {
             let recalled = matches!(logged.change, Change::Relocation)
                 || !upheld(Rule::Recall)
                 || shard.cache.get_mut(of.tag()).is_none_or(|cached| cached.is_recalled(ctx));
             !logged.awaits_primary && recalled && shard.barriers_passed(ctx)
         };
-        let Some(logged) = self.queues.publish(id, may_publish) else { return };
+        let Some(logged) = self.queues.publish(id, shard, may_publish) else { return };
         shard.publish(&logged);
         if let Change::Value(record) = logged.change {
             parts.reads.replace_cached(shard, of.tag(), record);

@@ -36,8 +36,9 @@ impl WriteStep<'_> {
     /// A record that is yet to expire gets a timer.
     pub(super) fn relocate_or_expire<'r>(
         &mut self,
-        known: impl Iterator<Item = Known<'r>>,
+        known: impl ExactSizeIterator<Item = Known<'r>>,
     ) -> Result<(), Pause> {
+        let is_alone = known.len() == 1;
         for (position, slot, record) in known {
             let expired = record.is_some_and(|record| record.has_expired(self.ctx.wall));
             if !expired && !self.is_in_victim(slot) {
@@ -69,6 +70,9 @@ impl WriteStep<'_> {
             let change =
                 if expired || left.is_none() { Change::Value(None) } else { Change::Relocation };
             self.log(position, slot, left, change, unasked());
+            if is_alone {
+                self.queue.end_upkeep_when_published();
+            }
             return Ok(());
         }
         self.queue.end_upkeep(self.shard);
