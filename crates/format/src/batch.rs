@@ -2,6 +2,7 @@
 //! batch changes and which requests it answers.
 
 use std::borrow::Cow;
+use std::mem::MaybeUninit;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
@@ -107,6 +108,12 @@ impl Builder {
         record.encode(&mut self.bytes, checksums);
         let slot = Slot::in_batch(tag, start, record.length() as u32, record.expires.is_some());
         if record.role == Role::Value { slot } else { slot.hidden() }
+    }
+
+    /// The memory that the next records will be copied to.
+    #[inline]
+    pub fn room(&mut self) -> &[MaybeUninit<u8>] {
+        self.bytes.spare_capacity_mut()
     }
 
     pub fn entry(&mut self, entry: &Entry<'_>) {

@@ -117,8 +117,8 @@ impl Steward {
     /// Starts to load the first of the key queues whose reads are about to be taken in, and says how many.
     pub fn prefetch_reading(&mut self, ctx: &Context, ids: impl Iterator<Item = QueueId>) -> usize {
         let stride: ArrayVec<_, STRIDE> = ids.take(STRIDE).collect();
-        let (writes, parts) = self.writing();
-        writes.prefetch_reading(ctx, &parts, &stride);
+        let (writes, mut parts) = self.writing();
+        writes.prefetch_reading(ctx, &mut parts, &stride);
         stride.len()
     }
 

@@ -164,6 +164,11 @@ impl Log {
         (BatchNumber(first.0 + nth), &mut batch.builder)
     }
 
+    #[inline]
+    pub fn claim_room(&mut self, stream: Stream) {
+        self.open.claim_room(stream);
+    }
+
     /// Adds a missed change to the open batch, or else asks for a segment with room for it.
     pub fn add_missed(&mut self, ctx: &Context, update: Update) -> Option<BatchNumber> {
         let (needed, first) = (self.open.length() + MISSED_BYTES, self.open_number());

@@ -4,8 +4,11 @@
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::batch::{Batch, Builder};
+use hotshard_wire::prefetch::claim;
 
 use crate::steward::QueueId;
+
+const CLAIMED_BYTES: usize = 1024;
 
 /// Which kind of records a batch or a segment is for.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -54,6 +57,14 @@ impl Streams {
             self.used.len() - 1
         });
         (&mut self.batches[stream as usize], nth as u64)
+    }
+
+    /// Starts to take over the memory that the stream's next records will be copied to. Their
+    /// checksums would otherwise wait for it.
+    #[inline]
+    pub fn claim_room(&mut self, stream: Stream) {
+        let room = self.batches[stream as usize].builder.room();
+        claim(room.as_ptr(), room.len().min(CLAIMED_BYTES));
     }
 
     /// Takes back one of the stream's batches once it is committed.

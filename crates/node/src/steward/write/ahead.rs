@@ -10,6 +10,7 @@ use super::queue_table::QueueId;
 use super::work::Queued;
 use super::{Parts, Writes};
 use crate::context::Context;
+use crate::steward::log::streams::Stream;
 use crate::steward::shard::{Ahead, Shards};
 
 impl Writes {
@@ -27,7 +28,8 @@ impl Writes {
 
     /// For queues whose records have come, so that they are about to log a change.
     #[inline]
-    pub fn prefetch_reading(&self, ctx: &Context, parts: &Parts<'_>, stride: &[QueueId]) {
+    pub fn prefetch_reading(&self, ctx: &Context, parts: &mut Parts<'_>, stride: &[QueueId]) {
+        [Stream::New, Stream::Moved].into_iter().for_each(|stream| parts.log.claim_room(stream));
         stride.iter().for_each(|id| parts.reads.sketch.prefetch(id.of));
         let ahead = self.prefetch_queues(ctx, parts.shards, stride);
         self.first_writes(stride).for_each(prefetch_whole);

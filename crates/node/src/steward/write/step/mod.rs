@@ -196,6 +196,7 @@ impl WriteStep<'_> {
             builder.entry(&Entry::Reply { origin, request, result });
         }
         self.log.close_if_long(ctx);
+        self.log.claim_room(stream);
         ctx.counters.records += 1;
         if let Some(at) = record.and_then(|record| record.expires) {
             self.timers.set(at, self.id.of, ctx.config.memory_budget);
