@@ -19,6 +19,8 @@ const LUKEWARM: i32 = 5;
 /// The visits of the evictor that an entry may go unused for: without sharers, and with them. An
 /// owner does not see the lookups that copies answer.
 const IDLE_VISITS: (u16, u16) = (10, 600);
+/// While the caches have room, the evictor goes over the entries on one visit in this many.
+const CALM_VISITS: u16 = 4;
 
 /// The visible record of a fingerprint that exactly one slot has.
 pub struct Cached {
@@ -114,6 +116,8 @@ pub struct Cache {
     filter: Filter,
     entries: FxHashMap<u32, Cached>,
     pub bytes: u64,
+    /// The evictor's visits since it last went over the entries.
+    visits: u16,
 }
 
 impl Cache {
@@ -178,10 +182,15 @@ impl Cache {
     /// Drops idle entries, or when `pressed` all that were unused since the last visit, once their
     /// copies are recalled.
     pub fn evict(&mut self, ctx: &mut Context, shard: ShardId, pressed: bool) {
-        self.filter = Filter::default();
+        self.visits += 1;
+        if !pressed && self.visits < CALM_VISITS {
+            return;
+        }
+        let visits = if pressed { 1 } else { self.visits };
+        (self.filter, self.visits) = (Filter::default(), 0);
         self.entries.retain(|&tag, cached| {
             self.filter.add(tag);
-            cached.idle = cached.idle.saturating_add(1);
+            cached.idle = cached.idle.saturating_add(visits);
             let limit = match (pressed, cached.sharers.is_empty()) {
                 (true, true) => 1,
                 (true, false) | (false, true) => IDLE_VISITS.0,

@@ -7,7 +7,7 @@
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::slot::{BUCKET_SLOTS, Slot, buckets_of};
-use hotshard_wire::prefetch::{prefetch, prefetch_whole};
+use hotshard_wire::prefetch::{prefetch, prefetch_span, prefetch_whole};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use wide::i32x4;
@@ -19,6 +19,8 @@ pub const PAGE_BUCKETS: u32 = 64;
 pub const PAGE_BYTES: u64 = PAGE_BUCKETS as u64 * BUCKET_BYTES;
 /// In pages. This is 4 MiB, and takes tens of microseconds.
 const FREED_AT_ONCE: usize = 256;
+/// A walk asks for the bucket that is this many further on.
+const WALK_AHEAD: usize = 8;
 const SLOTS: u32 = BUCKET_SLOTS as u32;
 
 /// The slots that have one tag, each with its position in the table.
@@ -311,7 +313,11 @@ impl Index {
     /// The slots in use in a page that is here.
     pub fn used_slots(&self, page: u32) -> impl Iterator<Item = Slot> {
         let page = self.pages[page as usize].as_ref().expect("the caller saw the page here");
-        let used = |bucket: &Bucket| bits(bucket.matches(0) ^ 0xFFFF);
+        let used = |bucket: &Bucket| {
+            let later = std::ptr::from_ref(bucket).wrapping_add(WALK_AHEAD);
+            prefetch_span(later.cast(), size_of::<Bucket>());
+            bits(bucket.matches(0) ^ 0xFFFF)
+        };
         page.buckets.iter().flat_map(move |bucket| used(bucket).map(|at| bucket.get(at as usize)))
     }
 }

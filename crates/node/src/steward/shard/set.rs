@@ -9,6 +9,9 @@ use super::index::Search;
 use super::{STRIDE, ShardState};
 use crate::steward::read::cache::Cached;
 
+/// A pass over all shards asks for the state of the one that is this many further on.
+const AHEAD: usize = 4;
+
 /// The tags of a stride of requests, with their shards. Each loop over them loads only what the loop
 /// before has asked for, and is so short that the processor overlaps its misses.
 pub struct Ahead<'a>(ArrayVec<(&'a ShardState, u32), STRIDE>);
@@ -89,7 +92,13 @@ impl Shards {
     }
 
     pub fn for_each(&mut self, mut visit: impl FnMut(&mut ShardState)) {
-        for id in &self.ids {
+        for (at, id) in self.ids.iter().enumerate() {
+            self.ids.get(at + 2 * AHEAD).into_iter().for_each(|&it| self.prefetch_address(it));
+            self.ids
+                .get(at + AHEAD)
+                .and_then(|&it| self.get(it))
+                .into_iter()
+                .for_each(prefetch_whole);
             self.by_id[id.index()].as_deref_mut().map(&mut visit);
         }
     }
