@@ -5,9 +5,10 @@ use hotshard_sim::*;
 use crate::script::{SEGMENT, assert_passes, assert_reaches, at, crash, plan};
 
 /// The table's rebuild is so slow that it stays stale while clients write the pool over.
+/// Only about every other run seals a kept segment, so it takes many for some to be sure to.
 #[test]
 fn records_are_cleaned_while_a_table_is_stale() {
-    let tally = assert_passes(4, |seed| {
+    let tally = assert_passes(24, |seed| {
         let mut plan = plan(seed);
         (plan.setup.first_buckets, plan.setup.region_bytes) = (256, 100 * SEGMENT);
         plan.setup.tuning.bulk_bytes_per_second = Some(40_000);
