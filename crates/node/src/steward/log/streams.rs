@@ -3,7 +3,12 @@
 
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
-use hotshard_format::batch::Builder;
+use hotshard_format::batch::{Batch, Builder};
+use hotshard_wire::prefetch::claim;
+
+use crate::steward::QueueId;
+
+const CLAIMED_BYTES: usize = 1024;
 
 /// Which kind of records a batch or a segment is for.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -21,7 +26,7 @@ pub enum Stream {
 #[derive(Default)]
 pub struct OpenBatch {
     pub builder: Builder,
-    pub queues: Vec<Fingerprint>,
+    pub queues: Vec<QueueId>,
 }
 
 /// One open batch for each stream. They are numbered in the order of their first use, so they must
@@ -54,8 +59,21 @@ impl Streams {
         (&mut self.batches[stream as usize], nth as u64)
     }
 
+    /// Starts to take over the memory that the stream's next records will be copied to. Their
+    /// checksums would otherwise wait for it.
+    #[inline]
+    pub fn claim_room(&mut self, stream: Stream) {
+        let room = self.batches[stream as usize].builder.room();
+        claim(room.as_ptr(), room.len().min(CLAIMED_BYTES));
+    }
+
+    /// Takes back one of the stream's batches once it is committed.
+    pub fn recycle(&mut self, stream: Stream, batch: Batch) {
+        self.batches[stream as usize].builder.recycle(batch);
+    }
+
     pub fn has(&self, of: Fingerprint) -> bool {
-        self.batches.iter().any(|batch| batch.queues.contains(&of))
+        self.batches.iter().any(|batch| batch.queues.iter().any(|id| id.of == of))
     }
 
     /// The next batch, which the caller closes.

@@ -2,7 +2,6 @@
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Seat, ShardId};
-use hotshard_wire::prefetch::{prefetch_at, prefetch_whole};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -20,6 +19,8 @@ const LUKEWARM: i32 = 5;
 /// The visits of the evictor that an entry may go unused for: without sharers, and with them. An
 /// owner does not see the lookups that copies answer.
 const IDLE_VISITS: (u16, u16) = (10, 600);
+/// While the caches have room, the evictor goes over the entries on one visit in this many.
+const CALM_VISITS: u16 = 4;
 
 /// The visible record of a fingerprint that exactly one slot has.
 pub struct Cached {
@@ -110,10 +111,13 @@ impl Filter {
 }
 
 #[derive(Default)]
+#[repr(C)]
 pub struct Cache {
-    entries: FxHashMap<u32, Cached>,
     filter: Filter,
+    entries: FxHashMap<u32, Cached>,
     pub bytes: u64,
+    /// The evictor's visits since it last went over the entries.
+    visits: u16,
 }
 
 impl Cache {
@@ -128,11 +132,8 @@ impl Cache {
     }
 
     #[inline]
-    pub fn prefetch(&self, tag: u32) {
-        if let Some(cached) = self.get(tag) {
-            prefetch_whole(cached);
-            prefetch_at(cached.record.get().key.as_ptr());
-        }
+    pub fn may_have(&self, tag: u32) -> bool {
+        self.filter.may_have(tag)
     }
 
     /// Adds a record if it fits in `room`, and takes its size from that.
@@ -151,7 +152,7 @@ impl Cache {
     /// Follows a write that has become visible, so whose copies are recalled. The entry goes if
     /// there is no record to put in it, or no room for a longer one.
     pub fn replace(&mut self, tag: u32, record: Option<OwnedRecord>, room: &mut u64) {
-        let Some(cached) = self.entries.get_mut(&tag) else {
+        let Some(cached) = self.may_have(tag).then(|| self.entries.get_mut(&tag)).flatten() else {
             return record.into_iter().for_each(|record| self.admit(tag, record, room));
         };
         self.bytes -= cached.bytes();
@@ -181,10 +182,15 @@ impl Cache {
     /// Drops idle entries, or when `pressed` all that were unused since the last visit, once their
     /// copies are recalled.
     pub fn evict(&mut self, ctx: &mut Context, shard: ShardId, pressed: bool) {
-        self.filter = Filter::default();
+        self.visits += 1;
+        if !pressed && self.visits < CALM_VISITS {
+            return;
+        }
+        let visits = if pressed { 1 } else { self.visits };
+        (self.filter, self.visits) = (Filter::default(), 0);
         self.entries.retain(|&tag, cached| {
             self.filter.add(tag);
-            cached.idle = cached.idle.saturating_add(1);
+            cached.idle = cached.idle.saturating_add(visits);
             let limit = match (pressed, cached.sharers.is_empty()) {
                 (true, true) => 1,
                 (true, false) | (false, true) => IDLE_VISITS.0,

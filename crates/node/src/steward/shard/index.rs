@@ -7,7 +7,7 @@
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::slot::{BUCKET_SLOTS, Slot, buckets_of};
-use hotshard_wire::prefetch::prefetch;
+use hotshard_wire::prefetch::{prefetch, prefetch_span, prefetch_whole};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use wide::i32x4;
@@ -19,6 +19,8 @@ pub const PAGE_BUCKETS: u32 = 64;
 pub const PAGE_BYTES: u64 = PAGE_BUCKETS as u64 * BUCKET_BYTES;
 /// In pages. This is 4 MiB, and takes tens of microseconds.
 const FREED_AT_ONCE: usize = 256;
+/// A walk asks for the bucket that is this many further on.
+const WALK_AHEAD: usize = 8;
 const SLOTS: u32 = BUCKET_SLOTS as u32;
 
 /// The slots that have one tag, each with its position in the table.
@@ -101,18 +103,22 @@ struct Resident<T> {
 
 type Page = Resident<Box<[Bucket]>>;
 
+#[repr(C)]
 pub struct Index {
-    buckets: u32,
     pages: Vec<Option<Page>>,
-    /// Single buckets whose pages are not here.
-    loose: FxHashMap<u32, Resident<Box<Bucket>>>,
+    buckets: u32,
     /// The number of buckets in `pages`, and of the keys in them.
     paged: u32,
     keys: u32,
     pub tally: Tally,
+    /// Single buckets whose pages are not here.
+    loose: FxHashMap<u32, Resident<Box<Bucket>>>,
 }
 
 impl Index {
+    /// How many of its first bytes a search of a page reads.
+    pub const FOR_SEARCH: usize = std::mem::offset_of!(Self, paged);
+
     /// An index of a table of this size, with nothing in memory.
     pub fn new(buckets: u32) -> Self {
         let pages = (0..buckets.div_ceil(PAGE_BUCKETS)).map(|_| None).collect();
@@ -180,8 +186,14 @@ impl Index {
     #[inline]
     pub fn prefetch_pages(&self, tag: u32) {
         for bucket in buckets_of(tag, self.buckets) {
-            prefetch(&self.pages[(bucket / PAGE_BUCKETS) as usize]);
+            prefetch_whole(&self.pages[(bucket / PAGE_BUCKETS) as usize]);
         }
+    }
+
+    /// Starts to bring in the address of the bucket with this position.
+    #[inline]
+    pub fn prefetch_page(&self, position: u32) {
+        self.pages.get(page_of(position) as usize).into_iter().for_each(prefetch_whole);
     }
 
     /// Starts to bring in the slot at a position, and the tags beside it.
@@ -189,7 +201,7 @@ impl Index {
     pub fn prefetch_slot(&self, position: u32) {
         if let Some(bucket) = self.bucket(position / SLOTS) {
             prefetch(&bucket.tags);
-            prefetch(&bucket.rest[(position % SLOTS) as usize]);
+            prefetch_whole(&bucket.rest[(position % SLOTS) as usize]);
         }
     }
 
@@ -301,7 +313,11 @@ impl Index {
     /// The slots in use in a page that is here.
     pub fn used_slots(&self, page: u32) -> impl Iterator<Item = Slot> {
         let page = self.pages[page as usize].as_ref().expect("the caller saw the page here");
-        let used = |bucket: &Bucket| bits(bucket.matches(0) ^ 0xFFFF);
+        let used = |bucket: &Bucket| {
+            let later = std::ptr::from_ref(bucket).wrapping_add(WALK_AHEAD);
+            prefetch_span(later.cast(), size_of::<Bucket>());
+            bits(bucket.matches(0) ^ 0xFFFF)
+        };
         page.buckets.iter().flat_map(move |bucket| used(bucket).map(|at| bucket.get(at as usize)))
     }
 }

@@ -36,13 +36,14 @@ impl WriteStep<'_> {
     /// A record that is yet to expire gets a timer.
     pub(super) fn relocate_or_expire<'r>(
         &mut self,
-        known: impl Iterator<Item = Known<'r>>,
+        known: impl ExactSizeIterator<Item = Known<'r>>,
     ) -> Result<(), Pause> {
+        let is_alone = known.len() == 1;
         for (position, slot, record) in known {
             let expired = record.is_some_and(|record| record.has_expired(self.ctx.wall));
             if !expired && !self.is_in_victim(slot) {
                 if let Some(at) = record.and_then(|record| record.expires) {
-                    self.timers.set(at, self.of, self.ctx.config.memory_budget);
+                    self.timers.set(at, self.id.of, self.ctx.config.memory_budget);
                 }
                 continue;
             }
@@ -69,6 +70,9 @@ impl WriteStep<'_> {
             let change =
                 if expired || left.is_none() { Change::Value(None) } else { Change::Relocation };
             self.log(position, slot, left, change, unasked());
+            if is_alone {
+                self.queue.end_upkeep_when_published();
+            }
             return Ok(());
         }
         self.queue.end_upkeep(self.shard);
@@ -77,14 +81,14 @@ impl WriteStep<'_> {
 
     /// The most that the first chore adds to the log, or `None` if it has ended without a step.
     pub(super) fn plan_chore(&mut self) -> Option<usize> {
-        let chore = &self.queue.chores[0];
+        let chore = self.queue.chore();
         match self.shard.histories.need(chore) {
             Some(Need::Read) => return Some(0),
             Some(Need::Write(ids)) if self.ctx.map.globals.space.has_room() => {
                 return Some(chore.key.len() + size_of_val(ids) + MOST_FRAMING);
             }
             Some(Need::Write(_)) => self.end_chore(Done::Written(None)),
-            None => drop(self.queue.chores.remove(0)),
+            None => drop(self.queue.pop_chore()),
         }
         None
     }
@@ -93,7 +97,7 @@ impl WriteStep<'_> {
         &mut self,
         mut known: impl Iterator<Item = Known<'r>> + Clone,
     ) -> Result<(), Pause> {
-        let chore = &self.queue.chores[0];
+        let chore = self.queue.chore();
         let any_lost = known.clone().any(|(.., record)| record.is_none());
         let is_own = |record: Record<'_>| record.role == Role::Chunk && record.key == chore.key;
         let own = known.find(|(.., record)| record.is_some_and(is_own));
@@ -106,7 +110,7 @@ impl WriteStep<'_> {
         let (key, ids) = (chore.key.clone(), ids.to_vec());
         let place = own
             .map(|(position, slot, _)| (position, slot))
-            .or_else(|| self.shard.vacancy(self.of.tag()));
+            .or_else(|| self.shard.vacancy(self.id.of.tag()));
         let (position, old) = place.ok_or(Pause::Stalled)?;
         let (value, expires) = (ids.as_bytes(), Some(Seen::latest(&ids).wall()));
         let record = Record { key: &key, role: Role::Chunk, value, expires, ..Record::default() };
@@ -117,7 +121,8 @@ impl WriteStep<'_> {
     }
 
     fn end_chore(&mut self, done: Done<'_>) {
-        let (chore, seed) = (self.queue.chores.remove(0), self.ctx.map.settings.seed);
-        self.shard.histories.finish(self.of.shard(), &chore, done, self.ids, seed);
+        let chore = self.queue.pop_chore().expect("its task is a chore");
+        let seed = self.ctx.map.settings.seed;
+        self.shard.histories.finish(self.id.of.shard(), &chore, done, self.ids, seed);
     }
 }
