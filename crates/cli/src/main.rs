@@ -76,6 +76,7 @@ fn run() -> Result<()> {
 }
 
 fn main() -> ExitCode {
+    hotshard_link::knob::watch();
     // Memory that went back to the kernel would cost a data thread a page fault when it is next used.
     // SAFETY: it sets an option of the allocator, before there is a second thread.
     unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, -1) };

@@ -26,3 +26,4 @@ pub use poller::{Poller, Ready};
 pub use secret::{Secret, SecretError, random, start_handshake};
 pub use slice::ask_for_short_slices;
 pub use spin::Spin;
+pub use hotshard_wire::knob;

@@ -162,7 +162,7 @@ impl Server {
                 }
             } else if departure - start > OVERSHOOT_NANOS && !spin.again() {
                 if !mem::replace(&mut rested, true) && departure == u64::MAX {
-                    thread::sleep(self.rest.saturating_sub(Duration::from_nanos(start - looked)));
+                    thread::sleep(hotshard_wire::knob::micros('s').unwrap_or(self.rest).saturating_sub(Duration::from_nanos(start - looked)));
                 }
                 sleep_until = self.next_sweep.min(departure - OVERSHOOT_NANOS);
             }

@@ -5,6 +5,7 @@
 pub mod frame;
 pub mod handshake;
 mod identity;
+pub mod knob;
 pub mod prefetch;
 pub mod region;
 pub mod verb;

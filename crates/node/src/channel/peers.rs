@@ -258,6 +258,8 @@ impl Peers {
         }
     }
 
+    pub fn owing(&self) -> usize { self.all().filter(|it| it.awaits_answers_since() != Moment::NEVER).count() }
+
     pub fn audit(&self) {
         self.all().for_each(Session::audit);
     }

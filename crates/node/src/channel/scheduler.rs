@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
+use hotshard_wire::knob;
 use super::frame_cost::FrameCost;
 
 /// The period for each link that a round uses. An exchange of frames takes about 10 µs of the two
@@ -179,6 +180,10 @@ impl Scheduler {
         let needed = self.cost.needed.max(self.peers_need).saturating_sub(least);
         let own = own.max(needed).min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
+        self.period = knob::micros('p').unwrap_or(self.period);
+        if knob::get('a') > 0 {
+            self.last_round.0 -= now.0 % self.period.as_nanos() as u64;
+        }
     }
 
     /// The period to tell peers: this node's own if its rounds are paced, or else zero.

@@ -67,7 +67,9 @@ impl Node {
         let (ctx, steward) = (&self.ctx, &self.life.steward);
         let expects_frames = steward.has_shards() || self.origin.has_started_lookups();
         if expects_frames {
-            ctx.scheduler.rest(ctx.now).min(self.longest_wait() / 2)
+            let few = hotshard_wire::knob::get('k') as usize;
+            if few > 0 && !steward.has_shards() && ctx.peers.owing() <= few && ctx.pool.owing() <= few { return Duration::ZERO; }
+            hotshard_wire::knob::micros(if steward.has_shards() { 'r' } else { 'b' }).unwrap_or(ctx.scheduler.rest(ctx.now)).min(self.longest_wait() / 2)
         } else {
             Duration::ZERO
         }

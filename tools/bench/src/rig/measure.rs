@@ -21,7 +21,7 @@ const SLOWED_SHARE: f64 = 0.2;
 impl Rig {
     /// Time for every generator to get its order and be ready.
     pub fn lead(&self) -> Duration {
-        Duration::from_millis(700) + Duration::from_millis(10) * self.dataset.generators
+        Duration::from_millis(450)
     }
 
     pub fn load(&mut self) -> Result<()> {

@@ -424,6 +424,8 @@ impl<T: Token> Pool<T> {
         }
     }
 
+    pub fn owing(&self) -> usize { self.servers.iter().filter(|it| !it.sent.is_empty()).count() }
+
     pub fn audit(&self) {
         self.servers.iter().for_each(Server::audit);
     }
