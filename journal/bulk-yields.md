@@ -44,8 +44,10 @@ Without a rewrite, the p99 at this rate was 1.6 to 2.4 ms in the same sittings. 
   piped writes yielded. Counted until they are answered, all did.
 - **Live updates were held for 287 ms on the Redis port.** A live connection was taken for bulk, its writes queued behind whole windows, and every later reply waited for them.
   The verdict was to be reviewed at the first reply, so it stood. It is now reviewed by the clock, and a write's patience is 250 µs for each that its caller has in flight.
+  The same run (`--via redis --nodes 7 --generators 7 --rate 1M`, 3 s) then had an updates' p99 of 5.6 ms, against 5.0 with no rewrite.
 
 ## What is left
 
+- `rewrite` has not passed at 2.1M. At 2f4868e, on a host that held the VM's cores up, two runs had a p99 of 3.9 and 6.0 ms, with 99.96% and 99.82% on time.
 - Single calls such as `put` never yield, however many tasks make them, because nothing tells one task's from another's.
 - Scans and dumps do not yield.

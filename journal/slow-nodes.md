@@ -16,6 +16,10 @@ With `auction` at 2.1M and `--slow-at 1`, the first shards left the slow node af
 |---|---|---|---|---|
 | Before | 3.7 s | 4.7 s | 94 of 102 | 57% |
 | 7f4ee0b, measured at 6983022 | 1.1 s | 1.6 s | 102 of 102 | None |
+| A second run, at 2f4868e | 1.1 s | Emptied at 1.3 s | 166 | 38% |
+
+In the second run, 64 more shards moved from 1.7 s on, and the delays came back for good. We take it that the empty node seemed well for a moment and was given
+hot shards, which the dwell time then kept there. An emptied node must now be prompt for 10 s before it relieves others. The model shows that, and no real run has yet.
 
 ## A long bulk load
 

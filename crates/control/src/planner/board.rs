@@ -29,6 +29,8 @@ pub(super) struct Node {
     pub serving: bool,
     /// It is also well, so it may be given shards.
     pub open: bool,
+    /// It was lately emptied for being slow, and so is given no shards to relieve others.
+    pub is_suspect: bool,
     pub budget: u64,
     pub holding: Holding,
     /// In lookups a second: smoothed, and by the newest reports alone.

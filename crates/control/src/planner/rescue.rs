@@ -10,9 +10,10 @@ use hotshard_format::time::REQUEST_LIMIT;
 
 use super::TURN;
 use super::balance::is_hot;
-use super::board::{Board, Node, Piece};
+use super::board::{Board, DWELL, Node, Piece};
 use super::pressure::{Gauge, Strain};
 use super::ration::Ration;
+use crate::clock::Awake;
 
 /// A node is swamped if it is twice as busy as the typical one, and busier by this share of its time.
 /// On a crowded host the busiest of 40 is up to 0.3 over the median for a second, under even load.
@@ -63,7 +64,8 @@ fn is_far_busier(node: &Node, gauge: &Gauge) -> bool {
 /// The nodes that could be given a shard of node `from`. One that has just turned slow still has the
 /// pressure of a fast one.
 pub(super) fn takers(board: &Board, from: usize, piece: &Piece, gauge: &Gauge) -> Vec<usize> {
-    let can_take = |node: &Node| node.can_take(piece) && !is_swamped(node, gauge);
+    let can_take =
+        |node: &Node| node.can_take(piece) && !node.is_suspect && !is_swamped(node, gauge);
     board.open().filter(|to| *to != from && can_take(&board.nodes[*to])).collect()
 }
 
@@ -87,9 +89,27 @@ impl Spell {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Rescuer(BTreeMap<Incarnation, Spell>);
+pub(super) struct Rescuer {
+    spells: BTreeMap<Incarnation, Spell>,
+    /// The nodes that were emptied, each with the last time that it kept requests waiting.
+    suspects: BTreeMap<Incarnation, Awake>,
+}
 
 impl Rescuer {
+    /// An empty node has the least pressure and can seem well for a moment, and shards that it took then
+    /// could not leave again within the dwell time. So it must stay well for as long.
+    fn mark_suspects(&mut self, board: &mut Board, gauge: &Gauge) {
+        let now = board.view.awake;
+        self.suspects.retain(|_, seen| now - *seen < DWELL);
+        for node in &mut board.nodes {
+            let Some(seen) = self.suspects.get_mut(&node.id) else { continue };
+            node.is_suspect = true;
+            if node.strain.wait >= (SLOWER / 2.0 * gauge.typical.wait).max(LONG_WAIT / 2.0) {
+                *seen = now;
+            }
+        }
+    }
+
     /// Returns the nodes that it has taken shards from, each with whether the traffic may be to blame.
     pub fn plan(
         &mut self,
@@ -97,7 +117,8 @@ impl Rescuer {
         gauge: &Gauge,
         ration: &mut Ration,
     ) -> Vec<(Incarnation, bool)> {
-        let (before, mut relieved) = (std::mem::take(&mut self.0), Vec::new());
+        let (before, mut relieved) = (std::mem::take(&mut self.spells), Vec::new());
+        self.mark_suspects(board, gauge);
         for from in 0..board.nodes.len() {
             let (node, id) = (&board.nodes[from], board.nodes[from].id);
             let (is_slow, is_hot) = (is_slow(node, gauge), is_hot(node, gauge));
@@ -115,6 +136,7 @@ impl Rescuer {
             if spell.turns_to_round == 0 {
                 // Nearly every auction needs a node that has a few shards, so a slow one keeps none.
                 let empties = is_slow && spell.rounds > 0;
+                self.suspects.extend(empties.then_some((id, board.view.awake)));
                 let ration = (!spell.is_clear && !is_hot).then_some(&mut *ration);
                 if relieve(board, from, gauge, empties, ration) {
                     relieved.push((id, is_hot || !spell.is_clear));
@@ -122,7 +144,7 @@ impl Rescuer {
                 (spell.turns_to_round, spell.rounds) =
                     (if empties { 1 } else { ROUND }, spell.rounds + 1);
             }
-            self.0.insert(id, spell);
+            self.spells.insert(id, spell);
         }
         relieved
     }

@@ -178,6 +178,21 @@ fn a_slow_node_keeps_no_shard_even_if_a_bulk_load_has_only_just_ended() {
 }
 
 #[test]
+fn an_emptied_node_takes_hot_shards_only_once_it_has_stayed_well() {
+    let mut cluster = loaded(&shape(), 5e6);
+    cluster.run(ms(3000));
+    cluster.nodes[3].slowness = 5.0;
+    cluster.run(ms(2000));
+    cluster.nodes[3].slowness = 1.0;
+    for (hot, takes) in [([0, 1], false), ([4, 5], true)] {
+        cluster.shift(&hot);
+        cluster.run(ms(3000));
+        assert_eq!(stewards(&cluster).contains(&3), takes);
+        cluster.run(ms(8000));
+    }
+}
+
+#[test]
 fn a_long_and_steady_bulk_load_on_unequal_nodes_moves_few_shards() {
     let mut cluster = loaded(&forty(), 1e6);
     let traffic = &mut cluster.world.traffic;
