@@ -41,6 +41,7 @@ A scan's cursor knows a table by its size, which was enough while [no size came 
 | Bits of the table's birth in the cursor | Not built. Any one rebuild could go unnoticed by chance. |
 | The size's remainder by 16 counts the shrinks | Chosen, in 9f10970. |
 
-A size now comes back only after 16 shrinks, each of which needs 10 s under a fifth full. A scan would have to rest between two pages for all of that.
+At first the count wrapped, so a size could come back after 16 shrinks, and a scan that rested between two pages for all of them could miss keys. That is unlikely, but it is a wrong answer.
+Now the count stops. A table that has been emptied and filled 15 times keeps its size, which it will probably need again.
 
 After 99% of 1.5M keys were deleted, the two nodes' indexes went from 37.7 MB to 1.06 MB within 13 s, and a scan listed all the keys that were left.

@@ -30,7 +30,7 @@ pub struct Cursor(pub u64);
 impl Cursor {
     /// The most buckets in a table.
     pub const BUCKETS: u32 = 1 << BUCKET_BITS;
-    /// A size can come back only after its table has shrunk this many times.
+    /// A table can shrink one time fewer than this.
     pub const GENERATIONS: u32 = 1 << GENERATION_BITS;
     /// The most shards in a cluster.
     pub const SHARDS: u32 = 1 << SHARD_BITS;
@@ -75,10 +75,13 @@ impl Cursor {
         if old < LEAST_SHRUNK { wanted } else { in_generation(wanted, old).min(Self::BUCKETS) }
     }
 
-    /// The size for a table of `old` buckets that needs only `wanted`. One of the greatest size has
-    /// lost its generation, and stays as it is.
-    pub fn shrunk(old: u32, wanted: u32) -> Option<u32> {
-        (old < Self::BUCKETS).then(|| in_generation(wanted.max(LEAST_SHRUNK), old + 1))
+    /// The size for a table of `old` buckets that needs only `wanted`. `grown` are the sizes of a table
+    /// of its cluster that only grows. No table returns to that generation, so none ever returns to
+    /// any. One of the greatest size has lost its generation, and stays as it is too.
+    pub fn shrunk(old: u32, wanted: u32, mut grown: impl Iterator<Item = u32>) -> Option<u32> {
+        let first = grown.find(|&buckets| buckets >= LEAST_SHRUNK)?;
+        let is_last = (old + 1) % Self::GENERATIONS == first % Self::GENERATIONS;
+        (old < Self::BUCKETS && !is_last).then(|| in_generation(wanted.max(LEAST_SHRUNK), old + 1))
     }
 }
 

@@ -25,7 +25,8 @@ pub fn larger(buckets: u32) -> u32 {
 }
 
 fn smaller(buckets: u32, keys: u32, least: u32) -> Option<u32> {
-    let shrunk = Cursor::shrunk(buckets, keys.div_ceil(KEYS_FOR_BUCKET).max(least))?;
+    let grown = std::iter::successors(Some(least), |&size| (size < buckets).then(|| larger(size)));
+    let shrunk = Cursor::shrunk(buckets, keys.div_ceil(KEYS_FOR_BUCKET).max(least), grown)?;
     (shrunk * GAIN.1 <= buckets * GAIN.0).then_some(shrunk)
 }
 
@@ -58,22 +59,30 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn a_table_shrinks_fifteen_times_and_then_keeps_its_size() {
+        for first in [2, 63, 64, 1000] {
+            let regrown = |size| std::iter::successors(Some(size), |&it| Some(larger(it))).nth(4);
+            let cycles = std::iter::successors(Some(first), |&it| smaller(regrown(it)?, 0, first));
+            assert_eq!(cycles.take(40).count(), 16, "{first}");
+        }
+    }
+
     proptest! {
         /// Each step grows the table, or else deletes down to that many keys.
         #[test]
         fn a_cursor_restarts_in_every_later_table(
             first in 2u32..3000,
-            steps in proptest::collection::vec(proptest::option::weighted(0.3, 0u32..20_000), 1..80),
+            steps in proptest::collection::vec(proptest::option::weighted(0.3, 0u32..20_000), 1..200),
         ) {
-            let (mut sizes, mut shrinks) = (vec![first], 1);
+            let mut sizes = vec![first];
             for step in steps {
                 let last = sizes[sizes.len() - 1];
                 let next = match step {
                     None => Some(larger(last)).filter(|_| last < Cursor::BUCKETS),
-                    Some(keys) => smaller(last, keys, first).filter(|_| shrinks < Cursor::GENERATIONS),
+                    Some(keys) => smaller(last, keys, first),
                 };
                 let Some(next) = next else { continue };
-                shrinks += u32::from(next < last);
                 prop_assert!((first..=Cursor::BUCKETS).contains(&next));
                 prop_assert!(sizes.iter().all(|&old| Cursor(0).at(1, old).bucket(next) == 0));
                 sizes.push(next);
