@@ -24,8 +24,8 @@ fn records_are_cleaned_while_a_table_is_stale() {
 
 /// Tables of 12 segments lie among the many open segments of a pool that has been written over.
 #[test]
-fn open_segments_make_way_for_the_copy_that_a_large_table_lacks() {
-    assert_reaches(&["segments closed for a table", "drafts of one copy"], 4, |seed| {
+fn open_segments_make_way_for_the_replica_that_a_large_table_lacks() {
+    assert_reaches(&["segments closed for a table", "drafts of one replica"], 4, |seed| {
         let mut plan = plan(seed);
         (plan.setup.nodes, plan.setup.servers, plan.setup.shards) = (5, 4, 10);
         (plan.setup.first_buckets, plan.setup.region_bytes) = (768, 128 * SEGMENT);
