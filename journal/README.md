@@ -91,6 +91,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [redis-parser](redis-parser.md) | 2027-01-05 | Why the Redis port has a parser of its own. |
 | [redis-pipelining](redis-pipelining.md) | 2027-01-05 | How a pipeline's commands run at the same time. |
 | [redis-read-order](redis-read-order.md) | 2027-01-06 | How pipelined reads of one key stay in order. |
+| [redis-parts](redis-parts.md) | 2027-01-06 | Why a large `MSET` ended as `UNKNOWN` with no fault, and how merged puts lost a value. |
 | [redis-bytes](redis-bytes.md) | 2027-01-06 | How the bytes that the Redis port holds are bounded. |
 | [bulk-load](bulk-load.md) | 2027-01-05 | How a load is fast although it checks the whole file first. |
 | [doubtful-rows](doubtful-rows.md) | 2027-01-06 | What a load refuses, what it notes, and how it counts. |

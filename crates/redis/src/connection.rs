@@ -116,6 +116,11 @@ impl Connection {
         self.schedule.complete(tag, done, now);
     }
 
+    /// Lets refused writes start again, and says whether there were any.
+    pub fn resume(&mut self) -> bool {
+        self.schedule.resume()
+    }
+
     /// Takes no more commands, and ends once those that it took are answered.
     pub fn wind_up(&mut self) {
         self.session.ending = true;

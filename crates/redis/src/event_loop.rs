@@ -279,11 +279,12 @@ impl<B: Backend> EventLoop<B> {
         });
         let buffered = self.buffered();
         let mut room = MAX_BUFFERED.saturating_sub(buffered);
-        let mut claimant = None;
+        let mut roused = Vec::new();
         for (&id, connection) in &mut self.connections {
-            claimant = connection.claim_room(&mut room, now).then_some(id).or(claimant);
+            let (claimed, resumed) = (connection.claim_room(&mut room, now), connection.resume());
+            roused.extend((claimed || resumed).then_some(id));
         }
-        if let Some(id) = claimant {
+        for id in roused {
             self.list(id);
         }
         self.shared.stats.buffered_bytes = buffered as u64;

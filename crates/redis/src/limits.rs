@@ -34,7 +34,7 @@ pub const MAX_BUFFERED: usize = 512 << 20;
 pub const STUCK: Duration = Duration::from_millis(200);
 /// A client that leaves its replies untouched for this long may be closed, if others need the room.
 pub const HOARDING: Duration = Duration::from_secs(1);
-/// How often time limits are checked and the stats are published.
+/// How often time limits are checked, refused writes are sent again and the stats are published.
 pub const SWEEP: Duration = Duration::from_millis(100);
 /// How long a client may take to authenticate, pause inside a command, or leave a full buffer of
 /// replies untouched.

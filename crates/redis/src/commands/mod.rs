@@ -160,6 +160,14 @@ impl Context<'_> {
         Ok(())
     }
 
+    /// Adds the reply of a command whose last `count` writes are its own.
+    fn expect_writes(&mut self, shape: Shape, count: usize) {
+        if self.recording().is_none() {
+            self.schedule.join_writes(count);
+        }
+        self.expect(shape, count);
+    }
+
     /// Adds the lookups of a command, and its reply.
     #[inline]
     fn read(&mut self, keys: Words<'_>, view: View) -> Handled {

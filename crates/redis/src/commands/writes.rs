@@ -128,7 +128,7 @@ pub fn set_many(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     for at in (1..words.len()).step_by(2) {
         context.add_write(&words[at], put(&words[at + 1], Expiry::Never));
     }
-    context.expect(Shape::Stored, words.len() / 2);
+    context.expect_writes(Shape::Stored, words.len() / 2);
     Ok(())
 }
 
@@ -142,7 +142,7 @@ pub fn delete(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     for key in words.from(1).iter() {
         context.add_write(key, Write::Delete { return_old: false });
     }
-    context.expect(Shape::Applied, words.len() - 1);
+    context.expect_writes(Shape::Applied, words.len() - 1);
     Ok(())
 }
 

@@ -21,14 +21,21 @@ impl Schedule {
     /// The job to run for a step: its own, or one for it and the writes in line behind it.
     pub(super) fn take_job(&mut self, place: Place) -> Job {
         let Some((members, mut write)) = self.merged(place) else {
-            return self.step(place).job.take().expect("a ready step has its job");
+            let may_run_again = self.command_of(place).is_some();
+            return match &mut self.step(place).job {
+                Some(Job::Write { key, write }) if may_run_again => {
+                    Job::Write { key: key.clone(), write: write.clone() }
+                }
+                job => job.take().expect("a ready step has its job"),
+            };
         };
-        let Some(Job::Write { key, write: last }) = &mut self.step(members[members.len() - 1]).job
+        let Some(Job::Write { key, write: last }) = &self.peek(members[members.len() - 1]).job
         else {
             unreachable!("a group holds writes");
         };
         if let (Write::Put { value, .. }, Write::Put { value: last, .. }) = (&mut write, last) {
-            std::mem::swap(value, last);
+            // The last put keeps its value, since the writes may yet have to run one by one.
+            value.clone_from(last);
         }
         let job = Job::Write { key: key.clone(), write };
         if let Work::Write { group, .. } = &mut self.step(place).work {
@@ -67,7 +74,10 @@ impl Schedule {
     pub(super) fn complete_group(&mut self, group: &[Place], result: Result<Outcome, Error>) {
         let writes = group.iter().filter_map(|&place| self.mergeable(place));
         let writes: Vec<_> = writes.map(|(_, write)| write).collect();
-        if let Some(results) = split(&writes, result) {
+        // A part of a command is set aside only when it has been refused by itself.
+        let has_refused_part = matches!(result, Err(Error::TryAgain))
+            && group.iter().any(|&place| self.command_of(place).is_some());
+        if !has_refused_part && let Some(results) = split(&writes, result) {
             for (&place, result) in group.iter().zip(results).rev() {
                 self.finish(place, Done::Write(result));
             }

@@ -6,6 +6,7 @@
 
 mod latest;
 mod merge;
+mod parts;
 mod reads;
 mod start;
 
@@ -19,6 +20,7 @@ use foldhash::fast::RandomState;
 use hotshard_client::{Done, Error, Flow, Job, Lookups, Page, REQUEST_LIMIT, Write};
 
 pub use self::merge::put;
+use self::parts::Parts;
 use self::reads::Reads;
 pub use self::reads::{Due, Found};
 
@@ -52,6 +54,8 @@ pub struct Schedule {
     hasher: RandomState,
     /// The latest unfinished write of each key.
     writers: HashMap<u64, Place>,
+    /// The unfinished commands that have several writes, by their first places.
+    parts: HashMap<Place, Parts>,
     reads: Reads,
     /// The weight of all steps, and of those that have started.
     queued: usize,
@@ -68,7 +72,7 @@ pub struct Schedule {
 }
 
 struct Step {
-    /// Here until it is handed over. The writes of a merged group stay, for their amounts.
+    /// Here until it is handed over. Merged writes and the parts of a command stay, to run again.
     job: Option<Job>,
     /// The result, of any job but a batch of lookups.
     done: Option<Done>,
@@ -95,6 +99,8 @@ enum Work {
         hash: u64,
         group: Vec<Place>,
         alone: bool,
+        /// The first place of its command, if that has several writes.
+        command: Option<Place>,
     },
     /// `found` gathers the pages so far.
     Scan {
@@ -165,7 +171,7 @@ impl Schedule {
         let writer = self.writers.insert(hash, self.end());
         let blockers = self.reads.before_write(hash).into_iter().chain(writer);
         let weight = 2 + write.payload() / WEIGHT_BYTES;
-        let work = Work::Write { hash, group: Vec::new(), alone: false };
+        let work = Work::Write { hash, group: Vec::new(), alone: false, command: None };
         let job = Job::Write { key: key.to_vec(), write };
         self.push(job, work, Due { at: deadline, firm: true }, weight, blockers);
     }
@@ -195,6 +201,7 @@ impl Schedule {
                     let group = std::mem::take(group);
                     self.complete_group(&group, result);
                 }
+                _ if matches!(result, Err(Error::TryAgain)) => self.refused(place, now),
                 _ => self.finish(place, Done::Write(result)),
             },
             Done::Scan(result) => self.complete_page(place, result, now),
@@ -344,12 +351,12 @@ impl Schedule {
     }
 
     fn finish(&mut self, place: Place, done: Done) {
-        let returned = match &done {
-            Done::Write(Ok(outcome)) => outcome.old.as_ref().map_or(0, Vec::len),
-            _ => 0,
+        let (returned, applied) = match &done {
+            Done::Write(Ok(outcome)) => (outcome.old.as_ref().map_or(0, Vec::len), outcome.applied),
+            _ => (0, false),
         };
         let step = self.step(place);
-        step.done = Some(done);
+        (step.job, step.done) = (None, Some(done));
         let set_aside = std::mem::replace(&mut step.returned_bytes, returned);
         self.returned_bytes = self.returned_bytes - set_aside + returned;
         if let Work::Write { hash, .. } = self.peek(place).work
@@ -358,6 +365,7 @@ impl Schedule {
             self.writers.remove(&hash);
         }
         self.release(place);
+        self.part_finished(place, applied);
     }
 
     /// Marks a step as final, and lets the steps go that waited only for it.

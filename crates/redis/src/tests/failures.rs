@@ -44,6 +44,45 @@ fn a_command_that_may_have_written_is_unknown() {
 }
 
 #[test]
+fn refused_writes_of_a_command_that_has_written_are_sent_again() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    client.send("MSET a 1 busy1 1 busy2 1\nINCR busy1\nMGET a busy1 busy2\n");
+    assert_eq!(client.replies(3), ["+OK", ":2", "[1, 2, 1]"]);
+    client.send("MSET b 1 busy3 1 busy3 2\nSET busy3 3\nGET busy3\n");
+    assert_eq!(client.replies(3), ["+OK", "+OK", "3"]);
+    rig.state().keys.insert(b"busy4".into(), b"1".into());
+    assert_eq!(client.ask("DEL a busy4"), ":2");
+}
+
+#[test]
+fn a_command_longer_than_the_window_outlasts_a_refusal_of_its_first_write() {
+    let rig = Rig::new();
+    let pairs: String = (0..2500).map(|n| format!(" k{n} 1")).collect();
+    assert_eq!(rig.client().ask(&format!("MSET busy 1{pairs}")), "+OK");
+    assert_eq!(rig.state().keys.len(), 2501);
+}
+
+#[test]
+fn a_command_that_is_refused_whole_is_not_sent_again_until_it_applies() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    for command in ["SET busy1 1", "MSET busy2 1", "MSET busy3 1 busy4 1", "DEL absent busy5"] {
+        assert_eq!(code(&client.ask(command)), "TRYAGAIN", "{command}");
+    }
+    assert!(rig.state().keys.is_empty());
+}
+
+#[test]
+fn merged_puts_that_are_refused_keep_their_values() {
+    let rig = Rig::new();
+    let mut client = rig.client();
+    client.ask("SET crowded old");
+    let replies = client.send("SET crowded longer\nSET crowded longest\nGET crowded\n").replies(3);
+    assert_eq!([code(&replies[0]), code(&replies[1]), &replies[2]], ["OOM", "OOM", "old"]);
+}
+
+#[test]
 fn a_late_key_is_told_apart_from_an_absent_one() {
     let rig = Rig::new();
     let mut client = rig.client();

@@ -1,5 +1,6 @@
 //! A store in a map. It applies jobs late and in a random order, and fails keys by their names:
-//! `stalled…` at its deadline, `unknown…`, `full…` and `lost…` at once.
+//! `stalled…` at its deadline, `unknown…`, `full…` and `lost…` at once. `busy…` refuses its first few
+//! writes, and `crowded…` has no room for a value to grow.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -14,6 +15,9 @@ use hotshard_client::{
 use super::client::Client;
 use crate::backend::Backend;
 use crate::{Config, ServeError, Server};
+
+/// How often a busy key refuses.
+const REFUSALS: usize = 2;
 
 /// A running front end and the store behind it.
 pub struct Rig {
@@ -38,6 +42,8 @@ pub struct State {
     pub pause: Option<Duration>,
     /// A count takes this long, and fails if its deadline comes first.
     pub counting: Duration,
+    /// How many writes each key has refused for being busy.
+    refusals: HashMap<Vec<u8>, usize>,
     /// The first outcome of each write that had an id.
     ids: HashMap<(Vec<u8>, WriteId), Outcome>,
 }
@@ -208,6 +214,15 @@ impl State {
 
     fn write(&mut self, key: Vec<u8>, write: Write) -> Result<Outcome, Error> {
         failure(&key)?;
+        if key.starts_with(b"busy") && *self.refusals.entry(key.clone()).or_default() < REFUSALS {
+            *self.refusals.entry(key).or_default() += 1;
+            return Err(Error::TryAgain);
+        }
+        if key.starts_with(b"crowded")
+            && self.keys.get(&key).is_some_and(|old| write.payload() > old.len())
+        {
+            return Err(Error::OutOfMemory);
+        }
         if let Write::Atomic(steps) = write {
             let mut outcome = Outcome::default();
             steps.into_iter().for_each(|step| outcome.push_step(&self.write(key.clone(), step)));
