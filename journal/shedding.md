@@ -39,3 +39,5 @@ A small cluster did fairly well with no shedding, because a node whose own stewa
 - The target first came from the most hurried batch. A caller that passes what is left of its time makes that tiny. It is now a harmonic mean.
 - The simulator found a put that was refused with no overload, on a network that lost 30% of its datagrams. Waiting for a repeat had counted as queueing.
   Such round trips are now left out, and a node with only a few writes under way refuses none.
+- On a crowded host, three fault scenarios then had up to 45 writes refused with no overload: reads with 2 ms had set the window going in a stall. Writes are now refused
+  only once the window has worked for 250 ms without falling to its least. A stall drives it there at once, since refusing does not help.

@@ -3,7 +3,7 @@
 //! Queues at stewards and memory servers are first come, first served. If they were left to grow, every
 //! batch would be late, and all the work done for it wasted. So once they have taken a good part of the
 //! callers' time for a while, the origin keeps a *window* on its lookups under way, which shrinks until
-//! the queues are short again. Writes are then taken in the same proportion as batches.
+//! the queues are short again. If that lasts, writes are taken in the same proportion as batches.
 //!
 //! Only replies are timed. A steward that has stopped sends none, so it makes nobody lose the answers
 //! of the others.
@@ -22,6 +22,9 @@ const CALM: Duration = Duration::from_millis(100);
 /// One step leaves at least this much of the window, and never less than a few batches.
 const LEAST_KEPT: f64 = 0.75;
 const LEAST_WINDOW: usize = 64;
+/// Writes can wait out a stall, so they are refused only once the window has held the queues short for
+/// this long without falling to its least. That shows that this node's own load is what fills them.
+const LASTING: Duration = Duration::from_millis(250);
 /// A batch with this many times the usual time can wait for the queues.
 const UNHURRIED: f64 = 4.0;
 /// Averages are over about this many batches.
@@ -42,6 +45,9 @@ pub struct Shedding {
 struct Limit {
     window: usize,
     last_refusal: Moment,
+    /// When the window began, or was last at its least.
+    proved_from: Moment,
+    refuses_writes: bool,
     /// The share of recent batches that were taken.
     share: f64,
     /// The part of a write that may be taken.
@@ -64,6 +70,7 @@ impl Shedding {
         limit.share += (f64::from(u8::from(takes)) - limit.share) / RECENT;
         if !takes {
             limit.last_refusal = now;
+            limit.refuses_writes |= now - limit.proved_from >= LASTING;
         }
         takes
     }
@@ -72,8 +79,8 @@ impl Shedding {
     /// keep batches late for long after the excess. Writes with little weight `under_way` fill no queue.
     #[inline]
     pub fn takes_write(&mut self, under_way: usize) -> bool {
-        let is_heavy = under_way >= LEAST_WINDOW;
-        let Some(limit) = self.limit.as_mut().filter(|_| is_heavy) else { return true };
+        let applies = |limit: &&mut Limit| limit.refuses_writes && under_way >= LEAST_WINDOW;
+        let Some(limit) = self.limit.as_mut().filter(applies) else { return true };
         limit.credit += limit.share;
         let takes = limit.credit > 0.0;
         limit.credit -= f64::from(u8::from(takes));
@@ -98,10 +105,20 @@ impl Shedding {
         } else if self.is_on() && queueing < before {
             // The queues are draining, so the last step was enough.
         } else if now - *self.too_long_since.get_or_insert(now) >= PERSISTENCE || self.is_on() {
-            let first = Limit { window: under_way, last_refusal: now, share: 1.0, credit: 0.0 };
+            let first = Limit {
+                window: under_way,
+                last_refusal: now,
+                proved_from: now,
+                refuses_writes: false,
+                share: 1.0,
+                credit: 0.0,
+            };
             let limit = self.limit.get_or_insert(first);
             let kept = target.div_duration_f64(queueing).sqrt().max(LEAST_KEPT);
             limit.window = LEAST_WINDOW.max((limit.window as f64 * kept) as usize);
+        }
+        if let Some(limit) = self.limit.as_mut().filter(|limit| limit.window <= 2 * LEAST_WINDOW) {
+            limit.proved_from = now;
         }
     }
 }
@@ -140,7 +157,7 @@ mod tests {
     #[test]
     fn twice_the_capacity_leaves_most_of_it_on_time_with_writes_in_proportion() {
         let [on_time, _, writes] = run(&mut Shedding::default(), (0..2000).map(|_| (20, 10)));
-        assert!(on_time >= 18_000 && (19_000..22_000).contains(&writes), "{on_time} {writes}");
+        assert!(on_time >= 18_000 && (19_000..24_000).contains(&writes), "{on_time} {writes}");
     }
 
     #[test]
@@ -148,6 +165,19 @@ mod tests {
         let steps = (0..1000).map(|millis| (5, if millis % 200 < 10 { 0 } else { 10 }));
         let [_, refused, writes] = run(&mut Shedding::default(), steps);
         assert_eq!((refused, writes), (0, 5000));
+    }
+
+    #[test]
+    fn a_host_that_stalls_again_and_again_costs_no_write() {
+        let mut shedding = Shedding::default();
+        for millis in 1..2000 {
+            let now = Moment::default() + Duration::from_millis(millis);
+            shedding.takes_batch(Duration::from_millis(2), 300, now);
+            let stall = Duration::from_millis((millis % 120).saturating_sub(40));
+            shedding.watch(|| stall, 300, now);
+            assert!(shedding.takes_write(500));
+        }
+        assert!(shedding.is_on());
     }
 
     #[test]
