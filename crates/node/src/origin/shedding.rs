@@ -69,7 +69,9 @@ impl Shedding {
         let takes = under_way < limit.window;
         limit.share += (f64::from(u8::from(takes)) - limit.share) / RECENT;
         if !takes {
-            limit.last_refusal = now;
+            // A pause of this whole process proves nothing.
+            let is_unbroken = now - std::mem::replace(&mut limit.last_refusal, now) < CALM;
+            limit.proved_from = if is_unbroken { limit.proved_from } else { now };
             limit.refuses_writes |= now - limit.proved_from >= LASTING;
         }
         takes
