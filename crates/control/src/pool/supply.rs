@@ -47,11 +47,12 @@ fn reserves(capacity: u64, map: &Map) -> (u64, u64) {
 }
 
 impl Pool {
-    /// The segments above the reserve that the other usable servers would hold, beside all tables.
-    /// It is negative if they could not even hold those and the reserve.
+    /// The segments above the reserve that the other usable servers would hold, beside all tables and
+    /// the gaps that are too short for one. It is negative if they could not even hold those and the reserve.
     pub fn room_without(&self, lost: ServerId, map: &Map) -> i64 {
         let others = self.usable(map).filter(|(id, ..)| *id != lost).map(|(.., size)| size);
-        self.room_on(others, map)
+        let gaps = self.table_blocks(map) / map.shards.len().max(1) as u64 / 2;
+        self.room_on(others, map) - gaps as i64
     }
 
     /// The segments that would be free if this server had so many bytes fewer.

@@ -374,7 +374,7 @@ fn status_warns_if_a_large_table_could_not_be_repaired() {
     cluster.world.records.put_rate = 10.0;
     cluster.run(ms(2000));
     assert_eq!(cluster.status().warnings, [""; 0]);
-    cluster.load(150);
+    cluster.load(120);
     cluster.within(ms(3000), |c| c.status().warnings.concat().contains("the loss of"));
 }
 
