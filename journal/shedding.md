@@ -41,3 +41,18 @@ A small cluster did fairly well with no shedding, because a node whose own stewa
   Such round trips are now left out, and a node with only a few writes under way refuses none.
 - On a crowded host, three fault scenarios then had up to 45 writes refused with no overload: reads with 2 ms had set the window going in a stall. Writes are now refused
   only once the window has worked for 250 ms without falling to its least. A stall drives it there at once, since refusing does not help.
+
+## Bulk writes that starved
+
+At first the origin also started no bulk write while it had a window. On a busy host, batches with 2 ms keep the window there with no overload at all. A bulk job's
+writes then waited out their time and were refused. The scenario `full-pool` showed it: at f8acdee, three runs of three had not filled the pool after 120 s.
+We first suspected the limit on live data, but those runs never reached it.
+
+Bulk writes now yield only at their stewards, where their patience bounds the wait. Two runs of each build went on at the same time, on 16 cores with 12 spinning processes and compilers:
+
+| Build | First fill, s | Whole scenario, s | Bulk writes refused |
+|---|---|---|---|
+| Held at the origin (a05d1e7) | 52, 60 | 111, 113 | 784, 1,379 |
+| Not held | 24, 24 | 80, 81 | 5, 17 |
+
+A fill still takes that long there because a job that yields is sure of only about 4,000 writes a second. A real overload beside a bulk job was not measured with either build.

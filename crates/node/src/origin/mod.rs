@@ -209,7 +209,9 @@ impl Origin {
         let shared = others.is_busy_and_prompt(ctx.now);
         let is_tight = ctx.map.globals.space == Space::Tight;
         stores.hold_back(is_tight, shared, ctx.now);
-        bulk.hold_back(is_tight || self.shedding.is_on(), false, ctx.now);
+        // Shedding can last as long as a host is busy, so bulk writes yield only at their stewards,
+        // where their patience bounds the wait.
+        bulk.hold_back(is_tight, false, ctx.now);
         for (class, mut left) in self.quota.next(behind, shared).into_iter().enumerate() {
             while left > 0
                 && let Some(id) = self.admissions[class].next(ctx.now)

@@ -3,7 +3,7 @@
 //! Queues at stewards and memory servers are first come, first served. If they were left to grow, every
 //! batch would be late, and all the work done for it wasted. So once they have taken a good part of the
 //! callers' time for a while, the origin keeps a *window* on its lookups under way, which shrinks until
-//! the queues are short again. If that lasts, writes are taken in the same proportion as batches.
+//! the queues are short again. If that lasts, live writes are taken in the same proportion as batches.
 //!
 //! Only replies are timed. A steward that has stopped sends none, so it makes nobody lose the answers
 //! of the others.
@@ -129,7 +129,12 @@ impl Shedding {
 mod tests {
     use std::collections::VecDeque;
 
+    use hotshard_format::write::Write;
+
     use super::*;
+    use crate::context::Context;
+    use crate::origin::Origin;
+    use crate::{Config, Job, Ticket};
 
     const BATCH: usize = 20;
     const TIME: Duration = Duration::from_millis(12);
@@ -187,6 +192,18 @@ mod tests {
         let mut shedding = Shedding::default();
         run(&mut shedding, (0..1300).map(|millis| (if millis < 1000 { 20 } else { 8 }, 10)));
         assert!(!shedding.is_on());
+    }
+
+    #[test]
+    fn a_bulk_write_starts_however_long_batches_are_turned_away() {
+        let (mut origin, ctx) = (Origin::default(), &mut Context::new(Config::for_tests()));
+        run(&mut origin.shedding, (0..500).map(|_| (20, 10)));
+        ctx.now = Moment::default() + Duration::from_millis(500);
+        let write = Write::Delete { return_old: false };
+        let job = Job::Write { key: b"bulk".into(), write }.yielding(TIME);
+        origin.submit(ctx, Ticket(0), job, Moment::NEVER, true);
+        assert!(origin.start_round(ctx, false), "the write was held back");
+        assert!(origin.shedding.is_on());
     }
 
     #[test]
