@@ -70,7 +70,8 @@ impl Planner {
     /// Takes a turn if one is due, and returns the advice for each steward.
     pub fn poll(&mut self, view: View, reports: &Reports) -> BTreeMap<Incarnation, Vec<Advice>> {
         let mut by_steward: BTreeMap<Incarnation, Vec<Advice>> = BTreeMap::new();
-        if view.awake < self.next_turn || !view.state.formed() {
+        // Advice does not pass through the log, so stewards would follow a deposed leader's too.
+        if view.awake < self.next_turn || !view.state.formed() || !view.leases.has_news {
             return by_steward;
         }
         self.next_turn =

@@ -323,6 +323,22 @@ fn a_deposed_leader_evicts_nobody_as_it_comes_back_in_touch() {
     assert!(cluster.status().healthy && cluster.status().evictions == 0);
 }
 
+/// It may have been deposed, and then its successor may have left out the nodes that it would choose.
+#[test]
+fn a_leader_moves_no_shards_as_it_comes_back_in_touch() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.run(ms(2000));
+    let (now, id) = (cluster.now, cluster.nodes[1].id.unwrap());
+    cluster.control().received(LinkId(1), ToCoordinator::Propose(id, vec![Proposal::Drain]), now);
+    cluster.within(ms(100), |c| c.map().members[&id].state == MemberState::Draining);
+    cluster.cut_off = Some(0);
+    cluster.run(ms(5000));
+    cluster.cut_off = None;
+    cluster.run(ms(250));
+    assert_eq!(shards_of(&cluster, 1), 16);
+    cluster.within(ms(1000), |c| shards_of(c, 1) == 0);
+}
+
 #[test]
 fn a_new_node_that_misses_the_leader_gets_to_join() {
     let mut cluster = Cluster::formed(&Shape::default());
