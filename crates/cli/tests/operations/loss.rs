@@ -52,7 +52,7 @@ fn restore_budgets_after_a_power_cut(policy: &str, lose_a_node: bool) {
     (0..BUDGETS).for_each(|nth| local.redis(0).set(budget(nth), 1000).unwrap());
     succeeds(&mut local.command("dump budgets.dump --prefix budget:"));
     let bidder = local.embed();
-    eventually("all is well", || bidder.status().trouble.is_none() && health(&local) == [true; 2]);
+    assert_eq!((bidder.status().trouble, health(&local)), (None, [true; 2]));
     // These turn hot, so stewards cache them and the bidder gets copies.
     let hot = || (0..8).map(|nth| (nth, read(&bidder, &budget(nth))));
     (0..8).for_each(|nth| assert_eq!(spend(&bidder, &budget(nth), 0), 999));

@@ -227,9 +227,9 @@ fn large_tables_are_repaired_in_an_idle_pool_under_a_new_leader() {
         cluster.run(ms(1500));
         cluster.elect(leader);
     }
-    let repair = cluster.within(ms(30_000), |c| c.status().healthy);
+    cluster.within(ms(30_000), |c| c.status().healthy);
     // The new server still gets its share of the records.
-    cluster.run(ms(40_000) - repair);
+    cluster.run(ms(15_000));
     let rounds = cluster.status().rounds;
     cluster.run(ms(10_000));
     assert_eq!(cluster.status().rounds, rounds);

@@ -363,9 +363,11 @@ mod tests {
     fn queues_lengthen_the_period_unless_it_is_set_by_hand() {
         for (fixed, expected) in [(Duration::ZERO, 3 * PERIOD), (PERIOD, PERIOD)] {
             let mut scheduler = Scheduler::new(fixed);
-            (0..400).for_each(|_| scheduler.round_began(LINKS, 3 * PERIOD / 2, at(0)));
+            (0..100).for_each(|_| scheduler.round_began(LINKS, 3 * PERIOD / 2, at(0)));
             let period = scheduler.round_due(started(0), at(1)) - at(0);
-            assert!(period.abs_diff(expected) < expected / 100, "{period:?}");
+            // An average only comes near its goal, but a period that was set is exact.
+            let slack = if fixed.is_zero() { expected / 100 } else { Duration::ZERO };
+            assert!((expected - slack..=expected).contains(&period), "{period:?}");
         }
     }
 
