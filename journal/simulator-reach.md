@@ -97,3 +97,4 @@ Seed 317474, which is outside that range, also failed `Progress`: a deposed lead
 
 Afterwards, seeds 0 to 19,999 passed on 7758581. On 1347093, 2,500 seeds of the `cuts` theme passed, and so did seeds 20,000 to 59,999 but for one.
 In 23440 a write with the full deadline was refused at once, with no fault and no overload. The likely cause is that hurried batches on slow, lossy links had turned shedding on.
+ab0dcbd [no longer takes a lost datagram for a queue](shedding.md#what-went-wrong), and the seed passes on cae8227.
