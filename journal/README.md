@@ -44,6 +44,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [forty-bidders](forty-bidders.md) | 2027-01-06 | How the rate with 40 bidders was raised, change by change. |
 | [separate-machines](separate-machines.md) | 2027-01-06 | Those changes, measured on 52 machines. |
 | [four-billion-keys](four-billion-keys.md) | 2027-01-06 | The full key count on 81 machines, and what limits a load and a repair. |
+| [two-hundred-million-keys](two-hundred-million-keys.md) | 2027-01-06 | Rates, a double failure and a profile on 53 machines, against Valkey Cluster. |
 
 ## Placement and failure
 
