@@ -41,6 +41,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [datagrams](datagrams.md) | 2027-01-06 | Why short messages between nodes go over UDP. |
 | [fetchers](fetchers.md) | 2027-01-06 | How a node uses more than one thread. |
 | [two-sides](two-sides.md) | 2027-01-06 | Why a node reads from half of the memory servers. |
+| [figures-paced-rounds](figures-paced-rounds.md) | 2027-01-06 | Rates against Valkey Cluster and 0.1.0, before the work on 40 bidders. |
 | [forty-bidders](forty-bidders.md) | 2027-01-06 | How the rate with 40 bidders was raised, change by change. |
 | [separate-machines](separate-machines.md) | 2027-01-06 | Those changes, measured on 52 machines. |
 | [four-billion-keys](four-billion-keys.md) | 2027-01-06 | The full key count on 81 machines, and what limits a load and a repair. |
