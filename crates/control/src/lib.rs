@@ -25,6 +25,6 @@ pub use state::State;
 pub use status::{HotKeyStatus, HotShard, NodeStatus, ServerStatus, Status};
 
 /// The version of the encodings of [`State`] and [`Command`], which coordinators store.
-pub const STATE_FORMAT: u16 = 3;
-/// The oldest version that is read. Later ones have only appended variants to its enums.
+pub const STATE_FORMAT: u16 = 4;
+/// The oldest version that is read. Later ones have only appended to it.
 pub const OLDEST_STATE_FORMAT: u16 = 2;

@@ -19,8 +19,8 @@ pub use slot::Fingerprint;
 
 /// The version of the slot, record and batch formats. The map records it.
 ///
-/// Format 2 gives meanings to bits that format 1 left zero, so it reads that unchanged.
-pub const POOL_FORMAT: u16 = 2;
+/// Each format reads those before it unchanged.
+pub const POOL_FORMAT: u16 = 3;
 
 /// The longest key.
 pub const MAX_KEY: usize = 4 << 10;

@@ -11,7 +11,7 @@ mod rows;
 
 pub use counters::Counters;
 pub use deltas::{Deltas, Packed};
-pub use map::{Change, Delta, Globals, Map, Settings, Space};
+pub use map::{Additions, Change, Delta, Globals, Map, Settings, Space};
 pub use message::{
     Advice, Grant, HotKey, PING, Reach, Renewal, Report, SUSPECT, ShardLoad, Survey, ToCoordinator,
     ToNode,

@@ -79,6 +79,15 @@ pub struct Map {
     pub segments: Vec<Option<Segment>>,
     /// By the evicted incarnation. One appears in the version that removes the member.
     pub recoveries: BTreeMap<Incarnation, Recovery>,
+    pub additions: Additions,
+}
+
+/// The parts of the map that releases up to 0.2.0 did not store. Their snapshots open with the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Additions {
+    /// The version that last began or finished giving lost data up, or zero. While it stays the same
+    /// and nothing is lost, no key vanishes.
+    pub last_forfeit: MapVersion,
 }
 
 /// One row's new content, or with `None` its removal.
@@ -93,6 +102,7 @@ pub enum Change {
     Shard(ShardId, Shard),
     Segment(SegmentId, Option<Segment>),
     Recovery(Incarnation, Option<Recovery>),
+    LastForfeit(MapVersion),
 }
 
 /// The changes that make `version` from the version before it.
@@ -112,6 +122,7 @@ impl Map {
             Change::Fence(seat, fenced) => set(&mut self.fences, seat, Some(fenced)),
             Change::Server(id, row) => set(&mut self.servers, id, row),
             Change::Recovery(id, row) => set(&mut self.recoveries, id, row),
+            Change::LastForfeit(version) => self.additions.last_forfeit = version,
             Change::Shard(id, row) if id.index() == self.shards.len() => self.shards.push(row),
             Change::Shard(id, row) => self.shards[id.index()] = row,
             Change::Segment(id, row) => {

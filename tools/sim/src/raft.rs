@@ -90,8 +90,7 @@ impl World {
             return;
         }
         if c != leader && committed - coordinator.applied > 8 && self.dice.percent(50) {
-            let snapshot = postcard::to_stdvec(&self.raft.state).expect("a vector takes any state");
-            let state = postcard::from_bytes(&snapshot).expect("a snapshot reads back");
+            let state = State::decode(&self.raft.state.encode()).expect("a snapshot reads back");
             coordinator.control.install(state, now);
         } else {
             for command in &self.raft.log[coordinator.applied..] {

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 
-use hotshard_format::POOL_FORMAT;
 use hotshard_format::ids::ServerId;
 use hotshard_map::{Extent, Map};
 
@@ -17,7 +16,7 @@ const MOST_TURNS: i64 = 4;
 /// log must place segments as that release did.
 fn has_two_sides(map: &Map, servers: &[ServerId]) -> bool {
     let on_first = servers.iter().filter(|id| map.side(id.index()) == Some(0)).count();
-    map.settings.pool_format == POOL_FORMAT && 2 * on_first == servers.len()
+    map.settings.pool_format >= 2 && 2 * on_first == servers.len()
 }
 
 impl Pool {

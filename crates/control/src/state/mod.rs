@@ -28,9 +28,10 @@ pub(crate) use servers::Roster;
 pub(crate) use shards::{poolable, survivor};
 use stale::Keeping;
 
-/// What the log's entries add up to. A snapshot is this, serialised.
+/// What the log's entries add up to. A snapshot is [`State::encode`] of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
+    #[serde(with = "upgrade::MapWithoutAdditions")]
     pub(crate) map: Map,
     pub(crate) policy: Policy,
     /// How many members the cluster needs to form.
@@ -46,10 +47,16 @@ pub struct State {
     keeping: Keeping,
     pub(crate) round: Option<Round>,
     pub(crate) tally: Tally,
+    #[serde(skip)]
+    pub(crate) additions: Additions,
     /// Empty between commands.
     #[serde(skip)]
     effects: Effects,
 }
+
+/// The parts of the state that releases up to 0.2.0 did not store, and that nodes do not need.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Additions {}
 
 /// The shards of one steward.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

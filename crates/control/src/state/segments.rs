@@ -151,6 +151,21 @@ impl State {
         let victims: Vec<SegmentId> = doomed.map(|(id, _)| id).collect();
         victims.iter().for_each(|id| self.set_segment_state(*id, SegmentState::Forfeit));
         self.open_round(victims, 0);
+        self.note_forfeit();
+    }
+
+    /// Tells dumps, and whatever else spans this version, that keys may have vanished.
+    pub(super) fn note_forfeit(&mut self) {
+        if !self.is_of_older_release() {
+            self.change(Change::LastForfeit(self.next_version()));
+        }
+    }
+
+    fn note_end_of_forfeit(&mut self, round: &Round) {
+        let first = round.victims.first().and_then(|id| self.map.segment(*id));
+        if first.is_some_and(|row| row.state == SegmentState::Forfeit) {
+            self.note_forfeit();
+        }
     }
 
     fn open_round(&mut self, victims: Vec<SegmentId>, live_bytes: u64) {
@@ -189,6 +204,7 @@ impl State {
         };
         self.map.globals.round = None;
         self.tally.rounds_finished += 1;
+        self.note_end_of_forfeit(&round);
         for id in round.victims {
             let homes = Homes::of(&self.map.segment(id).expect("a victim is mapped").replicas);
             self.tally.segments_cleaned += 1;
@@ -200,6 +216,7 @@ impl State {
     pub(super) fn abandon_round(&mut self, round: MapVersion) {
         if let Some(round) = self.round.take_if(|_| self.map.globals.round == Some(round)) {
             self.map.globals.round = None;
+            self.note_end_of_forfeit(&round);
             // Sealing them anew voids the round's surveys for them: those do not count victims.
             for id in round.victims {
                 self.seal(id);

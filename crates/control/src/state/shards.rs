@@ -25,7 +25,7 @@ impl State {
         if row.draft.is_some() || buckets == 0 {
             return;
         }
-        let kept = survivor(&row.tables, &self.map).filter(|_| !self.is_of_older_release());
+        let kept = survivor(&row.tables, &self.map).filter(|_| self.map.settings.pool_format >= 2);
         let needs_both = kept.is_none() || buckets != row.tables.buckets;
         let both = needs_both.then(|| self.draft_both(buckets)).flatten();
         if let Some(draft) = both.or_else(|| self.draft_one(&row.tables, kept?.server)) {
@@ -82,6 +82,9 @@ impl State {
         let Some(mut row) = self.stewarded(from, id, epoch) else { return };
         if let Some(mut unused) = row.draft.take() {
             if Some(unused.born) == adopt {
+                if row.tables.are_lost() {
+                    self.note_forfeit();
+                }
                 self.complete(&mut unused, &mut row.tables);
                 std::mem::swap(&mut row.tables, &mut unused);
             }

@@ -321,8 +321,8 @@ proptest! {
                 prop_assert_eq!(state.clone().apply(command(vec![step])), None, "a repeat had an effect");
             }
         }
-        let snapshot = postcard::to_stdvec(&state).unwrap();
-        prop_assert_eq!(postcard::from_bytes::<State>(&snapshot).unwrap(), state);
+        let snapshot = state.encode();
+        prop_assert_eq!(State::decode(&snapshot).unwrap(), state);
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::snapshot::{Image, SnapshotFile};
-use super::{Log, decode, encode};
+use super::{Log, damaged};
 use crate::Monitor;
 use crate::desk::Event;
 use crate::raft::{LogId, Logged, Snapshot, SnapshotMeta, Types};
@@ -37,7 +37,7 @@ impl Machine {
     ) -> io::Result<Self> {
         let file = Arc::new(file);
         let (meta, state) = match file.newest() {
-            Some(snapshot) => (snapshot.meta, decode(&snapshot.snapshot)?),
+            Some(snapshot) => (snapshot.meta, State::decode(&snapshot.snapshot).map_err(damaged)?),
             None => Default::default(),
         };
         Ok(Self { state, meta, file, log, desk, monitor })
@@ -106,7 +106,7 @@ impl RaftStateMachine<Types> for Machine {
         let (file, snapshot) =
             (self.file.clone(), Snapshot { meta: meta.clone(), snapshot: image });
         let store = move || {
-            let state: State = decode(&snapshot.snapshot)?;
+            let state = State::decode(&snapshot.snapshot).map_err(damaged)?;
             file.save(&snapshot).map(|()| (Box::new(state.clone()), state))
         };
         let (copy, state) = spawn_blocking(store).await??;
@@ -133,7 +133,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (state, meta, file) = (self.state.clone(), self.meta.clone(), self.file.clone());
         let store = move || {
-            let snapshot = Snapshot { meta, snapshot: encode(&*state).into() };
+            let snapshot = Snapshot { meta, snapshot: state.encode().into() };
             file.save(&snapshot).map(|()| snapshot)
         };
         spawn_blocking(store).await?
