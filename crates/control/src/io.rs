@@ -1,8 +1,10 @@
 //! What passes between a [`Control`](crate::Control) and the code that drives it.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, ServerId};
+use hotshard_format::time::Moment;
 use hotshard_map::ToNode;
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +70,7 @@ pub struct Probe {
     /// The server that the map had at this address before the probe began. Only that one can be
     /// shown to be gone, however late the result is.
     pub(crate) known: Option<ServerId>,
+    pub(crate) began: Moment,
 }
 
 /// What a memory server is told about stopping.
@@ -102,16 +105,17 @@ pub enum Probed {
 pub enum Request {
     /// Done when a server at this address is in the map.
     AddServer(String),
-    /// Done when the server is empty and out of the map. One restarted at its address is added.
+    /// Done when the server is empty and out of the map. Refused once it has left in any other way.
     DrainServer(ServerId),
     /// Gives up for good what the server at this address holds, and stops probing the address.
     /// Refused if a last replica would be lost, unless `lose_data` is set.
     RemoveServer { address: String, lose_data: bool },
-    /// Done when the node has handed over its shards and left.
+    /// Done when the node has handed over its shards and left. Refused once it has been evicted.
     DrainNode(Incarnation),
     /// Done when every key that was lost is absent, and every shard has tables. Refused while a server
-    /// that is down has a last replica, unless `give_up_servers` is set.
-    AcceptLoss { give_up_servers: bool },
+    /// that is down has a last replica, unless `give_up_servers` is set. Only what the servers have shown
+    /// in the time that the operator has `waited` counts.
+    AcceptLoss { give_up_servers: bool, waited: Duration },
 }
 
 /// How far a [`Request`] has come.
@@ -141,4 +145,19 @@ pub enum Refusal {
     MayReturn(Vec<String>),
     #[error("fewer than two memory servers are up")]
     NoPool,
+    #[error("the cluster has not formed")]
+    Unformed,
+    #[error("memory servers have yet to show that they still hold their data: {}", .0.join(", ").escape_debug())]
+    Unconfirmed(Vec<String>),
+    #[error("no node that takes shards is running")]
+    NoSteward,
+    #[error("the shards of a dead node have yet to be recovered")]
+    Recovering,
+    #[error(
+        "it restarted or was removed before it was empty; a server that now runs at its address \
+         is in use, so wait for repair and drain it again"
+    )]
+    ServerLost,
+    #[error("it was evicted before it had left; if it still runs it rejoins, so drain it again")]
+    NodeEvicted,
 }

@@ -22,7 +22,7 @@ pub use config::{Config, ConfigError, Policy};
 pub use control::Control;
 pub use io::{Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Refusal, Request, Seed};
 pub use state::State;
-pub use status::{HotKeyStatus, HotShard, NodeStatus, ServerStatus, Status};
+pub use status::{Era, HotKeyStatus, HotShard, NodeStatus, ServerStatus, Status};
 
 /// The version of the encodings of [`State`] and [`Command`], which coordinators store.
 pub const STATE_FORMAT: u16 = 4;

@@ -39,6 +39,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         under_replicated: count(|homes, map| homes.short(map)),
         unreadable: count(|homes, map| !homes.readable(map)),
         lost: state.census.lost(),
+        era: (state.census.lost() == 0 && !state.is_forfeiting()).then(|| crate::Era::of(map)),
         shards_stale: state.census.count(|kind, _| kind == Kind::Stale),
         segments_repaired: state.tally.segments_repaired,
         evictions: state.tally.evictions,

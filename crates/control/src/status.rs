@@ -1,8 +1,9 @@
 //! The cluster as an operator sees it. Only the leader knows the loads.
 
 use hotshard_format::ids::{Incarnation, MapVersion, ServerId, ShardId};
-use hotshard_map::{Counters, MemberState, Space};
+use hotshard_map::{Counters, Map, MemberState, Space};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Policy;
 
@@ -41,6 +42,9 @@ pub struct Status {
     pub unreadable: u64,
     /// Those of them that have no replica at all. Their keys answer `DATALOSS` until the loss is accepted.
     pub lost: u64,
+    /// Names the time since data was last given up, in which no key has vanished. There is none
+    /// while data is lost.
+    pub era: Option<Era>,
     /// Shards with a table that fell behind while its server was down.
     pub shards_stale: u64,
     /// Segments that were short of a replica and have been emptied, since the cluster was created.
@@ -65,6 +69,18 @@ pub struct Status {
     /// The hottest first.
     pub hot_shards: Vec<HotShard>,
     pub hot_keys: Vec<HotKeyStatus>,
+}
+
+/// A stretch of one cluster's life in which no data was lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era(pub u64);
+
+impl Era {
+    /// It is below 2^53, so that every reader of JSON keeps it exact.
+    pub(crate) fn of(map: &Map) -> Self {
+        let began = map.additions.last_forfeit.0.to_le_bytes();
+        Self(xxh3_64_with_seed(&began, map.settings.cluster) >> 11)
+    }
 }
 
 /// One member.

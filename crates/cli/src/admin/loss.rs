@@ -1,18 +1,20 @@
 //! `hotshard accept-loss`.
 
+use std::collections::BTreeSet;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
-use hotshard_control::{Refusal, Request};
+use anyhow::{Context, Result, ensure};
+use hotshard_control::{Progress, Refusal, Request};
 use hotshard_coordinator::admin::Error;
 use serde_json::json;
 
 use super::Target;
 use crate::output::{Output, note};
 
-/// The cluster must have nothing lost twice, this far apart. It takes a moment to miss a server.
-const PAUSE: Duration = Duration::from_millis(500);
+const PAUSE: Duration = Duration::from_millis(100);
+/// What the command gets after its start and after each advance, however short `--wait` is.
+const GRACE: Duration = Duration::from_secs(2);
 const REMINDER: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -24,7 +26,7 @@ pub struct Args {
     /// Also give up what memory servers that are down still hold, though they might come back with it
     #[arg(long)]
     give_up_down_servers: bool,
-    /// How long to wait for memory servers that are starting. Each must first take its whole region
+    /// How long to wait for memory servers and nodes that are starting. A server must first take its whole region
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     wait: u64,
     #[command(flatten)]
@@ -35,31 +37,31 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let client = args.target.access()?.client();
-    let request = Request::AcceptLoss { give_up_servers: args.give_up_down_servers };
-    let (began, mut noted, mut most, mut confirming) = (Instant::now(), Instant::now(), 0, false);
-    let mut remind = |text: String| {
-        if noted.elapsed() >= REMINDER {
-            noted = Instant::now();
-            note(text);
-        }
-    };
+    let (began, mut noted) = (Instant::now(), Instant::now());
+    let mut patience = Duration::from_secs(args.wait).max(GRACE);
+    // Each count of what is left shows an advance only once, so the command always ends.
+    let mut counts = BTreeSet::new();
     loop {
-        let outcome = client.carry_out(request.clone(), |left| {
-            most = left.max(most);
-            remind(format!("lost segments and tables still to give up: {left}; `hotshard status` shows what is down"));
-        });
-        confirming = match outcome {
-            Ok(()) if confirming => break,
-            Ok(()) => true,
-            Err(Error::Refused(refusal)) if began.elapsed().as_secs() < args.wait => {
-                remind(format!("waiting up to {} s, because {}", args.wait, explain(&refusal)));
-                false
+        let (give_up_servers, waited) = (args.give_up_down_servers, began.elapsed());
+        let obstacle = match client.request(Request::AcceptLoss { give_up_servers, waited }) {
+            Ok(Progress::Done) => break,
+            Ok(Progress::Pending(left)) => {
+                if counts.insert(left) {
+                    patience = patience.max(began.elapsed() + GRACE);
+                }
+                format!("{left} lost segments and tables have yet to be given up")
             }
-            Err(Error::Refused(refusal)) => bail!(explain(&refusal)),
+            Err(Error::Refused(refusal)) => explain(&refusal),
             Err(error) => return Err(error).context("cannot accept the loss"),
         };
+        ensure!(began.elapsed() < patience, "gave up waiting, because {obstacle}");
+        if noted.elapsed() >= REMINDER {
+            noted = Instant::now();
+            note(format!("waiting up to {} s, because {obstacle}", args.wait));
+        }
         sleep(PAUSE);
     }
+    let most = counts.last().copied().unwrap_or(0);
     let text = match most {
         0 => "Nothing is lost.".to_owned(),
         _ => format!(

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
+use hotshard_format::time::LEASE;
 use hotshard_map::ToNode;
 
 use super::{Leader, View};
@@ -38,13 +39,14 @@ impl Leader {
     pub(super) fn accept_loss(
         &mut self,
         give_up_servers: bool,
+        waited: Duration,
         view: View,
     ) -> Result<Progress, Refusal> {
         let map = view.map;
-        let losses = self.cleaner.losses(view);
-        if !view.state.formed() || self.may_lose_more(view) {
-            return Ok(Progress::Pending(losses));
+        if !view.state.formed() {
+            return Err(Refusal::Unformed);
         }
+        let losses = self.cleaner.losses(view);
         let has_last_replica =
             |id: &&ServerId| !map.servers[*id].up && view.state.last_replicas(**id) > 0;
         let away = Vec::from_iter(map.servers.keys().filter(has_last_replica));
@@ -52,11 +54,29 @@ impl Leader {
             let addresses = away.iter().map(|id| map.servers[id].address.clone());
             return Err(Refusal::MayReturn(addresses.collect()));
         }
-        if away.is_empty() && losses == 0 {
-            return Ok(Progress::Done);
+        let up = map.servers.iter().filter(|(_, row)| row.up);
+        let unconfirmed = up.filter(|(id, _)| !self.servers.probes.confirms(**id, waited, view));
+        let unconfirmed = Vec::from_iter(unconfirmed.map(|(_, row)| row.address.clone()));
+        if !unconfirmed.is_empty() {
+            return Err(Refusal::Unconfirmed(unconfirmed));
         }
-        if away.is_empty() && map.servers.values().filter(|row| usable(row)).count() < 2 {
-            return Err(Refusal::NoPool);
+        // Servers are given up first, since a recovery may be waiting for one of them.
+        if away.is_empty() {
+            // A dead node's shards may yet turn out to be lost.
+            let is_recovering = view.state.holdings().any(|(id, _)| !view.state.may_propose(id));
+            if losses == 0 && !is_recovering {
+                return Ok(Progress::Done);
+            }
+            if map.servers.values().filter(|row| usable(row)).count() < 2 {
+                return Err(Refusal::NoPool);
+            }
+            let mut stewards = map.members.iter().filter(|(_, row)| row.takes_shards());
+            if !stewards.any(|(id, _)| view.leases.renewed_within(*id, LEASE, view.awake)) {
+                return Err(Refusal::NoSteward);
+            }
+            if is_recovering {
+                return Err(Refusal::Recovering);
+            }
         }
         if view.awake >= self.acceptance.next_turn {
             self.acceptance = Acceptance { next_turn: view.awake + TURN, is_due: true };
@@ -64,12 +84,5 @@ impl Leader {
             gone.chain(self.cleaner.forfeit(view)).for_each(|step| self.batcher.push(step));
         }
         Ok(Progress::Pending(losses))
-    }
-
-    /// Whether a server seems about to go down, or a dead node's shards may yet turn out to be lost.
-    fn may_lose_more(&self, view: View) -> bool {
-        let is_missed = |id| self.servers.probes.failing(id, view) && view.group.missing(id) > 0;
-        view.map.servers.iter().any(|(id, row)| row.up && is_missed(*id))
-            || view.state.holdings().any(|(steward, _)| !view.state.may_propose(steward))
     }
 }

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
+use hotshard_format::time::Moment;
 use tracing::{info, warn};
 
 use super::View;
@@ -31,6 +32,8 @@ struct Target {
     waiting_since: Option<Awake>,
     /// The last result, with the server that the map had there when that probe began.
     last: Option<(Option<ServerId>, Probed)>,
+    /// When the probe that gave the last result began.
+    asked: Moment,
     /// Since when the same process has answered.
     since: Awake,
     /// Where the name led when the map's server last answered to it.
@@ -127,6 +130,7 @@ impl Probes {
                     cluster: view.map.settings.cluster,
                     claims,
                     known,
+                    began: view.now,
                     notice: target.notice(view),
                 }));
             }
@@ -138,6 +142,7 @@ impl Probes {
         let target = self.targets.get_mut(&probe.address)?;
         let before = target.found();
         (target.last, target.claimed) = (Some((probe.known, result)), probe.claims);
+        target.asked = probe.began;
         (target.next, target.waiting_since) = (view.awake + PROBE_EVERY, None);
         if target.found() != before {
             (target.since, target.refusal) = (view.awake, None);
@@ -191,6 +196,13 @@ impl Probes {
             target.waiting_since.is_some_and(|since| view.awake - since > PROBE_SLOW)
                 || (target.last.is_some() && target.found() != Some(row.incarnation))
         })
+    }
+
+    /// Whether this server has answered a probe that began no longer than `span` ago, and no other since.
+    pub fn confirms(&self, id: ServerId, span: Duration, view: View) -> bool {
+        let target = self.targets.get(&view.map.servers[&id].address);
+        target.is_some_and(|target| target.last.is_some() && target.asked + span >= view.now)
+            && !self.failing(id, view)
     }
 
     /// The map's server with this incarnation, if its own address no longer leads to it.

@@ -18,7 +18,9 @@ impl Leader {
             Request::RemoveServer { address, lose_data } => {
                 self.remove_server(address, lose_data, view)
             }
-            Request::AcceptLoss { give_up_servers } => self.accept_loss(give_up_servers, view),
+            Request::AcceptLoss { give_up_servers, waited } => {
+                self.accept_loss(give_up_servers, waited, view)
+            }
             Request::DrainNode(node) => self.drain_node(node, view),
         }
     }
@@ -45,7 +47,11 @@ impl Leader {
     pub(super) fn drain_server(&mut self, server: ServerId, view: View) -> Answer {
         let Some(row) = view.map.servers.get(&server) else {
             let was_known = (ServerId(1)..=view.state.roster.last_server).contains(&server);
-            return if was_known { Ok(Progress::Done) } else { Err(Refusal::Unknown) };
+            return match view.state.additions.drained.servers.contains(&server) {
+                true => Ok(Progress::Done),
+                false if was_known => Err(Refusal::ServerLost),
+                false => Err(Refusal::Unknown),
+            };
         };
         let revision = view.state.roster.revision;
         let others = view.map.servers.iter().filter(|(id, row)| **id != server && usable(row));
@@ -90,6 +96,9 @@ impl Leader {
         let members = &view.map.members;
         let shards = view.state.holding(node).shards();
         match members.get(&node).map(|member| member.state) {
+            None if !view.state.additions.drained.nodes.contains(&node) => {
+                return Err(Refusal::NodeEvicted);
+            }
             None if shards == 0 => return Ok(Progress::Done),
             Some(MemberState::Active) => {
                 if shards > 0 && !members.iter().any(|(id, row)| *id != node && row.takes_shards())

@@ -3,6 +3,7 @@
 
 mod census;
 mod deal;
+mod drained;
 mod members;
 mod recovery;
 mod segments;
@@ -23,6 +24,7 @@ use crate::Policy;
 use crate::command::{Command, Hints, Step};
 use crate::pool::{Pool, Supply};
 pub(crate) use census::{Census, Homes, Kind};
+use drained::Drained;
 pub(crate) use segments::Round;
 pub(crate) use servers::Roster;
 pub(crate) use shards::{poolable, survivor};
@@ -56,7 +58,9 @@ pub struct State {
 
 /// The parts of the state that releases up to 0.2.0 did not store, and that nodes do not need.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Additions {}
+pub(crate) struct Additions {
+    pub drained: Drained,
+}
 
 /// The shards of one steward.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -216,7 +220,7 @@ impl State {
             }
             Proposal::Recovered { evicted } => self.recovered(evicted, hints),
             Proposal::Drain => self.set_member_state(from, MemberState::Draining),
-            Proposal::Depart => self.remove_member(from),
+            Proposal::Depart => self.depart(from),
             Proposal::Spare { round, segment } => self.spare(round, segment),
             Proposal::Unused { evicted, attempt, segments } => {
                 self.retire_unused(from, evicted, attempt, &segments);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{Change, Member, Segment, SegmentState, Space};
+use hotshard_map::{Change, Map, Member, Segment, SegmentState, Space};
 use serde::{Deserialize, Serialize};
 
 use super::{Homes, Kind, State};
@@ -17,6 +17,14 @@ pub(crate) struct Round {
     pub live_bytes: u64,
     /// The shards that may still point at a victim.
     pub pending: BTreeSet<ShardId>,
+}
+
+impl Round {
+    /// Whether it deletes what it cannot read.
+    fn forfeits(&self, map: &Map) -> bool {
+        let first = self.victims.first().and_then(|id| map.segment(*id));
+        first.is_some_and(|row| row.state == SegmentState::Forfeit)
+    }
 }
 
 impl State {
@@ -162,10 +170,13 @@ impl State {
     }
 
     fn note_end_of_forfeit(&mut self, round: &Round) {
-        let first = round.victims.first().and_then(|id| self.map.segment(*id));
-        if first.is_some_and(|row| row.state == SegmentState::Forfeit) {
+        if round.forfeits(&self.map) {
             self.note_forfeit();
         }
+    }
+
+    pub(crate) fn is_forfeiting(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.forfeits(&self.map))
     }
 
     fn open_round(&mut self, victims: Vec<SegmentId>, live_bytes: u64) {

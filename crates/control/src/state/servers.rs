@@ -7,9 +7,10 @@ use hotshard_map::{Change, Segment, Server, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
 use serde::{Deserialize, Serialize};
 
+use super::drained::remember;
 use super::{Homes, Kind, State};
 
-/// How many addresses, and how many removed servers, are remembered.
+/// How many addresses are remembered.
 const REMEMBERED: usize = 1024;
 
 /// Where to look for memory servers.
@@ -154,7 +155,7 @@ impl State {
                 && self.census.count(|_, homes| homes.include(*id)) == 0
         });
         for id in drained.map(|(id, _)| *id).collect::<Vec<ServerId>>() {
-            self.remove_server(id);
+            self.release_server(id);
         }
     }
 
@@ -177,10 +178,7 @@ impl State {
         });
         self.pool.arenas.remove(&id);
         self.change(Change::Server(id, None));
-        if self.roster.removed.len() == REMEMBERED {
-            self.roster.removed.pop_front();
-        }
-        self.roster.removed.push_back(incarnation);
+        remember(&mut self.roster.removed, incarnation);
     }
 
     fn drop_drafts(&mut self, server: ServerId) {

@@ -127,3 +127,62 @@ fn a_drain_ends_when_writes_come_to_need_the_server() {
     cluster.within(ms(2000), |c| ask(c, drain.clone()) == Err(Refusal::NoRoom));
     cluster.within(ms(100), |c| !c.map().servers[&ServerId(1)].draining);
 }
+
+#[test]
+fn a_drain_is_not_done_when_its_server_restarts() {
+    let mut cluster = Cluster::formed(&Shape { servers: 4, ..Shape::default() });
+    cluster.load(50);
+    let drain = Request::DrainServer(ServerId(1));
+    cluster.within(ms(2000), |c| {
+        ask(c, drain.clone()).is_ok() && c.map().servers[&ServerId(1)].draining
+    });
+    cluster.nodes.iter_mut().for_each(|node| node.running = false);
+    cluster.world.servers[0].incarnation += 100;
+    cluster.within(ms(5000), |c| !c.map().servers.contains_key(&ServerId(1)));
+    cluster.elect(1);
+    assert_eq!(ask(&mut cluster, drain), Err(Refusal::ServerLost));
+}
+
+#[test]
+fn a_drain_is_not_done_when_its_node_is_evicted() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    let drain = Request::DrainNode(cluster.nodes[0].id.unwrap());
+    cluster.nodes[0].running = false;
+    cluster.within(ms(3000), |c| !matches!(ask(c, drain.clone()), Ok(Progress::Pending(_))));
+    assert_eq!(ask(&mut cluster, drain), Err(Refusal::NodeEvicted));
+}
+
+/// The first answer to `accept-loss` that is no call to wait a moment.
+fn accept_loss(cluster: &mut Cluster, give_up_servers: bool) -> Result<Progress, Refusal> {
+    let (began, mut answer) = (cluster.now.moment, Ok(Progress::Done));
+    cluster.within(ms(5000), |c| {
+        answer = ask(c, Request::AcceptLoss { give_up_servers, waited: c.now.moment - began });
+        !matches!(answer, Err(Refusal::Unconfirmed(_)))
+    });
+    answer
+}
+
+#[test]
+fn nothing_is_lost_only_if_the_servers_have_answered_since_the_question() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.load(50);
+    assert_eq!(accept_loss(&mut cluster, false), Ok(Progress::Done));
+    cluster.step();
+    cluster.nodes.iter_mut().for_each(|node| node.running = false);
+    cluster.world.servers.iter_mut().for_each(|server| server.incarnation += 100);
+    assert!(matches!(accept_loss(&mut cluster, false), Err(Refusal::MayReturn(_))));
+    cluster.within(ms(10_000), |c| c.status().lost > 0 && c.status().memory_servers == 3);
+    assert_eq!(accept_loss(&mut cluster, false), Err(Refusal::NoSteward));
+}
+
+#[test]
+fn down_servers_are_given_up_though_a_node_died_with_them() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.load(50);
+    cluster.nodes.iter_mut().for_each(|node| node.running = false);
+    cluster.world.servers.iter_mut().for_each(|server| server.answers = false);
+    cluster.run(ms(3000));
+    assert!(matches!(accept_loss(&mut cluster, false), Err(Refusal::MayReturn(_))));
+    assert!(matches!(accept_loss(&mut cluster, true), Ok(Progress::Pending(_))));
+    cluster.within(ms(100), |c| c.map().servers.is_empty());
+}
