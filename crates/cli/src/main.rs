@@ -6,6 +6,7 @@ mod output;
 mod serve;
 mod settings;
 mod signals;
+mod stdio;
 mod top;
 mod transfer;
 mod up;

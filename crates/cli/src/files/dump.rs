@@ -1,22 +1,24 @@
 //! The dump format. Numbers are little-endian.
 //!
 //! ```text
-//! file  = "hotshard dump\n" version:u16 block* end
+//! file  = "hotshard dump\n" version:u16 era:u64 block* end
 //! block = length:u32 checksum:u64 entry+        length counts the entries' bytes
 //! end   = 0:u32      checksum:u64
 //! entry = kind:u8 key_length:u16 value_length:u32 expires_at_ms:u64 key value      0 is never
 //! ```
 //!
 //! Kind 0 is a string. Kind 1 is a hash, whose value is a name and a value for each field, each of
-//! them after its length in LEB128. In version 1 an entry has no kind, and is a string.
+//! them after its length in LEB128. In version 1 an entry has no kind, and is a string. Versions 1
+//! and 2 have no [`Era`].
 //!
 //! A checksum is XXH3-64 of the block's entries, seeded with the checksum before it; the first seed
-//! is the version. So a block that is changed, lost, repeated or out of place is caught, and so is
+//! is the version xor the era. So a block that is changed, lost, repeated or out of place is caught, and so is
 //! a file that ends early.
 
 use std::io::{self, Read, Write};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use hotshard_control::Era;
 use hotshard_format::fields::{Fields, FieldsBuf};
 use hotshard_format::record::{Kind, Record};
 use hotshard_format::time::UnixMillis;
@@ -26,7 +28,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{Notes, Row, Rows};
 
 pub const MAGIC: &[u8; 14] = b"hotshard dump\n";
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 /// By their numbers in an entry.
 const KINDS: [Kind; 2] = [Kind::String, Kind::Hash];
 
@@ -41,9 +43,10 @@ pub struct Writer<W> {
 }
 
 impl<W: Write> Writer<W> {
-    pub fn new(mut output: W) -> io::Result<Self> {
-        output.write_all(&[MAGIC.as_slice(), &VERSION.to_le_bytes()].concat())?;
-        Ok(Self { output, block: Vec::new(), checksum: VERSION.into() })
+    pub fn new(mut output: W, Era(era): Era) -> io::Result<Self> {
+        output
+            .write_all(&[MAGIC.as_slice(), &VERSION.to_le_bytes(), &era.to_le_bytes()].concat())?;
+        Ok(Self { output, block: Vec::new(), checksum: u64::from(VERSION) ^ era })
     }
 
     /// Adds an entry that came from the store, and so is within its limits.
@@ -81,6 +84,7 @@ impl<W: Write> Writer<W> {
 pub struct Reader<R> {
     input: R,
     version: u16,
+    pub era: Option<Era>,
     /// How much of the file has been read.
     offset: u64,
     block: Vec<u8>,
@@ -91,8 +95,8 @@ pub struct Reader<R> {
 
 impl<R: Read> Reader<R> {
     pub fn new(input: R) -> Result<Self> {
-        let (version, offset, block, taken, checksum) = Default::default();
-        let mut reader = Self { input, version, offset, block, taken, checksum };
+        let (version, era, offset, block, taken, checksum) = Default::default();
+        let mut reader = Self { input, version, era, offset, block, taken, checksum };
         ensure!(&reader.array()? == MAGIC, "this is not a hotshard dump, or its start is damaged");
         let version = u16::from_le_bytes(reader.array()?);
         ensure!(
@@ -100,6 +104,10 @@ impl<R: Read> Reader<R> {
             "the dump has version {version}, and this program reads versions 1 to {VERSION}"
         );
         (reader.version, reader.checksum) = (version, version.into());
+        if version >= 3 {
+            let era = u64::from_le_bytes(reader.array()?);
+            (reader.era, reader.checksum) = (Some(Era(era)), reader.checksum ^ era);
+        }
         Ok(reader)
     }
 

@@ -1,5 +1,7 @@
 //! The two optional fields of a text file that make a key expire.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, bail};
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Expiry;
@@ -7,8 +9,11 @@ use hotshard_format::write::Expiry;
 pub const TTL: &str = "ttl_seconds";
 pub const EXPIRES: &str = "expires_at_ms";
 
-/// In March 1973. Today's time in seconds is far below it, and would drop the key in silence.
-const EARLIEST_MILLIS: u64 = 100_000_000_000;
+/// In September 2001. Today's time in seconds is below it, and so are the digits of a date and a
+/// minute. Either would drop the key in silence.
+const EARLIEST_MILLIS: u64 = 1_000_000_000_000;
+/// The digits of a date and a second in this century. As milliseconds they lie beyond the year 2600.
+const DATES: Range<u64> = 20_000_101_000_000..21_000_101_000_000;
 /// The second day of the year 10000, so that the databases' latest date fits in every time zone.
 /// Today's time in microseconds is far above it, and would keep the key for ever.
 const LATEST_MILLIS: u64 = 253_402_387_200_000;
@@ -28,7 +33,9 @@ pub fn parse(ttl_seconds: &[u8], expires_at_ms: &[u8]) -> Result<Expiry> {
             "{TTL} is {ttl}, which is over 31 years. A point in time belongs in {EXPIRES}, in \
              milliseconds, and a key that never expires needs neither"
         ),
-        (None, Some(at @ EARLIEST_MILLIS..LATEST_MILLIS)) => Ok(Expiry::At(UnixMillis(at))),
+        (None, Some(at @ EARLIEST_MILLIS..LATEST_MILLIS)) if !DATES.contains(&at) => {
+            Ok(Expiry::At(UnixMillis(at)))
+        }
         (None, Some(at)) => {
             bail!("{EXPIRES} must be in milliseconds since 1970, but is {at}, {}", likely(at))
         }
@@ -41,7 +48,8 @@ fn likely(number: u64) -> &'static str {
         None => "so leave it out for a key that never expires",
         Some(..9) => "which looks like a duration or a date; a duration belongs in ttl_seconds",
         Some(9..11) => "which looks like seconds; multiply it by 1,000",
-        Some(11..18) => "which looks like microseconds; divide it by 1,000",
+        Some(11..14) => "which looks like the digits of a date",
+        Some(14..18) => "which looks like microseconds; divide it by 1,000",
         Some(18..) => "which looks like nanoseconds; divide it by 1,000,000",
     }
 }

@@ -12,8 +12,10 @@ pub const HEAD_BYTES: u64 = 512;
 const REDIS_EXPORT: &str = "a Redis or Valkey RDB file. Start a server on it, and export its keys \
                             with SCAN and GET as CSV or JSON Lines";
 
+const UTF_32: &str = "text in UTF-32. Save it as UTF-8";
+
 /// The binary files that people have their data in: where the mark is, the mark, and what to do.
-const FOREIGN: [(usize, &[u8], &str); 16] = [
+const FOREIGN: [(usize, &[u8], &str); 18] = [
     (0, b"\x1f\x8b", "a gzip file. Pipe it in: gzip -dc FILE | hotshard load -"),
     (0, b"\x28\xb5\x2f\xfd", "a zstd file. Pipe it in: zstd -dc FILE | hotshard load -"),
     (0, b"\xfd7zXZ\0", "an xz file. Pipe it in: xz -dc FILE | hotshard load -"),
@@ -29,6 +31,8 @@ const FOREIGN: [(usize, &[u8], &str); 16] = [
     (0, b"PGDMP", "a PostgreSQL dump. Export a table with COPY ... TO STDOUT CSV HEADER"),
     (0, b"REDIS0", REDIS_EXPORT),
     (0, b"VALKEY0", REDIS_EXPORT),
+    (0, b"\xff\xfe\0\0", UTF_32),
+    (0, b"\0\0\xfe\xff", UTF_32),
     (257, b"ustar", "a tar archive. Unpack it, and load each file"),
 ];
 
@@ -59,6 +63,9 @@ impl Format {
         let marks: Vec<u8> =
             head.iter().copied().filter(|byte| !byte.is_ascii_whitespace()).take(4).collect();
         Ok(match marks[..] {
+            [1..=255, 0, 1..=255, 0] | [0, 1..=255, 0, 1..=255] => {
+                bail!("this seems to be UTF-16 without a byte order mark. Save it as UTF-8")
+            }
             // A key may begin with a brace too, but not with a quote after it.
             [b'{', b'"', ..] | [b'[', b'{', b'"', ..] => Self::Jsonl,
             [b'*', b'1'..=b'9', b'$', b'1'..=b'9'] => {

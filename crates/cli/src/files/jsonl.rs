@@ -2,17 +2,19 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::fmt;
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hotshard_format::fields::FieldsBuf;
 use hotshard_format::record::Kind;
 use memchr::memchr;
-use serde::Deserialize;
+use serde::de::{self, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::expiry::{self, EXPIRES, TTL};
-use super::{JOINT, MAX_ROW_BYTES, Notes, Row, Rows, quoted};
+use super::{JOINT, MAX_ROW_BYTES, Notes, Row, Rows, quoted, text};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with a key and a value")]
@@ -20,9 +22,38 @@ struct Line<'a> {
     #[serde(borrow)]
     key: &'a RawValue,
     value: Option<&'a RawValue>,
-    fields: Option<BTreeMap<String, &'a RawValue>>,
+    #[serde(borrow)]
+    fields: Option<Fields<'a>>,
     ttl_seconds: Option<&'a RawValue>,
     expires_at_ms: Option<&'a RawValue>,
+}
+
+/// A hash's fields. A plain map would keep only the last value of a name that is given twice.
+#[derive(Default)]
+struct Fields<'a>(BTreeMap<String, &'a RawValue>);
+
+impl<'de: 'a, 'a> Deserialize<'de> for Fields<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de: 'a, 'a> Visitor<'de> for Fields<'a> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("an object of fields")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some((name, value)) = map.next_entry::<String, _>()? {
+            if self.0.contains_key(&name) {
+                return Err(de::Error::custom(format!("the field {name:?} is given twice")));
+            }
+            self.0.insert(name, value);
+        }
+        Ok(self)
+    }
 }
 
 pub struct Reader<R> {
@@ -62,7 +93,7 @@ impl<R: BufRead> Rows for Reader<R> {
 
 fn parse(line: &[u8]) -> Result<Row<'_>> {
     ensure!(line.len() <= MAX_ROW_BYTES, "it is over {} MiB long", MAX_ROW_BYTES >> 20);
-    let line = str::from_utf8(line).context("it is not UTF-8; save the file as UTF-8")?.trim();
+    let line = text::of_row(line)?.trim();
     ensure!(
         !line.starts_with('['),
         "this is a JSON array; `jq -c '.[]'` turns one into JSON Lines"
@@ -89,7 +120,7 @@ fn parse(line: &[u8]) -> Result<Row<'_>> {
     Ok(Row { key: bytes("key", line.key)?, kind, value, expiry })
 }
 
-fn encode(fields: BTreeMap<String, &RawValue>) -> Result<Vec<u8>> {
+fn encode(Fields(fields): Fields) -> Result<Vec<u8>> {
     ensure!(!fields.is_empty(), "a hash needs at least one field");
     let mut encoded = FieldsBuf::new();
     for (name, json) in fields {

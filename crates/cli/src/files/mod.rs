@@ -7,13 +7,13 @@ mod expiry;
 mod format;
 mod jsonl;
 pub mod parts;
+mod text;
 
 use std::borrow::Cow;
 use std::io::{BufReader, Chain, Cursor, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use hotshard_format::record::Kind;
 use hotshard_format::write::{Error, Expiry};
 use hotshard_format::{MAX_KEY, MAX_VALUE};
@@ -91,7 +91,7 @@ pub fn open<'a>(
     if chosen.unwrap_or_else(|| Format::named_by(path)) == Format::Dump {
         return Ok(Box::new(dump::Reader::new(input)?));
     }
-    let input = peek(text(input), format::HEAD_BYTES)?;
+    let input = peek(text::decoded(input)?, format::HEAD_BYTES)?;
     Ok(match chosen.map_or_else(|| Format::of_text(head(&input), path), Ok)? {
         Format::Jsonl => Box::new(jsonl::Reader::new(buffered(input), options.as_written)),
         _ => Box::new(csv::Reader::new(input, options, notes)?),
@@ -109,11 +109,6 @@ fn peek<R: Read>(mut input: R, bytes: u64) -> Result<Peeked<R>> {
 
 fn head<R>(input: &Peeked<R>) -> &[u8] {
     input.get_ref().0.get_ref()
-}
-
-/// UTF-8, or whatever a byte order mark names.
-fn text(input: impl Read) -> impl Read {
-    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input)
 }
 
 fn buffered<R: Read>(input: R) -> BufReader<R> {

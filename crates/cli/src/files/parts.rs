@@ -43,7 +43,8 @@ fn check(path: &Path, from: u64, to: u64, as_written: bool, bar: &ProgressBar) -
     let mut file = File::open(path)?;
     file.seek(SeekFrom::Start(from))?;
     let part = bar.wrap_read(file.take(to.saturating_sub(from)));
-    let input: Box<dyn Read> = if from == 0 { Box::new(text(part)) } else { Box::new(part) };
+    let input: Box<dyn Read> =
+        if from == 0 { Box::new(text::decoded(part)?) } else { Box::new(part) };
     let (mut rows, mut notes) = (jsonl::Reader::new(buffered(input), as_written), Notes::default());
     while rows.next_row(&mut notes)?.is_some() {}
     Ok(())

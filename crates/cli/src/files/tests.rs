@@ -37,7 +37,7 @@ fn hash(key: &str, fields: &[(&str, &str)], expiry: Expiry) -> Row<'static> {
 
 fn dump_of(rows: &[Row]) -> Vec<u8> {
     let mut file = Vec::new();
-    let mut writer = dump::Writer::new(&mut file).unwrap();
+    let mut writer = dump::Writer::new(&mut file, hotshard_control::Era(7)).unwrap();
     for row in rows {
         let expires = if let Expiry::At(at) = row.expiry { Some(at) } else { None };
         writer
@@ -171,7 +171,7 @@ fn a_bad_file_is_reported_with_its_line_and_cause() {
         ("- --no-header", b"PAR1\x15\x04,\x15", "this is a Parquet file"),
         ("a.rdb", b"REDIS0011\xfa\tredis-ver", "this is a Redis or Valkey RDB file"),
         ("a.xlsx", b"PK\x03\x04\x14\0", "this is an xlsx"),
-        ("a.dump", b"hotshard dump\n\x03\0", "the dump has version 3"),
+        ("a.dump", b"hotshard dump\n\x04\0", "the dump has version 4"),
         ("a.jsonl", b"{\"key\":1,\"fields\":{}}", "line 1: a hash needs at least one field"),
         (
             "a.jsonl",
@@ -182,6 +182,63 @@ fn a_bad_file_is_reported_with_its_line_and_cause() {
     for (line, content, expected) in files {
         let error = read(line, content).unwrap_err();
         assert!(error.starts_with(expected), "expected {expected:?} but got {error:?}");
+    }
+}
+
+fn utf16(units: impl IntoIterator<Item = u16>) -> Vec<u8> {
+    [0xfeff].into_iter().chain(units).flat_map(u16::to_le_bytes).collect()
+}
+
+#[test]
+fn a_file_that_could_be_misread_is_refused() {
+    let whole = utf16("key,value\nbudget:1,1200\n".encode_utf16());
+    let half = |text: &str| utf16(text.encode_utf16().map(|it| if it == 63 { 0xd83d } else { it }));
+    let (csv, json) = (half("key,value\na,1\nb?,2\n"), half("{\"key\":\"?\",\"value\":1}"));
+    let files: [(&str, &[u8], &str); _] = [
+        ("a.csv", b"key,value,ttl_seconds\na,1\nb,2,60\nc,25", "line 4: the file seems cut"),
+        ("a.csv", b"key,value,ttl_seconds\nc,25", "line 2: the file seems cut"),
+        ("a.csv", &whole[..whole.len() - 3], "line 2: it is not UTF-8"),
+        ("a.csv", &csv, "line 3: it is not UTF-8"),
+        ("a.jsonl", &json, "line 1: it is not UTF-8"),
+        ("a.csv --no-header", &whole[2..], "this seems to be UTF-16"),
+        ("a.csv --no-header", b"\xff\xfe\0\0a\0\0\0,\0\0\0", "this is text in UTF-32"),
+        ("a.csv", b"key, value\na, 1\nkey,value\nb,  2\n", "line 3: this is a header unlike"),
+        ("a.csv", b"May,\nkey,value\na,1\nJune,\nkey,value\n", "line 5: a further file"),
+        ("a.csv", b"Year:,26\nkey,value\na,1\nYear:,27\nkey,value\n", "line 5: a further file"),
+        ("a.csv", b"key,value\na,1\nsep=,\nkey,value\n", "line 4: a further file"),
+        ("a.csv", b"key,value\na,1\nFor June, final\nkey,value\n", "line 4: a further file"),
+        ("a.csv", b"budget:1,5\nkey,value\nuser:1,x\n", "line 1: \"budget:1\" looks like a row"),
+        ("a.csv", b"key,value,key_ttl\n", "line 1: the column \"key_ttl\" is not read"),
+        ("a.csv", b"key,value,Valid until\n", "line 1: the column \"Valid until\" is not read"),
+        ("a.csv", b"key,value,expires_at_ms\na,1,202701070930\n", "line 2: expires_at_ms must"),
+        ("a.csv", b"key,value,expires_at_ms\na,1,20270107093000\n", "line 2: expires_at_ms must"),
+        ("a.tsv", b"key\tvalue\na\t\"x\nb\t5\"\n", "line 2: a field in quotes holds"),
+        (
+            "a.jsonl",
+            br#"{"key":1,"fields":{"a":1,"\u0061":2}}"#,
+            "line 1: the field \"a\" is given",
+        ),
+    ];
+    let wrong = files.map(|(line, content, expected)| match read(line, content) {
+        Err(error) if error.starts_with(expected) => String::new(),
+        other => format!("{}: {other:?}\n", content.escape_ascii()),
+    });
+    assert!(wrong.concat().is_empty(), "{}", wrong.concat());
+}
+
+#[test]
+fn the_first_header_decides_how_a_file_is_read() {
+    let (never, soon) = (Expiry::Never, Expiry::AfterMillis(600_000));
+    let files = [
+        ("key\tvalue\na\tid,key,value\n", row("a", "id,key,value", never)),
+        ("key;value\na;key,value,key\n", row("a", "key,value,key", never)),
+        ("key, value, \"ttl_seconds\"\na, 5, 600\n", row("a", "5", soon)),
+        ("key,value, \"ttl_seconds\"\na,5, 600\n", row("a", "5", soon)),
+        ("key, \"x, y\", \"value\", z\na, 1, 5, 2\n", row("a", "5", never)),
+        ("May,\nkey,value,settled\na,5,no\nkey,value,settled\n", row("a", "5", never)),
+    ];
+    for (content, expected) in files {
+        assert_eq!(read("a.csv", content), Ok(vec![expected]), "{content}");
     }
 }
 
@@ -285,7 +342,7 @@ fn a_dump_that_lacks_a_whole_block_is_reported() {
     let rows = [longest.clone(), longest];
     let mut file = dump_of(&rows);
     assert!(read("a.dump", &file).unwrap() == rows);
-    let (head, end) = (16, 12);
+    let (head, end) = (24, 12);
     file.drain(head..head + (file.len() - head - end) / 2);
     assert!(read("a.dump", file).unwrap_err().contains("damaged"));
 }

@@ -1,28 +1,30 @@
 //! `hotshard dump`: copies every key of a live cluster into a file.
 
 use std::ffi::OsString;
-use std::fs::File;
-use std::io::{self, IsTerminal, Read, Write};
-use std::path::{self, Path, PathBuf};
+use std::io::{self, IsTerminal, Write};
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use hotshard_client::{Done, Entry, Job, Page, REQUEST_LIMIT, Store};
+use hotshard_client::{Done, Entry, Error, Job, Page, REQUEST_LIMIT, Store};
+use hotshard_control::Era;
 use hotshard_format::record::Record;
 use indicatif::ProgressBar;
 use rustc_hash::FxHashMap;
-use tempfile::NamedTempFile;
 
+use super::backup::Draft;
 use super::census::{Census, Counts, Fate};
 use super::summary::Summary;
 use super::{Membership, PAUSE, Progress, allow_retry, flush_and_wait, join_all};
 use super::{pipeline, progress_bar};
-use crate::files::dump::{MAGIC, Writer};
+use crate::files::Notes;
+use crate::files::dump::Writer;
 use crate::output::{Output, note};
 use crate::signals::Stop;
+use crate::stdio;
 
 const PAGE_KEYS: u32 = 500;
 /// How many shards each stream reads at once.
@@ -31,7 +33,8 @@ const QUEUED_PAGES: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file to write; - for standard output. An earlier dump is replaced only by a whole one
+    /// The file to write; - for standard output. An earlier dump is replaced only by a whole one,
+    /// and is kept as FILE.kept-N if data may have been lost since
     file: PathBuf,
     /// Save only the keys that begin with this. Can be given several times
     #[arg(long, value_name = "TEXT")]
@@ -46,41 +49,40 @@ pub fn run(args: Args) -> Result<()> {
     if args.file == Path::new("-") {
         ensure!(!io::stdout().is_terminal(), "a dump is binary; name a file or use a pipe");
         ensure!(!args.output.json, "--json needs standard output, so the dump must go to a file");
-        note(dump(&args, io::stdout().lock())?.of_dump());
+        let output = stdio::as_file(io::stdout()).context("cannot write to standard output")?;
+        let (summary, _) = dump(&args, &output)?;
+        if output.metadata()?.is_file() {
+            output.sync_all()?;
+        }
+        note(summary.of_dump());
         return Ok(());
     }
     let start = Instant::now();
-    let summary = replace(&args.file, |file| dump(&args, file))
+    let summary = to_file(&args)
         .with_context(|| format!("{} was not written", args.file.display()))?
         .timed(start.elapsed());
     args.output.report(&summary, summary.of_dump())
 }
 
-/// Puts a new file at `path` once `write` has succeeded and it is on disk.
-fn replace<T>(path: &Path, write: impl FnOnce(&File) -> Result<T>) -> Result<T> {
-    let mut path = path::absolute(path)?;
-    if path.exists() {
-        ensure!(path.is_file(), "it is not a regular file; use - to write to standard output");
-        let mut head = Vec::new();
-        File::open(&path)?.take(MAGIC.len() as u64).read_to_end(&mut head)?;
-        ensure!(MAGIC.starts_with(&head), "it exists and is not a dump");
-        path = path.canonicalize()?;
+fn to_file(args: &Args) -> Result<Summary> {
+    let draft = Draft::new(&args.file)?;
+    let (summary, era) = dump(args, draft.file())?;
+    let mut notes = Notes::default();
+    if let Some(kept) = draft.commit(era)? {
+        let earlier = || format!("the earlier dump is kept as {},", kept.display());
+        notes.add(earlier, "since data may have been lost after it was made");
     }
-    let folder = path.parent().context("it has no folder")?;
-    let draft = NamedTempFile::with_suffix_in(".partial", folder)?;
-    let written = write(draft.as_file())?;
-    draft.as_file().sync_all()?;
-    draft.persist(&path)?;
-    File::open(folder)?.sync_all()?;
-    Ok(written)
+    notes.fresh().iter().for_each(note);
+    Ok(summary.with_notes(notes))
 }
 
-fn dump(args: &Args, output: impl Write) -> Result<Summary> {
+fn dump(args: &Args, output: impl Write) -> Result<(Summary, Era)> {
     let (start, stop) = (Instant::now(), Stop::on_signal()?);
     let guests = args.membership.join()?;
+    let era = args.membership.era()?.context(Error::DataLoss)?;
     let shards = Shards { count: guests.0[0].status().shards, next: AtomicU32::new(0) };
     let bar = progress_bar("dumping", Some(shards.count.into()))?;
-    let mut writer = Writer::new(output)?;
+    let mut writer = Writer::new(output, era)?;
     let (progress, counts) = thread::scope(|scope| {
         let (sender, pages) = mpsc::sync_channel(QUEUED_PAGES);
         let (shards, bar) = (&shards, &bar);
@@ -94,8 +96,10 @@ fn dump(args: &Args, output: impl Write) -> Result<Summary> {
         let scanned = join_all(streams);
         written.and_then(|progress| Ok((progress, scanned?)))
     })?;
+    // A key that was lost and then given up fails no page.
+    ensure!(args.membership.era()? == Some(era), "data was lost while the dump ran");
     writer.finish()?;
-    Ok(Summary::new(progress, counts).timed(start.elapsed()))
+    Ok((Summary::new(progress, counts).timed(start.elapsed()), era))
 }
 
 fn write_pages(

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use hotshard_client::{Expiry, Fields, Kind};
 use indicatif::ProgressBar;
 
+use super::backup::kept_beside;
 use super::census::{Census, Fate};
 use super::summary::Summary;
 use super::writer::{self, Batch};
@@ -19,11 +20,14 @@ use super::{Membership, Progress, join_all, progress_bar};
 use crate::files::{self, Format, Notes, Row, Rows, quoted};
 use crate::output::{Output, note};
 use crate::signals::Stop;
+use crate::stdio;
 
 const BATCH_BYTES: usize = 128 << 10;
 const QUEUED_BATCHES: usize = 16;
 /// With `--rate`, how much of a second's rows go out together.
 const PACE_STEPS: u64 = 1000;
+/// With `--rate`, how much lost time is made up for. It covers sleeps that end late.
+const MOST_CREDIT: Duration = Duration::from_millis(20);
 const ROWS_BETWEEN_UPDATES: u64 = 4096;
 const CHECK_THREADS: usize = 8;
 const PREVIEW_ROWS: u64 = 10;
@@ -98,7 +102,7 @@ struct Source {
 impl Source {
     fn open(args: &Args, verb: &'static str) -> Result<Self> {
         let (input, length): (Box<dyn Read>, _) = if args.file == Path::new("-") {
-            (Box::new(io::stdin()), None)
+            (Box::new(stdio::as_file(io::stdin())?), None)
         } else {
             let file = File::open(&args.file)?;
             let metadata = file.metadata()?;
@@ -168,7 +172,12 @@ fn load(args: &Args) -> Result<Summary> {
     let name = args.file.display();
     let mut source = Source::open(args, "loading").with_context(|| name.to_string())?;
     let stop = Stop::on_signal()?;
+    if let Some((_, kept)) = kept_beside(&args.file).last() {
+        let earlier = || format!("{} is an earlier dump,", kept.display());
+        source.notes.add(earlier, "which may have keys that were lost before this one was made");
+    }
     let guests = args.membership.join()?;
+    let era = args.membership.era()?;
     thread::scope(|scope| {
         let (mut feeders, mut streams) = (Vec::new(), Vec::new());
         for store in &guests.0 {
@@ -178,18 +187,20 @@ fn load(args: &Args) -> Result<Summary> {
             streams.push(scope.spawn(|| writer::run(store, batches, args.if_absent, census)));
         }
         source.bar.reset_elapsed();
-        let mut dealer = Dealer { feeders, rate: args.rate, start: Instant::now() };
-        let dealt = source.read(true, |number, row| {
-            ensure!(!stop.is_requested(), "interrupted");
-            dealer.deal(number, row)
-        });
+        let mut dealer = Dealer { feeders, rate: args.rate, due: Instant::now() };
+        let go_on = || (!stop.is_requested()).then_some(()).context("interrupted");
+        let dealt =
+            source.read(true, |number, row| go_on().and_then(|()| dealer.deal(number, row)));
         let flushed = dealer.flush();
         drop(dealer);
         let counts = join_all(streams).context("the file is only partly loaded")?;
         let count = source.progress.rows;
+        // The signal may have ended the program that writes the input, which then only seems whole.
         dealt
             .and(flushed)
+            .and_then(|()| go_on())
             .with_context(|| format!("only the first {count} rows were loaded: {name}"))?;
+        ensure!(args.membership.era()? == era, "data was lost while the load ran; run it again");
         Ok(Summary::new(source.progress, counts).with_notes(source.notes))
     })
 }
@@ -198,7 +209,8 @@ fn load(args: &Args) -> Result<Summary> {
 struct Dealer {
     feeders: Vec<Feeder>,
     rate: Option<NonZeroU64>,
-    start: Instant,
+    /// With a rate, when the rows so far may have gone out.
+    due: Instant,
 }
 
 struct Feeder {
@@ -227,8 +239,10 @@ impl Dealer {
             && number.is_multiple_of(rate.div_ceil(PACE_STEPS))
         {
             self.flush()?;
-            let due = Duration::from_secs_f64(number as f64 / rate as f64);
-            thread::sleep(due.saturating_sub(self.start.elapsed()));
+            let (now, rows) = (Instant::now(), rate.div_ceil(PACE_STEPS));
+            self.due = self.due.max(now - MOST_CREDIT);
+            self.due += Duration::from_secs_f64(rows as f64 / rate as f64);
+            thread::sleep(self.due.saturating_duration_since(now));
         }
         Ok(())
     }

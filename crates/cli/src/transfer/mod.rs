@@ -1,6 +1,7 @@
 //! Bulk transfer. `load` and `dump` join the cluster as nodes that hold no shards, so each key goes
 //! straight to or from its steward.
 
+mod backup;
 mod census;
 pub mod dump;
 pub mod load;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use hotshard_client::{Config, Error, Pipeline, Store};
+use hotshard_control::Era;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use self::census::Counts;
@@ -22,6 +24,8 @@ use crate::output::short;
 
 const JOIN_PATIENCE: Duration = Duration::from_secs(15);
 const LEAVE_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a request is repeated while the cluster cannot serve it.
+const PATIENCE: Duration = Duration::from_secs(30);
 /// The wait before a refused request is sent again.
 const PAUSE: Duration = Duration::from_millis(20);
 
@@ -60,6 +64,22 @@ impl Membership {
         }
         Ok(Guests(stores))
     }
+
+    /// The cluster's era as its leader has it now, or `None` while data is lost.
+    fn era(&self) -> Result<Option<Era>> {
+        let (client, began) = (self.target.access()?.client(), Instant::now());
+        loop {
+            let trouble = match client.status() {
+                Ok(overview) if overview.status.leading => return Ok(overview.status.era),
+                Ok(_) => anyhow!("no coordinator leads"),
+                Err(error) => error.into(),
+            };
+            if began.elapsed() >= PATIENCE {
+                return Err(trouble.context("cannot learn whether data was lost"));
+            }
+            thread::sleep(PAUSE);
+        }
+    }
 }
 
 impl Drop for Guests {
@@ -85,7 +105,7 @@ fn facing(coordinators: &[String]) -> Result<IpAddr> {
 /// Passes on an error unless the request should be sent again. `since` is when it first failed.
 fn allow_retry(error: Error, since: &mut Option<Instant>) -> Result<()> {
     let patience = match error {
-        Error::TryAgain | Error::Unknown => Duration::from_secs(30),
+        Error::TryAgain | Error::Unknown => PATIENCE,
         // The cleaner may be about to make room.
         Error::OutOfMemory => Duration::from_secs(5),
         _ => bail!(error),

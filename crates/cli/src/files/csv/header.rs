@@ -31,8 +31,8 @@ pub struct Shape {
     pub expires: Option<usize>,
     /// The header's names, or without a header the usual ones.
     names: Vec<String>,
-    /// Whether anything is above the header.
-    has_preamble: bool,
+    /// The line and the fields of each record above the header.
+    pub preamble: Vec<(u64, Vec<Vec<u8>>)>,
 }
 
 impl Shape {
@@ -42,16 +42,11 @@ impl Shape {
         if options.no_header {
             return Self::of_pairs(head, delimiters);
         }
-        for &delimiter in delimiters {
-            let mut records = Records::new(head, delimiter);
-            for skipped in 0..=MAX_PREAMBLE {
-                if !records.advance().unwrap_or(false) {
-                    break;
-                }
-                if let Some(shape) = Self::of_header(&records, delimiter, options)? {
-                    return Ok(Self { has_preamble: skipped > 0, ..shape });
-                }
-            }
+        // The first line that is a header in any reading is the header. Later ones may be data.
+        let readings = delimiters.iter().flat_map(|&it| [(it, true), (it, false)]);
+        let found = readings.filter_map(|reading| Self::search(head, reading, options));
+        if let Some((_, shape)) = found.min_by_key(|(line, _)| *line) {
+            return shape;
         }
         let first_line = head.trim_ascii_start().split(|byte| b"\r\n".contains(byte)).next();
         bail!(
@@ -64,9 +59,28 @@ impl Shape {
         )
     }
 
+    /// The line of the header, and what it says, if it has this separator and is `spaced`.
+    fn search(
+        head: &[u8],
+        (delimiter, spaced): (u8, bool),
+        options: &CsvOptions,
+    ) -> Option<(u64, Result<Self>)> {
+        let (mut records, mut preamble) = (Records::new(head, delimiter), Vec::new());
+        records.skips_spaces = spaced;
+        while preamble.len() <= MAX_PREAMBLE && records.advance().unwrap_or(false) {
+            if records.is_spaced == spaced
+                && let Some(shape) = Self::of_header(&records, delimiter, options).transpose()
+            {
+                return Some((records.line(), shape.map(|shape| Self { preamble, ..shape })));
+            }
+            preamble.push((records.line(), records.fields().map(Vec::from).collect()));
+        }
+        None
+    }
+
     /// Notes how the file is read.
     pub fn explain(&self, notes: &mut Notes) {
-        if self.has_preamble {
+        if !self.preamble.is_empty() {
             let header = || format!("the header is on line {};", self.header_line);
             notes.add(header, "what is above it is ignored");
         }
@@ -84,8 +98,12 @@ impl Shape {
     /// Refuses a file whose keys were meant to expire and would not.
     pub fn refuse_unread_expiry(&self) -> Result<()> {
         let means_expiry = |name: &&String| {
-            let name = plain(name);
-            ["ttl", "pttl", "expir", "pexpir", "timetolive"].iter().any(|it| name.starts_with(it))
+            let (whole, name) = (plain(name), name.to_lowercase());
+            let mut words = name.split(|c: char| !c.is_alphabetic());
+            ["expir", "timetolive", "validuntil"].iter().any(|it| whole.contains(it))
+                || whole.starts_with("ttl")
+                || whole.ends_with("ttl")
+                || words.any(|word| word == "ttl" || word.starts_with("pttl"))
         };
         match self.ignored().find(means_expiry) {
             Some(name) if self.ttl.or(self.expires).is_none() => bail!(
@@ -107,13 +125,11 @@ impl Shape {
         if self.key == self.value || !has(self.value) || !has(self.key) {
             return Ok(false);
         }
-        let same = |(field, name): (&[u8], &String)| {
-            let name = if self.spaced { name.trim_start() } else { name };
-            field.eq_ignore_ascii_case(name.as_bytes())
-        };
+        let same = |(field, name): (&[u8], &String)| field.eq_ignore_ascii_case(name.as_bytes());
         let width = record.fields().filter(|field| !field.is_empty()).count();
         ensure!(
             record.fields().zip(&self.names).all(same)
+                && record.is_spaced == self.spaced
                 && width == self.names.iter().filter(|name| !name.is_empty()).count(),
             "this is a header unlike the file's first line. Load files with different columns one \
              at a time, or pass --as-written if it is a row"
@@ -164,10 +180,10 @@ impl Shape {
         else {
             return Ok(None);
         };
-        let padded = [key, value].iter().any(|&at| names[at].trim() != names[at]);
+        let spaced = record.is_spaced && names.len() > 1;
+        let padded = spaced || [key, value].iter().any(|&at| names[at].trim() != names[at]);
         let (ttl, expires) = (column(TTL)?, column(EXPIRES)?);
         let width = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
-        let spaced = names[..width].iter().skip(1).all(|name| name.starts_with(' '));
         Ok(Some(Self {
             delimiter,
             header_line,
@@ -179,17 +195,17 @@ impl Shape {
             ttl,
             expires,
             names,
-            has_preamble: false,
+            preamble: Vec::new(),
         }))
     }
 }
 
 /// A column's name without the ways in which people vary it: `TTL Seconds` is `ttl_seconds`.
 fn plain(name: &str) -> String {
-    name.to_lowercase().replace(|c: char| c.is_whitespace() || "_-".contains(c), "")
+    name.to_lowercase().replace(|c: char| c.is_whitespace() || "_-\"'".contains(c), "")
 }
 
 /// Like [`plain`] for ASCII, and cheap enough for every field of every row.
 fn letters(name: &[u8]) -> impl Iterator<Item = u8> {
-    name.iter().filter(|byte| !b" _-".contains(byte)).map(u8::to_ascii_lowercase)
+    name.iter().filter(|byte| !b" _-\"'".contains(byte)).map(u8::to_ascii_lowercase)
 }

@@ -2,14 +2,16 @@
 
 mod header;
 mod records;
+mod titles;
 
-use std::io::{BufReader, Read};
+use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use hotshard_format::record::Kind;
 
 use self::header::Shape;
 use self::records::Records;
+use self::titles::Titles;
 use super::{
     MAX_ROW_BYTES, Notes, Options, Peeked, Row, Rows, buffered, expiry, head, peek, quoted,
 };
@@ -43,8 +45,7 @@ pub struct Reader<R> {
     records: Records<BufReader<Peeked<R>>>,
     shape: Shape,
     as_written: bool,
-    /// The fewest fields in any row so far.
-    narrowest: Option<usize>,
+    titles: Titles,
 }
 
 impl<R: Read> Reader<R> {
@@ -53,14 +54,15 @@ impl<R: Read> Reader<R> {
         let (shape, as_written) = (Shape::find(head(&input), &options.csv)?, options.as_written);
         if !as_written {
             shape.refuse_unread_expiry()?;
+            titles::refuse_row_above_header(&shape)?;
         }
         shape.explain(notes);
         let mut records = Records::new(buffered(input), shape.delimiter);
+        records.skips_spaces = shape.spaced;
         if shape.header_line > 0 {
             while records.advance()? && records.line() < shape.header_line {}
         }
-        records.skips_spaces = shape.spaced;
-        Ok(Self { records, shape, as_written, narrowest: None })
+        Ok(Self { records, shape, as_written, titles: Titles::default() })
     }
 
     /// Whether the record is a header or the rule under one, which joined files have among their rows.
@@ -69,6 +71,7 @@ impl<R: Read> Reader<R> {
         let is_rule = |field: &[u8]| field.iter().all(|byte| b"-: ".contains(byte));
         let key = self.records.field(self.shape.key).unwrap_or_default();
         if self.shape.is_repeated_by(&self.records).with_context(line)? {
+            self.titles.refuse_doubtful().with_context(line)?;
             notes.add(line, "is a header, and is not stored; nor are others like it");
         } else if key.len() >= "---".len() && self.records.fields().all(is_rule) {
             notes.add(line, "is a rule of dashes, and is not stored; nor are others like it");
@@ -78,8 +81,26 @@ impl<R: Read> Reader<R> {
         Ok(true)
     }
 
-    fn row(&self, narrowest_before: Option<usize>) -> Result<Row<'_>> {
-        let (record, shape) = (&self.records, &self.shape);
+    /// Looks over what only the record's form shows.
+    fn screen(&self, notes: &mut Notes) -> Result<()> {
+        let line = || format!("line {}", self.records.line());
+        if self.records.is_unended {
+            notes.add(line, "has no line break, so make sure that the file was not cut short");
+        }
+        // Databases write tab-separated text without any quoting, and spreadsheets with it.
+        if self.shape.delimiter == b'\t' && self.records.has_quotes {
+            ensure!(
+                !self.records.fields().any(|it| it.contains(&b'\n') && it.contains(&b'\t')),
+                "a field in quotes holds what looks like further rows. Write a quote that belongs \
+                 to the text twice, inside quotes, or pass --as-written if it is one field"
+            );
+            notes
+                .add(line, "has a field in quotes, which are not stored; nor are others like them");
+        }
+        Ok(())
+    }
+
+    fn row<'a>(record: &'a Records<impl BufRead>, shape: &Shape) -> Result<Row<'a>> {
         let (found, width) = (record.fields().len(), shape.width);
         let delimiter = char::from(shape.delimiter);
         ensure!(
@@ -92,7 +113,7 @@ impl<R: Read> Reader<R> {
             bail!("expected {width} fields separated by {delimiter:?} but found {found}: {start}");
         };
         ensure!(
-            !(record.is_unended && found < width && narrowest_before >= Some(width)),
+            !(record.is_unended && found < width),
             "the file seems cut short: this row has {found} of {width} fields and no line break"
         );
         ensure!(!key.is_empty(), "the key is empty");
@@ -112,10 +133,14 @@ impl<R: Read> Rows for Reader<R> {
     fn next_row(&mut self, notes: &mut Notes) -> Result<Option<Row<'_>>> {
         while self.records.advance()? {
             if self.as_written || !self.is_heading(notes)? {
-                let (line, found) = (self.records.line(), self.records.fields().len());
-                let before = self.narrowest.replace(self.narrowest.unwrap_or(found).min(found));
-                let row = self.row(before).and_then(|it| it.screened(line, self.as_written, notes));
-                return row.map(Some).with_context(|| format!("line {line}"));
+                let line = self.records.line();
+                let screened = if self.as_written { Ok(()) } else { self.screen(notes) };
+                let row = screened
+                    .and_then(|()| Self::row(&self.records, &self.shape))
+                    .and_then(|row| row.screened(line, self.as_written, notes))
+                    .with_context(|| format!("line {line}"))?;
+                self.titles.saw(&row, line, &self.shape);
+                return Ok(Some(row));
             }
         }
         Ok(None)

@@ -9,7 +9,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use memchr::{memchr, memchr_iter, memchr3};
 
-use crate::files::{JOINT, MAX_ROW_BYTES};
+use crate::files::{JOINT, MAX_ROW_BYTES, text};
 
 const MAX_FIELDS: usize = 16_384;
 const QUOTE_HINT: &str = "a quote inside a quoted field is written twice, not after a backslash";
@@ -27,6 +27,10 @@ pub struct Records<R> {
     next_line: u64,
     /// Whether the file ends in the last record, with no line break.
     pub is_unended: bool,
+    /// Whether the last record has a field in quotes.
+    pub has_quotes: bool,
+    /// Whether spaces were skipped before each of the last record's fields, but its first and empty ones.
+    pub is_spaced: bool,
 }
 
 impl<R: BufRead> Records<R> {
@@ -40,6 +44,8 @@ impl<R: BufRead> Records<R> {
             line: 1,
             next_line: 1,
             is_unended: false,
+            has_quotes: false,
+            is_spaced: false,
         }
     }
 
@@ -72,22 +78,24 @@ impl<R: BufRead> Records<R> {
     fn read_record(&mut self) -> Result<()> {
         self.text.clear();
         self.fields.clear();
+        (self.has_quotes, self.is_spaced) = (false, self.skips_spaces);
         self.skip_joint()?;
         let mut end = self.read_field()?;
         while end == Some(self.delimiter) {
             ensure!(self.fields.len() < MAX_FIELDS, "it has over {MAX_FIELDS} fields");
             // So that the end of one field and the start of the next cannot pass for a character.
             self.text.push(self.delimiter);
-            while self.skips_spaces && self.skip(b' ')? {}
+            let has_space = self.skips_spaces && self.skip(b' ')?;
+            while has_space && self.skip(b' ')? {}
             end = self.read_field()?;
+            self.is_spaced &= has_space || self.fields.last().is_some_and(Range::is_empty);
         }
         if end == Some(b'\r') {
             self.skip(b'\n')?;
         }
         self.next_line += 1;
         self.is_unended = end.is_none();
-        ensure!(str::from_utf8(&self.text).is_ok(), "it is not UTF-8; save the file as UTF-8");
-        Ok(())
+        text::of_row(&self.text).map(drop)
     }
 
     /// Takes a byte order mark. The start of another character is left in the text.
@@ -112,6 +120,7 @@ impl<R: BufRead> Records<R> {
             quoted_until.is_none_or(|length| length == self.text.len()),
             "field {number} goes on after its closing quote; {QUOTE_HINT}"
         );
+        self.has_quotes |= quoted_until.is_some();
         self.fields.push(start..self.text.len());
         Ok(end)
     }

@@ -1,0 +1,33 @@
+//! Standard input and output for data, where a failure must not pass for success.
+//!
+//! Rust's own handles take a descriptor that cannot be read or written for an empty input and a
+//! willing output, and its runtime opens /dev/null in place of one that is closed.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// By descriptor.
+static WAS_CLOSED: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
+
+/// The loader runs this before Rust's runtime starts.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_START: extern "C" fn() = note_closed;
+
+extern "C" fn note_closed() {
+    for (descriptor, was_closed) in (0..).zip(&WAS_CLOSED) {
+        // SAFETY: it only asks for a descriptor's flags.
+        let flags = unsafe { libc::fcntl(descriptor, libc::F_GETFD) };
+        was_closed.store(flags == -1, Ordering::Relaxed);
+    }
+}
+
+/// Standard input or standard output as a file, which reports every error.
+pub fn as_file(stream: impl AsFd) -> io::Result<File> {
+    if WAS_CLOSED[stream.as_fd().as_raw_fd() as usize].load(Ordering::Relaxed) {
+        return Err(io::Error::other("it is closed"));
+    }
+    Ok(stream.as_fd().try_clone_to_owned()?.into())
+}
