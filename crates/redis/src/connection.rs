@@ -9,8 +9,9 @@ use crate::backend::Backend;
 use crate::budget::{Budget, Share};
 use crate::census::Census;
 use crate::commands::{Context, Facts, Server, Session};
+use crate::delivery::Delivery;
 use crate::input::{Input, MAX_READ};
-use crate::limits::{HOARDING, LEAST_SHARE, LINGER, MAX_UNREAD, PATIENCE, STRANGER_BYTES, STUCK};
+use crate::limits::{HOARDING, LEAST_SHARE, MAX_UNREAD, PATIENCE, STRANGER_BYTES, STUCK};
 use crate::replies::Replies;
 use crate::resp::{Parsed, Parser};
 use crate::schedule::{Schedule, Spares, Taken};
@@ -68,8 +69,7 @@ pub struct Connection {
     /// When it last was authenticated, or else opened.
     trusted_at: Instant,
     read_at: Instant,
-    written_at: Instant,
-    finished_at: Option<Instant>,
+    delivery: Delivery,
 }
 
 impl Connection {
@@ -96,8 +96,7 @@ impl Connection {
             waiting: Waiting::default(),
             trusted_at: now,
             read_at: now,
-            written_at: now,
-            finished_at: None,
+            delivery: Delivery::new(now),
         }
     }
 
@@ -127,13 +126,18 @@ impl Connection {
     }
 
     /// The node has stood still for this long.
-    pub fn woke(&mut self, pause: Duration) {
-        self.waiting.woke(pause, self.input.len() + self.stream.unread());
+    pub fn woke(&mut self, pause: Duration, now: Instant) {
+        let unread = self.stream.unread();
+        self.readable |= unread > 0;
+        if !self.is_idle() {
+            self.waiting.woke(pause, unread, now);
+        }
     }
 
     /// The first half of a turn: reads once, and submits the jobs that can start.
     pub fn receive(&mut self, shared: &mut Shared<impl Backend>, now: Instant) {
         self.collect(shared);
+        self.review_backlog(now);
         self.waiting.readable(self.readable, now);
         if self.wants_bytes() {
             self.read(&mut shared.stats, now);
@@ -142,6 +146,7 @@ impl Connection {
         if self.wants_commands(&shared.budget) {
             self.take_commands(shared, now);
         }
+        self.review_backlog(now);
         let id = u64::from(self.id) << 32;
         let share = self.share(&mut shared.budget);
         if self.replies.output.whole() >= BACKLOG {
@@ -169,11 +174,14 @@ impl Connection {
         }
         self.ask_for_room(&mut shared.budget);
         let no_more = self.session.ending || (self.exhausted && self.starved);
-        if no_more && self.finished_at.is_none() && self.replies.all_written() && !self.has_unsent()
+        if no_more
+            && !self.delivery.is_finished()
+            && self.replies.all_written()
+            && !self.has_unsent()
         {
             // Closing with bytes unread would reset the connection and could lose the last replies.
             self.stream.finish();
-            self.finished_at = Some(now);
+            self.delivery.finish(self.stream.undelivered(), now);
         }
     }
 
@@ -193,7 +201,7 @@ impl Connection {
 
     /// Whether it has ended in good order.
     pub fn is_over(&self, now: Instant) -> bool {
-        self.finished_at.is_some_and(|at| self.exhausted || now - at >= LINGER)
+        self.delivery.is_finished() && self.exhausted || self.delivery.is_complete(now)
     }
 
     /// Ends it, whatever it has left to do.
@@ -204,24 +212,28 @@ impl Connection {
 
     /// What the client has been too slow to do, if anything.
     pub fn overdue(&mut self, now: Instant) -> Option<&'static str> {
+        self.review_backlog(now);
         if !self.session.stranger {
             self.trusted_at = now;
         }
-        if !self.has_unsent() {
-            self.written_at = now;
+        if self.has_unsent() || self.delivery.is_finished() {
+            self.delivery.look(self.stream.undelivered(), now);
+        } else {
+            self.delivery.moved(now);
         }
         if !self.starved {
             self.read_at = now;
         }
-        let mid_command = self.input.len() > 0 || self.parser.is_skipping();
+        let mid_command =
+            !self.session.ending && (self.input.len() > 0 || self.parser.is_skipping());
         let owes_reading = self.session.ending || self.exhausted || self.backed_up;
         [
-            (true, self.trusted_at, "authenticate"),
-            (mid_command, self.read_at, "finish a command"),
-            (owes_reading, self.written_at, "read its replies"),
+            (true, now - self.trusted_at, "authenticate"),
+            (mid_command, now - self.read_at, "finish a command"),
+            (owes_reading, self.delivery.stalled_for(now), "read its replies"),
         ]
         .into_iter()
-        .find_map(|(applies, since, what)| (applies && now - since > PATIENCE).then_some(what))
+        .find_map(|(applies, taken, what)| (applies && taken > PATIENCE).then_some(what))
     }
 
     /// Takes all of `room` to read ahead, if the client may be stuck. Returns whether it did.
@@ -230,7 +242,7 @@ impl Connection {
             && !self.exhausted
             && !self.session.stranger
             && self.backed_up
-            && now - self.written_at >= STUCK;
+            && self.delivery.stalled_for(now) >= STUCK;
         self.read_ahead = if is_stuck { std::mem::take(room) } else { 0 };
         self.read_ahead > 0
     }
@@ -242,13 +254,26 @@ impl Connection {
 
     /// What it keeps from the others, if its client has stopped reading.
     pub fn hoarded(&self, now: Instant) -> Option<usize> {
-        (self.counted > LEAST_SHARE && now - self.written_at >= HOARDING).then_some(self.counted)
+        (self.counted > LEAST_SHARE && self.delivery.stalled_for(now) >= HOARDING)
+            .then_some(self.counted)
     }
 
     /// Gives back memory that it no longer needs.
     pub fn shrink(&mut self) {
         self.input.shrink();
         self.replies.output.shrink();
+    }
+
+    /// Whether it has taken every command that has come.
+    fn is_idle(&self) -> bool {
+        self.starved && !self.readable
+    }
+
+    /// Ends the connection rather than take an old write for a new one.
+    fn review_backlog(&mut self, now: Instant) {
+        if !self.waiting.can_go_on(self.is_idle(), now) {
+            self.wind_up();
+        }
     }
 
     fn has_unsent(&self) -> bool {
@@ -312,6 +337,7 @@ impl Connection {
                 self.readable = count == asked || self.hung_up || !self.stream.short_read_empties();
                 (self.starved, self.read_at) = (false, now);
                 self.waiting.read();
+                self.delivery.heard(now);
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -323,7 +349,7 @@ impl Connection {
     }
 
     fn take_commands(&mut self, shared: &mut Shared<impl Backend>, now: Instant) {
-        let mut deadlines = self.waiting.deadlines(now);
+        let deadlines = self.waiting.deadlines(now);
         let Shared { backend, facts, stats, spares, budget, census } = shared;
         let (wall, enough) = (backend.wall(), self.replies.held() + TURN_BYTES);
         let memory = &|| backend.memory();
@@ -354,9 +380,6 @@ impl Connection {
                 }
             };
             self.input.consume(length);
-            if self.waiting.taken(length) {
-                deadlines = self.waiting.deadlines(now);
-            }
         }
     }
 
@@ -386,7 +409,8 @@ impl Connection {
             Ok(count) => {
                 self.replies.output.mark_sent(count);
                 stats.bytes_out += count as u64;
-                (self.written_at, self.read_ahead) = (now, 0);
+                self.delivery.moved(now);
+                self.read_ahead = 0;
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}

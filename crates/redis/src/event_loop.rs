@@ -15,7 +15,7 @@ use mio::{Events, Poll, Token};
 
 use crate::backend::Backend;
 use crate::connection::{Connection, Shared};
-use crate::limits::{MAX_BUFFERED, MAX_HELD, SHUTDOWN, SWEEP};
+use crate::limits::{MAX_BUFFERED, MAX_HELD, SWEEP};
 use crate::listener::Listener;
 use crate::stats::Stats;
 use crate::stream::Stream;
@@ -82,9 +82,9 @@ impl<B: Backend> EventLoop<B> {
     /// Serves until told to stop, and then until the commands that it took are answered.
     pub fn run(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(1024);
-        let (mut now, mut give_up) = (Instant::now(), None);
+        let mut now = Instant::now();
         let mut next_sweep = now;
-        while give_up.is_none_or(|at| now < at && !self.connections.is_empty()) {
+        while self.listener.is_some() || !self.connections.is_empty() {
             let busy = !self.listed.is_empty() || !self.bulky.is_empty() || self.accepting;
             let idle = !busy && self.shared.backend.arm();
             let due = self.shared.census.due(now).map_or(next_sweep, |due| due.min(next_sweep));
@@ -95,10 +95,9 @@ impl<B: Backend> EventLoop<B> {
             }
             let last_turn = std::mem::replace(&mut now, Instant::now());
             if now - last_turn > PAUSE {
-                self.wake_from(now - last_turn);
+                self.wake_from(now - last_turn, now);
             }
-            if give_up.is_none() && self.mailbox.stop.load(Ordering::Relaxed) {
-                give_up = Some(now + SHUTDOWN);
+            if self.listener.is_some() && self.mailbox.stop.load(Ordering::Relaxed) {
                 self.wind_up();
             }
             self.accept(now);
@@ -125,8 +124,8 @@ impl<B: Backend> EventLoop<B> {
         }
     }
 
-    fn wake_from(&mut self, pause: Duration) {
-        self.connections.values_mut().for_each(|connection| connection.woke(pause));
+    fn wake_from(&mut self, pause: Duration, now: Instant) {
+        self.connections.values_mut().for_each(|connection| connection.woke(pause, now));
         (self.paused, self.accepting) = (self.paused + pause, true);
     }
 
@@ -232,9 +231,10 @@ impl<B: Backend> EventLoop<B> {
         }
         let id = self.last_id;
         stream.register(self.poll.registry(), Token(id as usize))?;
+        let has_waited = !self.paused.is_zero() && stream.begins_with_commands();
         let mut connection = Connection::new(id, stream, &self.shared.facts, now);
-        if !self.paused.is_zero() {
-            connection.woke(self.paused);
+        if has_waited {
+            connection.woke(self.paused, now);
         }
         self.connections.insert(id, connection);
         self.shared.stats.accepted += 1;

@@ -16,11 +16,13 @@
 //! ```
 
 mod backend;
+mod backlog;
 mod budget;
 mod census;
 mod commands;
 mod config;
 mod connection;
+mod delivery;
 mod event_loop;
 mod glob;
 mod input;

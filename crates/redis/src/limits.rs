@@ -39,7 +39,5 @@ pub const SWEEP: Duration = Duration::from_millis(100);
 /// How long a client may take to authenticate, pause inside a command, or leave a full buffer of
 /// replies untouched.
 pub const PATIENCE: Duration = Duration::from_secs(10);
-/// How long a closing connection waits for its client to close too.
+/// How long a closing connection waits for a client that has all its replies to close too.
 pub const LINGER: Duration = Duration::from_millis(500);
-/// How long a shutdown waits for clients to take their last replies.
-pub const SHUTDOWN: Duration = Duration::from_secs(3);

@@ -81,7 +81,7 @@ impl Server {
     }
 
     /// Stops listening, answers the commands that have started, and closes every connection. It
-    /// takes at most 3 s. Call it before the store leaves the cluster.
+    /// waits for clients that are taking their replies, and 10 s for one that has stopped. Call it before the store leaves the cluster.
     pub fn shutdown(self) {}
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
@@ -31,16 +31,35 @@ impl Stream {
 
     /// About how many bytes have arrived and are not read. With TLS it may count too many.
     pub fn unread(&mut self) -> usize {
-        let (socket, decrypted) = match self {
-            Self::Tcp(socket) => ((*socket).as_fd(), 0),
-            Self::Unix(socket) => ((*socket).as_fd(), 0),
-            Self::Tls(socket, tls) => {
-                let state = tls.process_new_packets();
-                ((*socket).as_fd(), state.map_or(0, |state| state.plaintext_bytes_to_read()))
+        let decrypted = match self {
+            Self::Tls(_, tls) => {
+                tls.process_new_packets().map_or(0, |state| state.plaintext_bytes_to_read())
             }
+            _ => 0,
         };
         // A socket that cannot say has failed, and brings no more commands.
-        rustix::io::ioctl_fionread(socket).unwrap_or(0) as usize + decrypted
+        rustix::io::ioctl_fionread(self.socket()).unwrap_or(0) as usize + decrypted
+    }
+
+    /// Whether a client that has only just been accepted can have sent commands.
+    pub fn begins_with_commands(&self) -> bool {
+        !matches!(self, Self::Tls(..))
+    }
+
+    /// About how many bytes the kernel has taken and the client has yet to get.
+    pub fn undelivered(&self) -> usize {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the socket is open, and this request writes one integer. If it fails, nothing
+        // can be delivered any more.
+        unsafe { libc::ioctl(self.socket().as_raw_fd(), libc::TIOCOUTQ, &mut bytes) };
+        bytes as usize
+    }
+
+    fn socket(&self) -> BorrowedFd<'_> {
+        match self {
+            Self::Tcp(socket) | Self::Tls(socket, _) => socket.as_fd(),
+            Self::Unix(socket) => socket.as_fd(),
+        }
     }
 
     /// Reads as [`Read::read`] does. `Interrupted` means that nothing came but there may be more.

@@ -4,12 +4,16 @@ use std::time::{Duration, Instant};
 
 use hotshard_client::{LEAST_WRITE_TIME, REQUEST_LIMIT};
 
+use crate::backlog::{Backlog, Verdict};
+
 /// A longer wait for room in the schedule is a stall, and counts in full against the commands that
 /// were read before it.
 const STALL: Duration = Duration::from_millis(100);
 /// Shorter waits are the client's own queue moving along. They count too, but leave each command
 /// this long, beyond the least that a write needs, so that a long pipeline is never refused just for its length.
 const LEAST: Duration = Duration::from_millis(150);
+/// A write that has waited for longer may be refused.
+const LONGEST_WAIT: Duration = REQUEST_LIMIT.saturating_sub(LEAST).saturating_sub(LEAST_WRITE_TIME);
 
 /// When the jobs of a command must end.
 #[derive(Clone, Copy)]
@@ -28,9 +32,7 @@ pub struct Waiting {
     /// Since when the input has waited for the schedule, and the stalls since it was read.
     held_since: Option<Instant>,
     stalled: Duration,
-    /// The next this many bytes were already waiting when the node woke from pauses this long.
-    paused_bytes: usize,
-    paused: Duration,
+    backlog: Option<Backlog>,
 }
 
 impl Waiting {
@@ -49,18 +51,21 @@ impl Waiting {
         self.held_since.get_or_insert(now);
     }
 
-    /// The node has stood still for `pause`, and `bytes` may have waited all that time. Their client
-    /// may have given up and gone on elsewhere, so a write among them must not take effect late.
-    pub fn woke(&mut self, pause: Duration, bytes: usize) {
-        self.paused = pause + if self.paused_bytes > 0 { self.paused } else { Duration::ZERO };
-        self.paused_bytes = bytes;
+    /// The node has stood still for `pause`, and has commands or `unread` bytes from before.
+    pub fn woke(&mut self, pause: Duration, unread: usize, now: Instant) {
+        self.backlog = Some(Backlog::new(self.backlog.take(), pause, unread, now));
     }
 
-    /// This many bytes have been taken. Returns whether that has changed the deadlines.
-    pub fn taken(&mut self, bytes: usize) -> bool {
-        let before = self.paused_bytes;
-        self.paused_bytes = before.saturating_sub(bytes);
-        before > 0 && self.paused_bytes == 0
+    /// Looks whether the commands from before a pause have ended. Returns false if that cannot be
+    /// told, and they are too old for any write.
+    pub fn can_go_on(&mut self, is_idle: bool, now: Instant) -> bool {
+        let Some(backlog) = &mut self.backlog else { return true };
+        match backlog.review(is_idle, now) {
+            Verdict::Lasts => {}
+            Verdict::Endless if backlog.pause > LONGEST_WAIT => return false,
+            Verdict::Endless | Verdict::Ended => self.backlog = None,
+        }
+        true
     }
 
     /// The deadlines of the commands that are taken now.
@@ -71,8 +76,8 @@ impl Waiting {
         // arrived at times that cannot be told.
         let queued = self.arrived.map(|at| now - at).filter(|queued| *queued < REQUEST_LIMIT);
         let queued = queued.unwrap_or_default().min(REQUEST_LIMIT - LEAST);
-        let paused = if self.paused_bytes > 0 { self.paused } else { Duration::ZERO };
-        let for_write = queued.min(REQUEST_LIMIT - LEAST - LEAST_WRITE_TIME).max(paused);
+        let paused = self.backlog.as_ref().map_or(Duration::ZERO, |backlog| backlog.pause);
+        let for_write = queued.min(LONGEST_WAIT).max(paused);
         let [read, write] = [queued, for_write]
             .map(|waited| now + REQUEST_LIMIT.saturating_sub(self.stalled.max(waited)));
         Deadlines { read, write }

@@ -67,7 +67,13 @@ pub fn info(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     let (earlier, soon) = (census.keys, deadlines.read.min(*now + COUNT_WAIT));
     let deadline = if by_name || earlier.is_none() { deadlines.read } else { soon };
     context.schedule.scan_or_count(Job::Count, deadline);
-    context.expect(Shape::Info(text, earlier.unwrap_or(0)), 1);
+    let without_count = match earlier {
+        _ if by_name => None,
+        Some(keys) => Some(with_keys(&text, keys)),
+        // An empty section would say that there are no keys.
+        None => Some(text.trim_end_matches("\r\n# Keyspace\r\n").to_owned()),
+    };
+    context.expect(Shape::Info(text, without_count), 1);
     Ok(())
 }
 

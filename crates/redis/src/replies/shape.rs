@@ -34,8 +34,8 @@ pub enum Shape {
     /// The keys of a page that match the pattern and hold one of these kinds.
     Keys(Option<Vec<u8>>, &'static [Kind]),
     Size,
-    /// This text, and then the number of keys, or this earlier one if the count fails.
-    Info(String, u64),
+    /// This text, and then the number of keys, or if the count fails the other text or an error.
+    Info(String, Option<String>),
 }
 
 /// What a read shows of its keys.
@@ -119,7 +119,8 @@ impl Shape {
         out: &mut Encoder<'_>,
     ) -> Result<(), Error> {
         match self {
-            Self::Info(text, earlier) => out.text(&with_keys(text, count.unwrap_or(*earlier))),
+            Self::Info(_, Some(without_count)) if count.is_err() => out.text(without_count),
+            Self::Info(text, _) => out.text(&with_keys(text, count?)),
             _ => out.integer(count?),
         }
         Ok(())

@@ -46,3 +46,20 @@ fn each_who_waits_for_a_count_is_answered_by_its_own_deadline() {
     assert!(rig.client().ask("INFO").contains("db0:keys=1,"));
     clients.iter_mut().for_each(|client| assert!(client.reply().starts_with("-TRYAGAIN")));
 }
+
+#[test]
+fn a_count_that_fails_is_never_shown_as_fresh_or_as_zero() {
+    let rig = rig_with_a_key();
+    let fail = |command: &str| {
+        rig.state().counting = Duration::from_secs(60);
+        let reply = rig.client().ask(command);
+        rig.state().counting = Duration::ZERO;
+        reply
+    };
+    let plain = fail("INFO");
+    assert!(plain.ends_with("cluster_enabled:0\r\n"), "{plain}");
+    assert!(fail("INFO keyspace").starts_with("-TRYAGAIN"));
+    rig.until(|rig| rig.client().ask("DBSIZE") == ":1");
+    assert!(fail("INFO keyspace").starts_with("-TRYAGAIN"));
+    assert!(fail("INFO all").starts_with("-TRYAGAIN"));
+}

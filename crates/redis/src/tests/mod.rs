@@ -9,4 +9,6 @@ mod fake;
 mod guards;
 mod order;
 mod parser;
+mod pauses;
 mod sockets;
+mod stopping;

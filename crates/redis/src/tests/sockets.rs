@@ -54,7 +54,7 @@ fn a_unix_socket_replaces_only_a_dead_one() {
 }
 
 /// A new certificate's files, and a client's settings that trust it.
-fn certificate(folder: &Path) -> (Tls, Arc<ClientConfig>) {
+pub fn certificate(folder: &Path) -> (Tls, Arc<ClientConfig>) {
     let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let tls = Tls { certificate: folder.join("cert.pem"), key: folder.join("key.pem") };
     fs::write(&tls.certificate, made.cert.pem()).unwrap();

@@ -1,0 +1,68 @@
+//! Commands that wait while the node stands still.
+
+use std::io::{BufReader, Read, Write};
+use std::thread;
+use std::time::Duration;
+
+use rustls::{ClientConnection, StreamOwned};
+
+use super::client::{Client, code, encode};
+use super::fake::Rig;
+use super::sockets::certificate;
+
+fn pause(rig: &Rig) {
+    rig.state().pause = Some(Duration::from_secs(3));
+    rig.until(|rig| rig.state().pause.is_none());
+}
+
+/// Sends `bytes` with a gap after each piece, as a slow proxy does, and returns all that comes back.
+fn trickle(client: Client, bytes: &[u8], piece: usize, gap: Duration) -> String {
+    let (mut socket, mut replies) = (client.0.into_inner(), String::new());
+    let mut sender = socket.try_clone().unwrap();
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            for piece in bytes.chunks(piece) {
+                _ = sender.write_all(piece);
+                thread::sleep(gap);
+            }
+            _ = sender.shutdown(std::net::Shutdown::Write);
+        });
+        socket.read_to_string(&mut replies).unwrap();
+    });
+    replies
+}
+
+#[test]
+fn no_write_that_was_held_back_behind_a_full_socket_applies_after_a_pause() {
+    let rig = Rig::new();
+    let value = "v".repeat(1000);
+    let writes = (0..20_000).flat_map(|key| encode(&["SET", &key.to_string(), &value]));
+    let writes = Vec::from_iter(writes);
+    for (piece, gap) in [(writes.len(), 0), (1 << 20, 150)] {
+        let mut client = rig.client();
+        assert_eq!(client.ask("PING"), "+PONG");
+        pause(&rig);
+        let replies = trickle(client, &writes, piece, Duration::from_millis(gap));
+        assert!(replies.starts_with("-TRYAGAIN") && !replies.contains("+OK"));
+        assert_eq!(rig.state().keys.len(), 0);
+    }
+}
+
+#[test]
+fn over_tls_a_pause_is_not_held_against_later_writes() {
+    let folder = tempfile::tempdir().unwrap();
+    let (tls, trust) = certificate(folder.path());
+    let rig = Rig::with(|config| config.tls = Some(tls)).unwrap();
+    let connect = || {
+        let session = ClientConnection::new(trust.clone(), "localhost".try_into().unwrap());
+        Client(BufReader::new(StreamOwned::new(session.unwrap(), rig.client().0.into_inner())))
+    };
+    let mut open = connect();
+    assert_eq!(open.ask("PING"), "+PONG");
+    pause(&rig);
+    (0..200).for_each(|_| _ = open.send("SET a late\n"));
+    assert_eq!(connect().ask("SET b new"), "+OK");
+    assert!(open.replies(200).iter().all(|reply| code(reply) == "TRYAGAIN"));
+    thread::sleep(Duration::from_secs(3));
+    assert_eq!(open.ask("SET a fresh"), "+OK");
+}
