@@ -39,6 +39,8 @@ pub struct Lookups {
     /// How much of `bytes` the node's core has asked for.
     claimed: usize,
     allowance: Option<Allowance>,
+    /// By key, what has been taken from the allowance for its records.
+    reserved: Vec<u32>,
     /// A fetcher has had it, so the keys that are still open need the node itself.
     pub(crate) was_fetched: bool,
 }
@@ -124,6 +126,7 @@ impl Lookups {
         self.bytes.clear();
         self.large.clear();
         self.items.clear();
+        self.reserved.clear();
         (self.open, self.claimed, self.allowance, self.was_fetched) = (0, 0, None, false);
     }
 
@@ -131,6 +134,7 @@ impl Lookups {
     /// not fit is [put off](Self::put_off), and its answer is [`Error::TryAgain`].
     pub fn allow(&mut self, bytes: usize) {
         self.allowance = Some(Allowance { values: bytes, records: bytes });
+        self.reserved.clear();
     }
 
     /// If the value at `index` did not fit the allowance, about how many bytes it needs. Its key and
@@ -144,9 +148,14 @@ impl Lookups {
     }
 
     /// Sets room aside for a record before it is read, or else puts its key off and returns false.
+    /// A key reads one record at a time, so however many it tries, it pays only for the largest.
     #[inline]
     pub(crate) fn reserve(&mut self, index: usize, bytes: u32) -> bool {
-        let fits = self.allowance.as_mut().is_none_or(|left| take(&mut left.records, bytes));
+        let Some(left) = &mut self.allowance else { return true };
+        self.reserved.resize(self.items.len(), 0);
+        let more = bytes.saturating_sub(self.reserved[index]);
+        let fits = take(&mut left.records, more);
+        self.reserved[index] += if fits { more } else { 0 };
         if !fits {
             self.open -= 1;
             self.items[index].state = State::PutOff(bytes.to_ne_bytes());
@@ -368,6 +377,15 @@ mod tests {
             [None, Some(8), Some(6), None]
         );
         assert_eq!(lookups.unanswered(), 0);
+    }
+
+    #[test]
+    fn a_key_that_tries_several_records_pays_for_the_largest() {
+        let mut lookups = Lookups::new();
+        (0..3).for_each(|_| lookups.push(b"key").unwrap());
+        lookups.allow(10);
+        assert!([6, 8, 8, 3].into_iter().all(|bytes| lookups.reserve(0, bytes)));
+        assert!(lookups.reserve(1, 2) && !lookups.reserve(2, 1));
     }
 
     #[test]

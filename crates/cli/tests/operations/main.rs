@@ -2,6 +2,7 @@
 
 mod backups;
 mod bulk;
+mod collisions;
 mod damage;
 mod library;
 mod loss;

@@ -178,8 +178,17 @@ impl Origin {
         slots.sort_by_key(|slot| {
             ctx.map.segment(slot.segment()).map(|row| !row.replicas.is_empty())
         });
+        let largest = slots.iter().map(|slot| slot.size()).max().unwrap_or_default();
         let Some(slot) = slots.pop() else { return self.answer(request, Answer::Absent) };
         if !slots.is_empty() {
+            // A key that is put off must say how much room would do for all its candidates.
+            let Some((lookups, part)) = self.open(request) else { return };
+            if !lookups.reserve(part, largest) {
+                if lookups.unanswered() == 0 {
+                    self.all_answered(request);
+                }
+                return;
+            }
             self.candidates.insert(request, slots);
         }
         self.found(ctx, request, slot);
