@@ -1,6 +1,6 @@
 //! Follows each job from its call to its end, and writes the history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::record::Kind;
@@ -8,7 +8,6 @@ use hotshard_format::time::{Now, REQUEST_LIMIT};
 use hotshard_format::write::{Error, Write};
 use hotshard_history::{Action, FINAL_AFTER, History, Operation, Reply};
 use hotshard_node::{Answer, Done, Job, Lookups, Page, Phase, Ticket};
-use rustc_hash::FxHashSet;
 
 use crate::dice::{MICRO, MILLI, Nanos};
 use crate::host::Host;
@@ -58,9 +57,8 @@ struct Sent {
 
 pub struct Scan {
     node: usize,
-    /// By key, the earliest time whose value the scan may show.
-    horizons: BTreeMap<Vec<u8>, Nanos>,
-    seen: FxHashSet<Vec<u8>>,
+    began: Nanos,
+    unseen: BTreeSet<Vec<u8>>,
 }
 
 impl World {
@@ -70,7 +68,7 @@ impl World {
         let (ticket, now) = (self.ledger.jobs.len(), self.clock(Host::Node(n)));
         let write = match &job {
             Job::Write { key, write } | Job::BulkWrite { key, write, .. } => {
-                self.workload.write_began(key, self.now());
+                self.workload.write_began(key);
                 Some(Sent { key: key.clone(), write: write.clone() })
             }
             _ => None,
@@ -223,8 +221,8 @@ impl World {
 
     pub(crate) fn begin_scan(&mut self, n: usize) {
         if self.ledger.scan.is_none() && self.nodes[n].is_some() {
-            let horizons = self.workload.scan_horizons(self.now());
-            self.ledger.scan = Some(Scan { node: n, horizons, seen: FxHashSet::default() });
+            let unseen = self.workload.names().cloned().collect();
+            self.ledger.scan = Some(Scan { node: n, began: self.now(), unseen });
             self.ask_for_page(n, 0);
         }
     }
@@ -237,19 +235,18 @@ impl World {
     /// Each entry is a read. A key on no page must have been absent at some time during the scan.
     fn page_ended(&mut self, mut open: Open, page: Page) {
         let Some(mut scan) = self.ledger.scan.take() else { return };
+        open.call = scan.began;
         for entry in page.entries {
-            open.call =
-                *scan.horizons.get(&entry.key).expect("a scan lists only keys that were written");
+            assert!(self.workload.has(&entry.key), "a scan lists only keys that were written");
             self.saw(&open, &entry.key, Some((entry.kind, &entry.value)));
-            scan.seen.insert(entry.key);
+            scan.unseen.remove(&entry.key);
         }
         if page.cursor != 0 {
             self.ledger.scan = Some(scan);
             return self.ask_for_page(open.node, page.cursor);
         }
         self.tally.add("whole scans", 1);
-        for (key, &horizon) in scan.horizons.iter().filter(|(key, _)| !scan.seen.contains(*key)) {
-            open.call = horizon;
+        for key in &scan.unseen {
             self.record(&open, key, Action::Get, Reply::Value(None));
         }
     }

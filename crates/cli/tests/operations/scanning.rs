@@ -1,8 +1,9 @@
 //! Scans, through the Redis port and the library.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
-use hotshard_client::Store;
+use hotshard_client::{REQUEST_LIMIT, Store};
 use hotshard_cluster::Role;
 use redis::Commands;
 
@@ -97,4 +98,36 @@ fn a_scan_misses_no_key_while_its_tables_grow() {
     });
     let keys = BTreeSet::from_iter(keys);
     assert!(added == 6000 && content.keys().all(|key| keys.contains(key)));
+}
+
+#[test]
+fn a_scan_and_a_count_agree_with_the_get_before_them() {
+    let local = Local::with(|spec| {
+        spec.shards = 2;
+        spec.add_flags(Role::Coordinator, ["--policy", "pooled"]);
+        spec.add_flags(Role::MemoryServer, ["--jitter-us", "8000"]);
+    });
+    let (writer, reader) = (local.embed(), local.embed());
+    let agrees = |nth: usize, is_there: bool| {
+        let began = Instant::now();
+        while reader.get("key").wait().ok().map(|found| found.is_some()) != Some(is_there) {
+            // The write was refused.
+            if began.elapsed() > REQUEST_LIMIT {
+                return;
+            }
+        }
+        if nth.is_multiple_of(2) {
+            assert_eq!(scan(&reader, |_| {}).len(), usize::from(is_there), "scan {nth}");
+        } else if let Ok(count) = reader.count().wait() {
+            assert_eq!(count, u64::from(is_there), "count {nth}");
+        }
+    };
+    for nth in 0..300 {
+        let put = writer.put("key", "value");
+        agrees(nth, true);
+        _ = put.wait();
+        let delete = writer.delete("key");
+        agrees(nth, false);
+        _ = delete.wait();
+    }
 }

@@ -45,7 +45,7 @@ impl Steward {
     }
 
     pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {
-        scan::scan(ctx, (&self.shards, &self.log), asker, cursor, count);
+        self.scans.ask(ctx, (&self.shards, &self.log), asker, cursor, count);
     }
 
     pub fn survey(&self, ctx: &mut Context, asker: Asker, shards: Range<u32>) {
@@ -182,7 +182,9 @@ impl Steward {
                 let (reads, sources) = self.reading();
                 reads.answer(ctx, sources, asker, of);
             }
-            Waiter::Scan(asker, cursor, count) if installed => self.scan(ctx, asker, cursor, count),
+            Waiter::Scan(asker, cursor, count) if installed => {
+                scan::scan(ctx, (&self.shards, &self.log), asker, cursor, count);
+            }
             Waiter::Lookup(asker) | Waiter::Scan(asker, ..) => {
                 asker.turn_away(ctx, Unreadable::ForNow)
             }

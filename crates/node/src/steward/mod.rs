@@ -24,6 +24,7 @@ use self::budget::{Budget, Usage};
 use self::log::Log;
 pub use self::log::write_back::Swap;
 use self::log::write_back::WriteBack;
+use self::read::scan::Scans;
 use self::read::{Reads, Sources};
 use self::shard::Shards;
 use self::shard::load::Loader;
@@ -48,6 +49,7 @@ const EVICT: Duration = Duration::from_millis(10);
 pub struct Steward {
     shards: Shards,
     reads: Reads,
+    scans: Scans,
     writes: Writes,
     log: Log,
     write_back: WriteBack,
@@ -155,6 +157,7 @@ impl Steward {
         self.reaper.poll(ctx, &mut self.shards, &mut self.writes, self.spare.rate());
         self.writes.release_bulk(ctx, &self.spare);
         self.serve(ctx);
+        self.scans.poll(ctx, (&self.shards, &self.log));
         self.log.append(ctx);
         self.log.poll(ctx, self.has_shards());
         self.review(ctx);

@@ -2,7 +2,6 @@
 
 mod writes;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::ShardId;
@@ -72,17 +71,11 @@ struct Key {
     open_writes: u32,
     /// When each write whose outcome is unknown becomes final.
     doubts: Vec<Nanos>,
-    /// Since when some write to it has not been final, if one is not.
-    unsettled: Nanos,
 }
 
 impl Key {
     fn pending_writes(&self, now: Nanos) -> u32 {
         self.open_writes + self.doubts.iter().filter(|&&until| until >= now).count() as u32
-    }
-
-    fn horizon(&self, now: Nanos) -> Nanos {
-        if self.pending_writes(now) == 0 { now } else { self.unsettled }
     }
 }
 
@@ -103,10 +96,8 @@ impl Workload {
         }
     }
 
-    pub fn write_began(&mut self, name: &[u8], now: Nanos) {
-        let key = &mut self.keys[self.places[name]];
-        key.unsettled = key.horizon(now);
-        key.open_writes += 1;
+    pub fn write_began(&mut self, name: &[u8]) {
+        self.keys[self.places[name]].open_writes += 1;
     }
 
     pub fn saw(&mut self, name: &[u8], value: Option<&[u8]>) {
@@ -122,10 +113,12 @@ impl Workload {
         key.doubts.extend(in_doubt_until);
     }
 
-    /// For each key, the earliest time whose value a scan that is called `now` may still show. A scan
-    /// shows every write that is final, but may lack one that only a lookup has seen.
-    pub fn scan_horizons(&self, now: Nanos) -> BTreeMap<Vec<u8>, Nanos> {
-        self.keys.iter().map(|key| (key.name.clone(), key.horizon(now))).collect()
+    pub fn has(&self, name: &[u8]) -> bool {
+        self.places.contains_key(name)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.keys.iter().map(|key| &key.name)
     }
 
     /// The least and the most keys that a count may find, if nothing changed since all were read.
@@ -213,7 +206,6 @@ impl World {
                 seen: None,
                 open_writes: 0,
                 doubts: Vec::new(),
-                unsettled: 0,
             });
         }
     }
