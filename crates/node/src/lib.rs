@@ -15,6 +15,8 @@ mod fetcher;
 mod hot_keys;
 mod job;
 mod lookups;
+#[allow(dead_code)]
+mod mend;
 mod node;
 mod origin;
 mod owned_record;
