@@ -1,13 +1,21 @@
-//! An upgraded coordinator replays the last release's log, and must reach that release's state.
+//! An upgraded coordinator replays an earlier release's log, and must reach that release's state.
 //!
-//! The fixture is a run of logs, each followed by the state that it added up to. The code of state
-//! format 2 wrote them, in runs of the simulator and of the model in `cluster/`.
+//! A fixture is a run of logs, each followed by the state that it added up to. The code of the state
+//! format in its name wrote them, in runs of the simulator and of the model in `cluster/`.
 
 use hotshard_control::{Command, State};
 
 #[test]
-fn logs_of_the_last_release_add_up_to_the_same_states() {
-    let mut rest = &include_bytes!("fixtures/logs-2")[..];
+fn logs_of_release_0_1_add_up_to_the_same_states() {
+    replay(include_bytes!("fixtures/logs-2"));
+}
+
+#[test]
+fn logs_of_release_0_2_add_up_to_the_same_states() {
+    replay(include_bytes!("fixtures/logs-3"));
+}
+
+fn replay(mut rest: &[u8]) {
     let mut count = 0;
     while !rest.is_empty() {
         let (log, stored): (Vec<Command>, &[u8]) = postcard::take_from_bytes(rest).unwrap();
@@ -17,6 +25,7 @@ fn logs_of_the_last_release_add_up_to_the_same_states() {
         assert!(replayed.map() == expected.map(), "log {count} gives another map");
         let encoded = postcard::to_stdvec(&replayed).unwrap();
         assert!(encoded == stored[..stored.len() - next.len()], "log {count} gives another state");
+        assert!(State::decode(&encoded) == Ok(replayed), "log {count} differs from its snapshot");
         (rest, count) = (next, count + 1);
     }
     assert!(count > 0);

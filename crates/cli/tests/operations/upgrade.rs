@@ -1,7 +1,7 @@
-//! What the last release stored comes through the upgrade step whole.
+//! What an earlier release stored comes through the upgrade step whole.
 //!
-//! These tests need that release's binary, which `packaging/last-release` builds:
-//! `HOTSHARD_LAST_RELEASE=$(packaging/last-release) cargo test --test operations upgrade -- --ignored`
+//! These tests need that release's binary, which `packaging/old-release` builds:
+//! `HOTSHARD_OLD_RELEASE=$(packaging/old-release 0.2.0) cargo test --test operations upgrade -- --ignored`
 
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
@@ -23,17 +23,29 @@ const COUNTERS: usize = 2_000;
 /// The first moment of 2100.
 const FAR_MILLIS: i64 = 4_102_444_800_000;
 
-fn last_release() -> PathBuf {
-    let path = env::var_os("HOTSHARD_LAST_RELEASE").expect("HOTSHARD_LAST_RELEASE is not set");
+fn old_release() -> PathBuf {
+    let path = env::var_os("HOTSHARD_OLD_RELEASE").expect("HOTSHARD_OLD_RELEASE is not set");
     fs::canonicalize(path).unwrap()
 }
 
-/// A cluster of the last release, whose processes start from a link that [`install`] changes.
+/// Release 0.1.0 had neither ids nor hashes.
+fn is_first_release() -> bool {
+    succeeds(Command::new(old_release()).arg("--version")).contains(" 0.1.0")
+}
+
+/// Spends 100 of the budget on the old release.
+fn spend(local: &Local) -> (u8, u64) {
+    let id = (!is_first_release()).then_some("before the upgrade");
+    redis::cmd("HS.SPEND").arg(("budget", 100, id)).query(&mut local.redis(0)).unwrap()
+}
+
+/// A cluster of the old release, whose processes start from a link that [`install`] changes.
 fn released_cluster(policy: &str) -> Local {
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("hotshard");
-    symlink(last_release(), &program).unwrap();
-    let mut spec = Spec { shards: 64, released_servers: true, ..Spec::new(program, dir.path()) };
+    symlink(old_release(), &program).unwrap();
+    let released_servers = is_first_release();
+    let mut spec = Spec { shards: 64, released_servers, ..Spec::new(program, dir.path()) };
     spec.add_flags(Role::Coordinator, ["--policy", policy]);
     Local { cluster: Cluster::start(spec).unwrap_or_else(|error| panic!("{error}")), dir }
 }
@@ -54,7 +66,7 @@ fn upgrade(local: &mut Local) {
     local.wait_serving();
 }
 
-/// Stores keys of every kind that the last release had.
+/// Stores strings of every kind.
 fn fill(local: &Local) -> Content {
     let (mut content, mut redis) = (local.fill(20_000), local.redis(1));
     let odd = [(vec![], vec![]), ((0..=255).collect(), vec![0]), (vec![7; 4096], vec![9; 1 << 20])];
@@ -63,7 +75,7 @@ fn fill(local: &Local) -> Content {
         content.insert(key, value);
     }
     let () = redis.set("budget", 1000).unwrap();
-    redis::cmd("HS.SPEND").arg(("budget", 100)).exec(&mut redis).unwrap();
+    assert_eq!(spend(local), (1, 900));
     content.insert("budget".into(), "900".into());
     redis::cmd("SET").arg(("key:1", "1", "PXAT", FAR_MILLIS)).exec(&mut redis).unwrap();
     let () = redis.del("key:2").unwrap();
@@ -83,7 +95,7 @@ fn counter(nth: usize) -> String {
     format!("counter:{nth}")
 }
 
-/// Kills the coordinators and then two nodes while writes flow, so that the last release recovers
+/// Kills the coordinators and then two nodes while writes flow, so that the old release recovers
 /// neither log. Returns how many rounds of increments were acknowledged.
 fn crash_amid_writes(local: &mut Local) -> u64 {
     let (rounds, mut redis) = (AtomicU64::new(0), local.redis(0));
@@ -130,7 +142,7 @@ fn a_running_pool_comes_through(policy: &str, away: Option<usize>) {
     if let Some(server) = away {
         local.cluster.signal(Role::MemoryServer, server, Signal::CONT).unwrap();
     }
-    // Node 2 was overlooked. It still runs the last release, and must neither answer nor hinder.
+    // Node 2 was overlooked. It still runs the old release, and must neither answer nor hinder.
     eventually("the new nodes serve", || {
         local.cluster.status().is_ok_and(|it| it["healthy"] == true && it["evictions"] == NODES)
     });
@@ -156,19 +168,19 @@ fn a_running_pool_comes_through(policy: &str, away: Option<usize>) {
 }
 
 #[test]
-#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
+#[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
 fn a_running_pool_of_owned_shards_comes_through() {
     a_running_pool_comes_through("planner", None);
 }
 
 #[test]
-#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
+#[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
 fn a_running_pool_of_pooled_shards_comes_through() {
     a_running_pool_comes_through("pooled", None);
 }
 
 #[test]
-#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
+#[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
 fn a_running_pool_with_a_server_away_comes_through() {
     a_running_pool_comes_through("planner", Some(1));
 }
@@ -189,7 +201,7 @@ fn undo_swaps(local: &Local, server: usize, before: &[u8]) -> usize {
 /// An owner acknowledges a write before the tables have it. A kill seldom falls between the two, so
 /// the tables are put back to where such a kill leaves them.
 #[test]
-#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
+#[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
 fn a_write_that_is_only_in_a_killed_nodes_log_comes_through() {
     let mut local = released_cluster("planner");
     let () = local.redis(0).set("budget", 1000).unwrap();
@@ -200,10 +212,7 @@ fn a_write_that_is_only_in_a_killed_nodes_log_comes_through() {
         let extents = FIRST_EXTENT as usize..;
         earlier.iter().zip(&before).all(|(a, b)| a[extents.clone()] == b[extents.clone()])
     });
-    assert_eq!(
-        redis::cmd("HS.SPEND").arg(("budget", 100)).query(&mut local.redis(0)),
-        Ok((1, 900))
-    );
+    assert_eq!(spend(&local), (1, 900));
     let mut undone = 0;
     eventually("both tables have had the write", || {
         undone += (0..SERVERS).map(|it| undo_swaps(&local, it, &before[it])).sum::<usize>();
@@ -215,8 +224,8 @@ fn a_write_that_is_only_in_a_killed_nodes_log_comes_through() {
 }
 
 #[test]
-#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
-fn after_an_orderly_upgrade_the_last_release_refuses_the_folders_and_harms_none() {
+#[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
+fn after_an_orderly_upgrade_the_old_release_refuses_the_folders_and_harms_none() {
     let mut local = released_cluster("planner");
     let content = fill(&local);
     for (role, index) in everything_but_the_pool() {
@@ -229,7 +238,7 @@ fn after_an_orderly_upgrade_the_last_release_refuses_the_folders_and_harms_none(
     // All are stopped, so that no coordinator could refill another's harmed folder.
     (0..COORDINATORS).for_each(|id| local.cluster.kill(Role::Coordinator, id).unwrap());
     for coordinator in local.cluster.manifest().of(Role::Coordinator) {
-        fails(Command::new(last_release()).args(&coordinator.command[1..]), "it has format 1.4");
+        fails(Command::new(old_release()).args(&coordinator.command[1..]), "it has format 1.4");
     }
     (0..COORDINATORS).for_each(|id| local.cluster.restart(Role::Coordinator, id).unwrap());
     local.wait_serving();
@@ -237,13 +246,44 @@ fn after_an_orderly_upgrade_the_last_release_refuses_the_folders_and_harms_none(
 }
 
 #[test]
-#[ignore = "needs the last release's binary in HOTSHARD_LAST_RELEASE"]
-fn a_dump_of_the_last_release_loads_whole() {
+#[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
+fn a_dump_of_the_old_release_loads_whole() {
     let old = released_cluster("planner");
     let content = fill(&old);
-    let mut dump = Command::new(last_release());
+    let mut dump = Command::new(old_release());
     succeeds(dump.args(["dump", "all.dump", "--dir", "."]).current_dir(old.dir.path()));
     let new = Local::start();
     succeeds(new.command("load").arg(old.path("all.dump")));
     assert_whole(&new, &content);
+}
+
+#[test]
+#[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
+fn ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss() {
+    /// Enough for some to lie in chunks.
+    const IDS: u64 = 3000;
+    if is_first_release() {
+        return;
+    }
+    let mut local = released_cluster("planner");
+    local.fill(1000);
+    (0..SERVERS).for_each(|nth| local.cluster.restart(Role::MemoryServer, nth).unwrap());
+    let mut accept = Command::new(old_release());
+    succeeds(accept.args(["accept-loss", "--dir", "."]).current_dir(local.dir.path()));
+    local.wait_serving();
+    let mut increments = redis::pipe();
+    (1..=IDS).for_each(|id| _ = increments.cmd("HS.INCRBY").arg(("counter", 1, id)));
+    increments.cmd("HS.INCRBY").arg(("deleted", 1, "id"));
+    let replies = Vec::from_iter((1..=IDS).chain([1]));
+    assert_eq!(increments.query(&mut local.redis(0)), Ok(replies.clone()));
+    let () = local.redis(0).del("deleted").unwrap();
+    let () = local.redis(0).hset("profile", "likes", "cars").unwrap();
+
+    everything_but_the_pool().for_each(|(role, index)| local.cluster.kill(role, index).unwrap());
+    upgrade(&mut local);
+    eventually("each repeat gets its first reply", || {
+        increments.query::<Vec<u64>>(&mut local.redis(1)).is_ok_and(|again| again == replies)
+    });
+    assert_eq!(local.redis(1).mget(&["counter", "deleted", "key:1"]), Ok([Some(IDS), None, None]));
+    assert_eq!(local.redis(1).hget("profile", "likes"), Ok("cars".to_owned()));
 }

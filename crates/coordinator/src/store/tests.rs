@@ -114,8 +114,14 @@ fn another_format_is_refused() {
 ///
 /// No coordinator is run on it, since one would claim whatever listens at its servers' addresses.
 #[tokio::test]
-async fn a_folder_of_this_format_opens() {
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/folder-1.2");
+async fn a_folder_of_each_release_opens() {
+    for name in ["folder-1.2", "folder-1.3"] {
+        open_fixture(name).await;
+    }
+}
+
+async fn open_fixture(name: &str) {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name);
     let folder = TempDir::new().unwrap();
     for name in ["log.redb", "snapshot"] {
         fs::copy(fixture.join(name), folder.path().join(name)).unwrap();
