@@ -18,6 +18,10 @@ use crate::io::Notice;
 use crate::{Output, Probe, Probed, Refusal};
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
+/// A server that was removed may come back, and then needs to hear that it can stop.
+const PROBE_REMOVED_EVERY: Duration = Duration::from_secs(2);
+/// An address that an operator wants to add is probed for this long after each request.
+const WANTED_FOR: Duration = Duration::from_millis(500);
 /// A probe that has not come back by then is taken for lost.
 const PROBE_LOST: Duration = Duration::from_millis(1500);
 /// A probe that takes longer counts as failing.
@@ -70,6 +74,14 @@ impl Target {
         leaving.then(|| (incarnation, Notice::Refusal(refusal.unwrap_or_default())))
     }
 
+    /// Whether whatever is at this removed address is known to need no more from the cluster.
+    fn is_settled(&self, view: View) -> bool {
+        match self.last {
+            None | Some((_, Probed::Unreachable)) => false,
+            _ => self.released || !self.found().is_some_and(|it| view.state.has_had(it)),
+        }
+    }
+
     /// Whether a process that the cluster has never had answers in place of this server, and if so,
     /// whether it does at the very socket where the server did.
     fn successor(&self, id: ServerId, view: View) -> Option<Successor> {
@@ -101,26 +113,32 @@ enum Successor {
 #[derive(Debug, Default)]
 pub(crate) struct Probes {
     targets: BTreeMap<String, Target>,
+    /// Addresses that operators are asking to add, and until when. The log gets one only together
+    /// with its server, so a request that fails leaves nothing behind.
+    wanted: BTreeMap<String, Awake>,
 }
 
 impl Probes {
     pub fn probe(&mut self, view: View, out: &mut Vec<Output>) {
         let roster = &view.state.roster;
-        // A server that an operator has removed gets a last probe, so that it knows it may stop.
-        self.targets.retain(|address, target| {
-            let owed = matches!(target.notice(view), Some((_, Notice::Released)));
-            roster.watches(address) || (owed && !target.released)
-        });
-        for address in roster.watched() {
+        self.wanted.retain(|address, until| view.awake < *until && !roster.watches(address));
+        self.targets
+            .retain(|at, _| roster.addresses.contains_key(at) || self.wanted.contains_key(at));
+        for address in roster.addresses.keys().chain(self.wanted.keys()) {
             if !self.targets.contains_key(address) {
                 self.targets.insert(address.clone(), Target::default());
             }
         }
         for (address, target) in &mut self.targets {
+            let is_sought = roster.watches(address) || self.wanted.contains_key(address);
+            let is_owed =
+                target.found().is_some() || view.awake >= target.next + PROBE_REMOVED_EVERY;
+            if !is_sought && (target.is_settled(view) || !is_owed) {
+                continue;
+            }
             let known = view.state.server_at(address);
             // A process that answers by mistake may be meant for another cluster.
-            let claims =
-                roster.watches(address) && known.is_none_or(|id| target.shows_gone(id, view));
+            let claims = is_sought && known.is_none_or(|id| target.shows_gone(id, view));
             let hurries = claims && !target.claimed && target.waiting_since.is_none();
             if hurries || view.awake >= target.next {
                 target.next = view.awake + PROBE_LOST;
@@ -134,6 +152,14 @@ impl Probes {
                     notice: target.notice(view),
                 }));
             }
+        }
+    }
+
+    /// An operator asks to add the server at this address, which is not watched.
+    pub fn want(&mut self, address: String, view: View) {
+        if self.wanted.insert(address.clone(), view.awake + WANTED_FOR).is_none() {
+            // What an earlier probe found there may be long out of date.
+            self.targets.remove(&address);
         }
     }
 
@@ -221,6 +247,15 @@ impl Probes {
         }
         for (address, target) in self.targets.iter().filter(|(it, _)| roster.watches(it)) {
             self.follow(address, target, view, steps);
+        }
+        for (address, target) in self.targets.iter().filter(|(it, _)| self.wanted.contains_key(*it))
+        {
+            if target.claimed && target.found().is_some() && self.objection(address, view).is_none()
+            {
+                let revision = roster.revision;
+                steps.push(Step::Watch { address: address.clone(), watched: true, revision });
+                self.follow(address, target, view, steps);
+            }
         }
     }
 

@@ -30,6 +30,9 @@ impl Leader {
         if address.is_empty() || address.len() > MAX_ADDRESS {
             return Err(Refusal::Unusable(format!("an address has 1 to {MAX_ADDRESS} bytes")));
         }
+        if !view.state.roster.watches(&address) {
+            self.servers.probes.want(address.clone(), view);
+        }
         if let Some(objection) = self.servers.probes.objection(&address, view) {
             return Err(Refusal::Unusable(objection.to_owned()));
         }
@@ -38,8 +41,7 @@ impl Leader {
                 self.batcher.push(Step::DrainServer { server, draining: false, revision });
             }
             Some(_) => return Ok(Progress::Done),
-            None if view.state.roster.watches(&address) => {}
-            None => self.batcher.push(Step::Watch { address, watched: true, revision }),
+            None => {}
         }
         Ok(Progress::Pending(0))
     }

@@ -41,9 +41,11 @@ impl State {
     }
 
     pub(super) fn remove_member(&mut self, id: Incarnation) {
-        let Member { seat, trim, .. } = self.map.members[&id];
-        // Before the cluster forms, a node has neither a log nor shards.
-        let done = !self.formed();
+        let Member { seat, trim, allocations, .. } = self.map.members[&id];
+        // A node with neither a log nor shards leaves no work. Its seat must not wait for a
+        // recoverer, which may need a seat itself.
+        let is_bare = allocations == 0 && self.holding(id).shards() == 0;
+        let done = !self.formed() || is_bare && !self.is_of_older_release();
         let tail = done.then(Tail::default);
         let recovery =
             Recovery { seat, trim, recoverer: None, attempt: 0, room: Vec::new(), tail, done };

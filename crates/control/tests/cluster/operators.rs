@@ -4,7 +4,7 @@ use hotshard_control::{Config, Progress, Refusal, Request};
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_map::Shard;
 
-use crate::model::{Cluster, Server, Shape, ms};
+use crate::model::{Cluster, Node, Server, Shape, ms};
 
 fn ask(cluster: &mut Cluster, request: Request) -> Result<Progress, Refusal> {
     let now = cluster.now;
@@ -185,4 +185,42 @@ fn down_servers_are_given_up_though_a_node_died_with_them() {
     assert!(matches!(accept_loss(&mut cluster, false), Err(Refusal::MayReturn(_))));
     assert!(matches!(accept_loss(&mut cluster, true), Ok(Progress::Pending(_))));
     cluster.within(ms(100), |c| c.map().servers.is_empty());
+}
+
+#[test]
+fn an_add_that_failed_leaves_nothing_behind() {
+    let mut cluster = Cluster::new(&Shape::default());
+    cluster.nodes.iter_mut().for_each(|node| node.running = false);
+    cluster.run(ms(1000));
+    for _ in 0..50 {
+        assert_eq!(ask(&mut cluster, Request::AddServer("typo".into())), Ok(Progress::Pending(0)));
+        cluster.run(ms(20));
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.running = true);
+    cluster.within(ms(5000), |c| c.status().healthy);
+
+    cluster.run(ms(1000));
+    let later =
+        Server { address: "typo".into(), incarnation: 9, ..cluster.world.servers[0].clone() };
+    cluster.world.servers.push(later);
+    cluster.run(ms(5000));
+    assert_eq!(cluster.status().memory_servers, 3);
+    complete(&mut cluster, Request::AddServer("typo".into()), 500);
+}
+
+#[test]
+fn nodes_that_come_and_go_while_no_steward_runs_leave_it_a_seat() {
+    let mut cluster = Cluster::formed(&Shape { nodes: 1, ..Shape::default() });
+    cluster.nodes[0].running = false;
+    cluster.nodes.extend((1..=40).map(|nth| Node::new(nth, 0)));
+    for life in 1..=14 {
+        cluster.run(ms(2000));
+        for nth in 1..=40 {
+            cluster.nodes[nth] = Node::new(nth, 0);
+            cluster.nodes[nth].applicant.as_mut().unwrap().nonce += 1000 * life;
+        }
+    }
+    cluster.run(ms(2000));
+    cluster.nodes[0].running = true;
+    cluster.within(ms(5000), |c| c.status().healthy && c.status().nodes == 41);
 }

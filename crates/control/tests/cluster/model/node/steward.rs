@@ -112,7 +112,10 @@ impl Steward {
             proposals.extend((!segments.is_empty()).then_some(Proposal::Seal { trim, segments }));
             proposals.push(Proposal::SealPlain { trim, segments: those(false) });
         }
-        if usable.len() < OPEN && (beat || !closed.is_empty()) {
+        if usable.len() < OPEN
+            && map.members[&me].applicant.index_budget > 0
+            && (beat || !closed.is_empty())
+        {
             let avoid = vec![None; OPEN - usable.len()];
             proposals.push(Proposal::Allocate { ordinal: map.members[&me].allocations, avoid });
         }
