@@ -6,13 +6,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
-use clap::Command;
+use clap::parser::ValueSource;
+use clap::{Arg, ArgMatches, Command};
 use toml::{Table, Value};
 
 /// The id of the argument that names the file.
 const CONFIG: &str = "config";
 
-/// Puts the flags from any `--config` file before those that were typed, which therefore win.
+/// Puts the flags from any `--config` file before those that were typed, which therefore win. A
+/// setting that conflicts with a typed flag is left out.
 pub fn expand(command: Command, mut arguments: Vec<OsString>) -> Result<Vec<OsString>> {
     let Ok(matches) = command.clone().ignore_errors(true).try_get_matches_from(&arguments) else {
         return Ok(arguments);
@@ -21,13 +23,13 @@ pub fn expand(command: Command, mut arguments: Vec<OsString>) -> Result<Vec<OsSt
         && let Ok(Some(path)) = matches.try_get_one::<PathBuf>(CONFIG)
         && let Some(subcommand) = command.find_subcommand(name)
     {
-        let flags = read(path, subcommand).with_context(|| path.display().to_string())?;
+        let flags = read(path, subcommand, matches).with_context(|| path.display().to_string())?;
         arguments.splice(2..2, flags);
     }
     Ok(arguments)
 }
 
-fn read(path: &Path, command: &Command) -> Result<Vec<OsString>> {
+fn read(path: &Path, command: &Command, typed: &ArgMatches) -> Result<Vec<OsString>> {
     let text = fs::read_to_string(path)?;
     // The parser's own message quotes the line, which could hold a misplaced secret.
     let table: Table = text.parse().map_err(|error: toml::de::Error| {
@@ -41,6 +43,9 @@ fn read(path: &Path, command: &Command) -> Result<Vec<OsString>> {
         let Some(argument) = known.find(|argument| argument.get_long() == Some(&long)) else {
             bail!("{key:?} is not a setting; `hotshard {} --help` lists them", command.get_name());
         };
+        if is_overridden(argument, command, typed) {
+            continue;
+        }
         match (argument.get_action().takes_values(), value) {
             (true, value) => {
                 let text = flag_text(value).with_context(|| format!("{key} has the wrong type"))?;
@@ -51,6 +56,14 @@ fn read(path: &Path, command: &Command) -> Result<Vec<OsString>> {
         }
     }
     Ok(flags)
+}
+
+fn is_overridden(setting: &Arg, command: &Command, typed: &ArgMatches) -> bool {
+    let excludes = |one, other: &Arg| command.get_arg_conflicts_with(one).contains(&other);
+    command.get_arguments().any(|flag| {
+        (excludes(flag, setting) || excludes(setting, flag))
+            && typed.value_source(flag.get_id().as_str()) == Some(ValueSource::CommandLine)
+    })
 }
 
 fn flag_text(value: &Value) -> Option<String> {

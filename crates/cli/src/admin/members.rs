@@ -1,6 +1,7 @@
 //! `hotshard add`, `remove` and `replace`: changes to the set of memory servers and coordinators.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
+use hotshard_coordinator::admin::Error;
 use serde_json::json;
 
 use super::Target;
@@ -20,7 +21,11 @@ impl Add {
     pub fn run(self) -> Result<()> {
         let access = self.target.access()?;
         let address = access.address(&self.address);
-        access.client().add_server(&address).with_context(|| format!("cannot add {address}"))?;
+        access.client().add_server(&address).map_err(|error| {
+            let is_silent = matches!(error, Error::TimedOut(_));
+            let hint = if is_silent { "; does a memory server listen there?" } else { "" };
+            anyhow!("cannot add {address}: {error}{hint}")
+        })?;
         self.output.report(&json!({"added": address}), format!("{address} is in the pool."))
     }
 }

@@ -122,3 +122,19 @@ fn secrets_are_required_and_show_nowhere() {
     }
     assert!(!shown.contains("must-not-show"));
 }
+
+/// Each gets as far as reading the secret, which comes after the flags are accepted.
+#[test]
+fn a_typed_flag_overrides_the_settings_that_it_conflicts_with() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = dir.path().join("node.toml");
+    for (setting, typed, complaint) in [
+        ("redis = '127.0.0.1:1'\nunix-socket = 's'", "--no-redis", "cluster secret"),
+        ("no-redis = true", "--redis=127.0.0.1:1", "cluster secret"),
+        ("no-redis = true\nredis = '127.0.0.1:1'", "--threads=1", "cannot be used with"),
+    ] {
+        fs::write(&file, format!("coordinators = ['127.0.0.1:1']\n{setting}")).unwrap();
+        let mut command = hotshard(["node", "--secret-file", "/nonexistent", typed, "--config"]);
+        fails(command.arg(&file), complaint);
+    }
+}

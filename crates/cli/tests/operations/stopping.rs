@@ -139,3 +139,18 @@ fn under_nohup_a_hangup_is_ignored() {
     assert!(server.0.try_wait().unwrap().is_none());
     assert!(server.stop(Signal::TERM));
 }
+
+#[test]
+fn a_server_that_was_removed_while_away_stops_when_it_is_back() {
+    let mut local = Local::with(|spec| spec.memory_servers = 4);
+    local.cluster.signal(SERVER, 0, Signal::STOP).unwrap();
+    eventually("it is down", || local.json("status")["memory_servers"] == 3);
+    succeeds(&mut local.command("remove memory-server-0"));
+    // The next leader has never heard from it.
+    let leader = local.json("status")["coordinator"].as_u64().unwrap();
+    succeeds(&mut local.command(&format!("drain coordinator-{leader}")));
+    std::thread::sleep(Duration::from_secs(2));
+    local.cluster.signal(SERVER, 0, Signal::CONT).unwrap();
+    local.cluster.signal(SERVER, 0, Signal::TERM).unwrap();
+    assert_ends(&mut local, 0);
+}

@@ -84,7 +84,7 @@ impl Parser {
             match input.first() {
                 None => return Ok(Parsed::Incomplete),
                 Some(b'*') => {}
-                Some(_) => return self.inline(input),
+                Some(_) => return self.inline(input, stranger),
             }
             let Some((count, length)) = header(input, Malformed::Count)? else {
                 return Ok(Parsed::Incomplete);
@@ -140,7 +140,7 @@ impl Parser {
         Ok(Parsed::Command(std::mem::take(&mut self.at)))
     }
 
-    fn inline(&mut self, input: &mut [u8]) -> Result<Parsed, Malformed> {
+    fn inline(&mut self, input: &mut [u8], stranger: bool) -> Result<Parsed, Malformed> {
         let searched = input.len().min(MAX_INLINE);
         let Some(rest) = input[self.at..searched].iter().position(|&byte| byte == b'\n') else {
             self.at = searched;
@@ -152,6 +152,11 @@ impl Parser {
         };
         let end = std::mem::take(&mut self.at) + rest;
         inline::split(&mut input[..end], &mut self.words)?;
+        if stranger && self.words.len() > STRANGER_WORDS {
+            return Err(Malformed::StrangerCount);
+        } else if stranger && self.words.iter().any(|word| word.len() > STRANGER_BYTES) {
+            return Err(Malformed::StrangerLength);
+        }
         Ok(if self.words.is_empty() { Parsed::Nothing(end + 1) } else { Parsed::Command(end + 1) })
     }
 

@@ -206,3 +206,12 @@ fn nothing_runs_before_the_password() {
     eager.0.get_mut().write_all(&login_and_set.concat()).unwrap();
     assert_eq!(eager.replies(2), ["+OK", "+OK"]);
 }
+
+#[test]
+fn inline_commands_have_the_same_limits_before_authentication() {
+    let rig = Rig::with(|config| config.password = Password::new("sesame").ok()).unwrap();
+    for line in [format!("MGET{}", " k".repeat(10)), format!("AUTH {}", "x".repeat(20_000))] {
+        let mut client = rig.client();
+        assert!(client.ask(&line).contains("unauthenticated") && client.is_closed());
+    }
+}
