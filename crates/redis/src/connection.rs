@@ -15,6 +15,7 @@ use crate::limits::{HOARDING, LEAST_SHARE, MAX_UNREAD, PATIENCE, STRANGER_BYTES,
 use crate::replies::Replies;
 use crate::resp::{Parsed, Parser};
 use crate::schedule::{Schedule, Spares, Taken};
+use crate::slice::Slice;
 use crate::stats::Stats;
 use crate::stream::Stream;
 use crate::waiting::Waiting;
@@ -65,6 +66,11 @@ pub struct Connection {
     starved: bool,
     /// How many more bytes it may read although it can take no command.
     read_ahead: usize,
+    /// Whether its last turn used up a slice.
+    is_costly: bool,
+    /// Whether it has had a turn since the last sweep, and whether its buffers have shrunk since its last turn.
+    was_served: bool,
+    is_shrunk: bool,
     waiting: Waiting,
     /// When it last was authenticated, or else opened.
     trusted_at: Instant,
@@ -93,6 +99,9 @@ impl Connection {
             deaf: false,
             starved: true,
             read_ahead: 0,
+            is_costly: false,
+            was_served: false,
+            is_shrunk: true,
             waiting: Waiting::default(),
             trusted_at: now,
             read_at: now,
@@ -136,6 +145,7 @@ impl Connection {
 
     /// The first half of a turn: reads once, and submits the jobs that can start.
     pub fn receive(&mut self, shared: &mut Shared<impl Backend>, now: Instant) {
+        (self.is_costly, self.was_served, self.is_shrunk) = (false, true, false);
         self.collect(shared);
         self.review_backlog(now);
         self.waiting.readable(self.readable, now);
@@ -173,6 +183,9 @@ impl Connection {
             self.write(&mut shared.stats, now);
         }
         self.ask_for_room(&mut shared.budget);
+        if self.schedule.is_oversized() && self.replies.all_written() {
+            self.shrink();
+        }
         let no_more = self.session.ending || (self.exhausted && self.starved);
         if no_more
             && !self.delivery.is_finished()
@@ -194,9 +207,10 @@ impl Connection {
             || (self.writable && self.has_unsent())
     }
 
-    /// About how many bytes its next turn would move.
+    /// About how many bytes its next turn would move, or could in the time that it will take.
     pub fn bulk(&self) -> usize {
-        self.schedule.value_bytes().max(self.replies.output.whole()).min(TURN_BYTES)
+        let bytes = self.schedule.value_bytes().max(self.replies.output.whole());
+        if self.is_costly { TURN_BYTES } else { bytes.min(TURN_BYTES) }
     }
 
     /// Whether it has ended in good order.
@@ -258,10 +272,19 @@ impl Connection {
             .then_some(self.counted)
     }
 
-    /// Gives back memory that it no longer needs.
-    pub fn shrink(&mut self) {
+    /// Gives back memory that it no longer needs, if it has been idle for a sweep or this is `due`.
+    pub fn sweep(&mut self, due: bool) {
+        if (!std::mem::take(&mut self.was_served) || due) && !self.is_shrunk {
+            self.shrink();
+        }
+    }
+
+    fn shrink(&mut self) {
         self.input.shrink();
-        self.replies.output.shrink();
+        self.parser.shrink();
+        self.schedule.shrink();
+        self.replies.shrink();
+        self.is_shrunk = true;
     }
 
     /// Whether it has taken every command that has come.
@@ -352,9 +375,10 @@ impl Connection {
         let deadlines = self.waiting.deadlines(now);
         let Shared { backend, facts, stats, spares, budget, census } = shared;
         let (wall, enough) = (backend.wall(), self.replies.held() + TURN_BYTES);
-        let memory = &|| backend.memory();
+        let (memory, mut slice) = (&|| backend.memory(), Slice::default());
         for _ in 0..TURN_COMMANDS {
-            if !self.wants_commands(budget) || self.replies.held() > enough {
+            self.is_costly |= slice.is_spent;
+            if !self.wants_commands(budget) || self.replies.held() > enough || slice.is_spent {
                 return;
             }
             let parsed = self.parser.parse(self.input.unread(), self.session.stranger);
@@ -366,7 +390,7 @@ impl Connection {
                 Ok(Parsed::Incomplete) => return self.starved = true,
                 Ok(Parsed::Nothing(length)) => length,
                 Ok(Parsed::Command(length)) => {
-                    context.run(self.parser.words(self.input.unread()));
+                    slice.spend(length, || context.run(self.parser.words(self.input.unread())));
                     length
                 }
                 Ok(Parsed::Oversized(length, why)) => {
@@ -387,16 +411,18 @@ impl Connection {
     fn collect(&mut self, shared: &mut Shared<impl Backend>) {
         let Shared { backend, spares, stats, budget, .. } = shared;
         let enough = self.replies.output.len() + TURN_BYTES;
-        while self.replies.output.len() < enough && self.can_collect(budget) {
+        let mut slice = Slice::default();
+        while self.replies.output.len() < enough && !slice.is_spent && self.can_collect(budget) {
             self.schedule.pop(spares, |taken| {
-                match taken {
+                slice.spend(taken.bytes(), || match taken {
                     Taken::Found(found) => self.replies.take_found(found, || backend.wall()),
                     Taken::Done(done) => self.replies.take(done, || backend.wall()),
-                }
-                self.replies.output.len() < enough
+                });
+                self.replies.output.len() < enough && !slice.is_spent
             });
             self.schedule.abandon(self.replies.unwanted());
         }
+        self.is_costly |= slice.is_spent;
         stats.errors += std::mem::take(&mut self.replies.errors);
     }
 

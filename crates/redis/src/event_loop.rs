@@ -26,7 +26,7 @@ pub const LISTENER: Token = Token(usize::MAX - 1);
 
 /// Turns that are further apart than this show that the process has stood still.
 const PAUSE: Duration = SWEEP.saturating_mul(2);
-/// Buffers shrink on every this many sweeps, so that a busy connection rarely has to grow again.
+/// A busy connection's buffers shrink on every this many sweeps, so that they rarely have to grow again.
 const SWEEPS_TO_SHRINK: u64 = 20;
 /// The most clients accepted in a turn, so that a flood of them does not hold up the others.
 const TURN_ACCEPTS: usize = 16;
@@ -261,9 +261,7 @@ impl<B: Backend> EventLoop<B> {
                 self.shared.stats.dropped += 1;
                 return true;
             }
-            if self.sweeps.is_multiple_of(SWEEPS_TO_SHRINK) {
-                connection.shrink();
-            }
+            connection.sweep(self.sweeps.is_multiple_of(SWEEPS_TO_SHRINK));
             connection.is_over(now)
         });
         ended.for_each(|(_, connection)| connection.close(&mut self.shared.budget));

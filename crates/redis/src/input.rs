@@ -43,9 +43,9 @@ impl Input {
         self.end += count;
     }
 
-    /// Gives back memory that a long command took.
+    /// Gives back memory that it does not use.
     pub fn shrink(&mut self) {
-        let needed = MAX_READ.max(2 * self.len());
+        let needed = 2 * self.len();
         if self.bytes.len() > needed {
             self.compact();
             self.bytes.truncate(needed);

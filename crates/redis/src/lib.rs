@@ -32,6 +32,7 @@ mod replies;
 mod resp;
 mod schedule;
 mod server;
+mod slice;
 mod stats;
 mod stream;
 mod waiting;

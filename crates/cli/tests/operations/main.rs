@@ -3,6 +3,7 @@
 mod backups;
 mod bulk;
 mod collisions;
+mod crowding;
 mod damage;
 mod library;
 mod loss;

@@ -9,7 +9,7 @@ use super::table::{self, Access, COMMANDS, Command};
 use super::{Context, Handled, bad_subcommand, help, is, lowercase};
 use crate::census::Census;
 use crate::config::Password;
-use crate::glob;
+use crate::glob::Glob;
 use crate::replies::{Shape, with_keys};
 use crate::resp::{Encoder, Words};
 use crate::stats::Stats;
@@ -137,10 +137,11 @@ fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)
 pub fn config(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     match (lowercase(&words[1]).as_str(), words.len()) {
         ("get", 3..) => context.answer(|out| {
-            let patterns: Vec<_> = words.from(2).iter().map(lowercase).collect();
-            let asked = |(name, _): &&(&str, &str)| {
-                patterns.iter().any(|pattern| glob::matches(pattern.as_bytes(), name.as_bytes()))
-            };
+            let longest = SETTINGS.iter().map(|(name, _)| name.len()).max().unwrap_or_default();
+            let compile = |pattern| Glob::new(lowercase(pattern).as_bytes(), longest);
+            let globs = Vec::from_iter(words.from(2).iter().filter_map(compile));
+            let asked =
+                |(name, _): &&(&str, &str)| globs.iter().any(|it| it.matches(name.as_bytes()));
             out.map(SETTINGS.iter().filter(asked).count());
             for (name, value) in SETTINGS.iter().filter(asked) {
                 out.bulk(name);

@@ -128,6 +128,12 @@ impl Replies {
         self.output.len() + self.waiting_bytes
     }
 
+    /// Gives back memory that it does not use.
+    pub fn shrink(&mut self) {
+        self.waiting.shrink_to(2 * self.waiting.len());
+        self.output.shrink();
+    }
+
     fn take_outcome(&mut self, result: &Result<Outcome, Error>) {
         self.add(
             |shape, out| Ok(shape.outcome_part(result.as_ref().map_err(|error| *error)?, out)),

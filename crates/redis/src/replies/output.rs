@@ -4,8 +4,6 @@ use std::collections::VecDeque;
 
 /// A chunk of this size takes no more replies.
 const CHUNK: usize = 256 << 10;
-/// The buffer that an idle connection keeps.
-const RESTING: usize = 64 << 10;
 
 /// Whole replies, and then the start of one more.
 #[derive(Default)]
@@ -87,7 +85,8 @@ impl Output {
 
     /// Gives back memory that long replies took.
     pub fn shrink(&mut self) {
-        self.last.shrink_to(RESTING.max(2 * self.last.len()));
+        self.last.shrink_to(2 * self.last.len());
+        self.full.shrink_to_fit();
         self.spare = Vec::new();
     }
 }

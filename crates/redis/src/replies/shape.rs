@@ -1,11 +1,11 @@
 //! What each kind of reply makes of one result.
 
 use hotshard_client::{
-    Content, Error, Fields, FieldsBuf, Kind, MAX_VALUE, Outcome, Page, UnixMillis, Write,
+    Content, Error, Fields, FieldsBuf, Kind, MAX_KEY, MAX_VALUE, Outcome, Page, UnixMillis, Write,
 };
 
 use super::{Failure, Reply, error_code};
-use crate::glob;
+use crate::glob::Glob;
 use crate::resp::Encoder;
 use crate::schedule::Found;
 
@@ -104,7 +104,8 @@ impl Shape {
 
     pub(super) fn page_part(&self, page: &Page, out: &mut Encoder<'_>) {
         let Self::Keys(pattern, kinds) = self else { unreachable!("only a scan gives a page") };
-        let matches = |key: &&Vec<u8>| pattern.as_ref().is_none_or(|glob| glob::matches(glob, key));
+        let glob = Glob::new(pattern.as_deref().unwrap_or(b"*"), MAX_KEY);
+        let matches = |key: &&Vec<u8>| glob.as_ref().is_some_and(|glob| glob.matches(key));
         let of_kind = page.entries.iter().filter(|entry| kinds.contains(&entry.kind));
         let keys: Vec<_> = of_kind.map(|entry| &entry.key).filter(matches).collect();
         out.array(2);

@@ -115,6 +115,13 @@ impl Parser {
         self.skipping.is_some()
     }
 
+    /// Gives back the memory of the last command's words.
+    pub fn shrink(&mut self) {
+        if self.words_left == 0 {
+            self.words = Vec::new();
+        }
+    }
+
     fn bulks(&mut self, input: &[u8], stranger: bool) -> Result<Parsed, Malformed> {
         while self.words_left > 0 {
             let Some((length, header)) = bulk_header(&input[self.at..])? else {

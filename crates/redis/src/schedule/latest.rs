@@ -46,7 +46,7 @@ impl Latest {
     #[inline]
     pub fn push(&mut self, hash: u64, oldest: Number) {
         if self.end - oldest >= self.links.len() {
-            self.grow(oldest);
+            self.resize((2 * self.links.len()).max(16), oldest);
         }
         let (mask, bucket) = (self.links.len() - 1, self.bucket(hash));
         let mut older = std::mem::replace(&mut self.newest[bucket], self.end + 1);
@@ -58,20 +58,27 @@ impl Latest {
         self.end += 1;
     }
 
+    /// Gives back the memory of the reads before `oldest`.
+    pub fn shrink(&mut self, oldest: Number) {
+        let length = (self.end - oldest + 1).next_power_of_two();
+        if length < self.links.len() {
+            self.resize(length, oldest);
+        }
+    }
+
     #[inline]
     fn bucket(&self, hash: u64) -> usize {
         hash as usize & (self.newest.len() - 1)
     }
 
     #[cold]
-    fn grow(&mut self, oldest: Number) {
-        let length = (2 * self.links.len()).max(16);
-        let larger = Self {
+    fn resize(&mut self, length: usize, oldest: Number) {
+        let resized = Self {
             newest: vec![0; BUCKETS * length],
             links: vec![Link::default(); length],
             end: oldest,
         };
-        let Self { links, end, .. } = std::mem::replace(self, larger);
+        let Self { links, end, .. } = std::mem::replace(self, resized);
         (oldest..end).for_each(|number| self.push(links[number % links.len()].hash, oldest));
     }
 }
@@ -93,6 +100,7 @@ mod tests {
             all.push(hash);
             if rng.u8(..100) == 0 {
                 oldest = rng.usize(oldest..=all.len());
+                latest.shrink(oldest);
             }
         }
     }

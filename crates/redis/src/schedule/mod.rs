@@ -116,6 +116,19 @@ pub enum Taken<'a> {
     Done(&'a Done),
 }
 
+impl Taken<'_> {
+    /// The bytes that its reply may have to go through.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Found(Ok(Some(content))) => content.value.len(),
+            Self::Done(Done::Write(Ok(outcome))) => outcome.old.as_ref().map_or(0, Vec::len),
+            Self::Done(Done::Scan(Ok(page))) => page.entries.iter().map(|it| it.key.len()).sum(),
+            _ => 0,
+        }
+    }
+}
+
 /// Emptied batches, whose memory is used again.
 #[derive(Default)]
 pub struct Spares(Vec<Lookups>);
@@ -145,6 +158,20 @@ impl Schedule {
     /// The bytes of the results that it holds, and that its running jobs may bring.
     pub fn held(&self) -> usize {
         self.reads.bytes() + self.returned_bytes
+    }
+
+    /// Whether a command has made it grow past what any pipeline of small ones would.
+    pub fn is_oversized(&self) -> bool {
+        self.steps.capacity().max(self.reads.capacity()) > 2 * WINDOW
+    }
+
+    /// Gives back memory that it does not use.
+    pub fn shrink(&mut self) {
+        self.steps.shrink_to(2 * self.steps.len());
+        self.ready.shrink_to(2 * self.ready.len());
+        self.writers.shrink_to(2 * self.writers.len());
+        self.parts.shrink_to(2 * self.parts.len());
+        self.reads.shrink();
     }
 
     /// The typical length of the values that it has looked up of late.

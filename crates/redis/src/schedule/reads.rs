@@ -115,6 +115,18 @@ impl Reads {
         self.bytes
     }
 
+    pub fn capacity(&self) -> usize {
+        self.reads.capacity()
+    }
+
+    /// Gives back memory that it does not use.
+    pub fn shrink(&mut self) {
+        self.reads.shrink_to(2 * self.reads.len());
+        self.batches.shrink_to(2 * self.batches.len());
+        self.rounds.shrink_to(2 * self.rounds.len());
+        self.latest.shrink(self.settled);
+    }
+
     /// Adds a batch, by the hashes of its keys.
     #[inline]
     pub fn add(&mut self, place: Place, due: Due, hashes: impl Iterator<Item = u64>) {
