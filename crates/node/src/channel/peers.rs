@@ -22,7 +22,7 @@ const BROKEN: Duration = Duration::from_millis(1000);
 /// A frame whose confirmation something waits for, but not beyond `until`.
 #[derive(Clone, Copy, Debug)]
 pub struct Receipt {
-    peer: Peer,
+    pub peer: Peer,
     number: u64,
     until: Moment,
 }

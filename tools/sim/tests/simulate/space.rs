@@ -2,7 +2,7 @@
 
 use hotshard_sim::*;
 
-use crate::script::{SEGMENT, assert_passes, assert_reaches, at, crash, plan};
+use crate::script::{SEGMENT, assert_passes, assert_reaches, at, crash, cut, plan};
 
 /// The table's rebuild is so slow that it stays stale while clients write the pool over.
 /// Only about every other run seals a kept segment, so it takes many for some to be sure to.
@@ -34,4 +34,22 @@ fn open_segments_make_way_for_the_replica_that_a_large_table_lacks() {
         plan.scenes = vec![at(3500, Who::AnyServer, &[(0, Who::Subject, crash(5000))])];
         plan
     });
+}
+
+/// A node without shards is left out and not evicted, so it never confirms its last replies. Meanwhile
+/// the others write the pool over several times.
+#[test]
+fn a_node_that_is_left_out_keeps_no_segments_from_the_cleaner() {
+    let tally = assert_passes(8, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.guest, plan.setup.region_bytes) = (true, 60 * SEGMENT);
+        plan.load.write_percent = 90;
+        (plan.load.most_value_bytes, plan.load.rate, plan.load.span) =
+            (SEGMENT / 4, 4000, 4 * SECOND);
+        let acts = [(0, Who::Subject, cut(Hosts::NODES, Way::In, 3000))];
+        plan.scenes = vec![at(500, Who::Host(Host::Node(2)), &acts)];
+        plan
+    });
+    assert!(tally.counts["segments freed"] > 8 * 150, "{:?}", tally.counts);
+    assert_eq!(tally.counts.get("logs held back"), None);
 }

@@ -56,6 +56,8 @@ struct Kept {
     at: Moment,
     /// It has lookups in it, so its confirmation comes at once.
     asks: bool,
+    /// No request that it answers has a later deadline.
+    needed_until: Moment,
 }
 
 /// What a node offers and asks in the heads of its frames.
@@ -242,7 +244,12 @@ impl Session {
         let mut bytes = std::mem::replace(&mut self.open, self.spare.pop().unwrap_or_default());
         Self::write_head(Head { number: number.into(), ..head }, &mut bytes);
         self.kept_bytes += bytes.len();
-        self.kept.push_back(Kept { bytes, at: Moment::NEVER, asks: self.asked == number });
+        self.kept.push_back(Kept {
+            bytes,
+            at: Moment::NEVER,
+            asks: self.asked == number,
+            needed_until: Moment::NEVER,
+        });
     }
 
     /// Gives `send` every frame that has not left, the open one included, and any that were lost.
@@ -395,7 +402,8 @@ impl Session {
 
     fn take_confirmation(&mut self, confirmed: u64, now: Moment) {
         while self.confirmed < confirmed {
-            let Kept { mut bytes, at, asks } = self.kept.pop_front().expect("the frame was sent");
+            let Kept { mut bytes, at, asks, .. } =
+                self.kept.pop_front().expect("the frame was sent");
             (self.confirmed, self.kept_bytes) = (self.confirmed + 1, self.kept_bytes - bytes.len());
             (self.sent, self.streamed) = (self.sent - 1, self.streamed.saturating_sub(1));
             if asks {
@@ -411,6 +419,22 @@ impl Session {
             }
         }
         self.watch_for_loss();
+    }
+
+    /// The messages that are not confirmed, but for those whose `until` of an earlier call has passed.
+    pub fn unconfirmed(&mut self, now: Moment, until: Moment) -> impl Iterator<Item = Message<'_>> {
+        if !self.open.is_empty() {
+            self.send_alone();
+        }
+        self.kept.iter_mut().for_each(|kept| kept.needed_until = kept.needed_until.min(until));
+        self.kept.iter().filter(move |kept| now < kept.needed_until).flat_map(|kept| {
+            let mut rest = &kept.bytes[BODY_AT..];
+            std::iter::from_fn(move || {
+                let message;
+                (message, rest) = Message::decode(rest)?;
+                Some(message)
+            })
+        })
     }
 
     /// For how long the last lookups that the peer answered were held up, unless that is old news.

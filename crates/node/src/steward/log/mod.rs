@@ -3,12 +3,13 @@
 //! A batch is *committed* when both replicas have it, neither is fenced, and all earlier batches are
 //! committed. It is *finished* when its changes are published and in all current tables, and those that
 //! stale tables missed are committed again. The trim mark passes it when its origins have their
-//! replies too.
+//! replies too, or those are in a later batch.
 
 mod catch_up;
 mod missed;
 pub mod segments;
 pub mod streams;
+mod trim;
 pub mod write_back;
 
 use std::collections::VecDeque;
@@ -20,11 +21,10 @@ use hotshard_format::batch::{Batch, Builder, Entry, Marks, Update};
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, ServerId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, REQUEST_LIMIT, plus_drift};
+use hotshard_format::time::Moment;
 use hotshard_map::Map;
 use hotshard_wire::verb::Verb;
 
-use crate::channel::peers::Receipt;
 use crate::channel::window::Window;
 use crate::context::Context;
 use crate::pace::{Every, Pace};
@@ -32,6 +32,7 @@ use crate::purpose::Purpose;
 use crate::steward::QueueId;
 use crate::steward::log::segments::{Segments, capacity};
 use crate::steward::log::streams::{Stream, Streams};
+use crate::steward::log::trim::NextTrim;
 use crate::steward::log::write_back::WriteBack;
 
 /// A batch is closed once it is this long, or an eighth of a segment.
@@ -39,8 +40,6 @@ const BATCH_BYTES: usize = 128 << 10;
 /// The most that an entry for a missed change takes in a batch.
 const MISSED_BYTES: usize = 48;
 
-/// By this long after a reply was sent, its origin's deadline has passed on any clock.
-const REMEMBER: Duration = plus_drift(REQUEST_LIMIT);
 /// A second append wastes space and may slow the next pair in turn, so hedges are limited to this
 /// many bytes a second, and may draw this far on the future.
 const HEDGE_RATE: u64 = 1 << 20;
@@ -95,8 +94,9 @@ pub struct Log {
     /// The same for missed changes. They finish batches, so they do not wait for that.
     room: usize,
     pub trim: BatchNumber,
-    /// What the trim mark will be once these frames are confirmed.
-    next_trim: Option<(BatchNumber, Vec<Receipt>)>,
+    next_trim: Option<NextTrim>,
+    /// The bytes of all batches so far.
+    logged: u64,
     trimming: Every,
     hedging: Pace,
     pub segments: Segments,
@@ -193,6 +193,7 @@ impl Log {
             let queues = std::mem::replace(&mut open.queues, Vec::with_capacity(capacity));
             let (length, unpublished, at) = (batch.length() as usize, queues.len(), ctx.now);
             self.bytes += length;
+            self.logged += length as u64;
             self.window.sent(length);
             self.credit = self.credit.saturating_sub(length);
             self.room = self.room.saturating_sub(length);
@@ -351,16 +352,7 @@ impl Log {
         if self.trimming.due(ctx.now, TRIM_EVERY) {
             let unpublished = self.closed.iter().filter(|closed| closed.unpublished > 0);
             self.overdue_at = unpublished.map(|closed| closed.limit).chain(self.open_limit).min();
-            let awaited = |receipt: &Receipt| ctx.peers.awaits_origin(receipt, ctx.now);
-            let confirmed = |(_, receipts): &mut (_, Vec<Receipt>)| {
-                !receipts.iter().any(awaited) || !upheld(Rule::TrimAfterReplies)
-            };
-            self.trim = self.next_trim.take_if(confirmed).map_or(self.trim, |(trim, _)| trim);
-            let next =
-                if upheld(Rule::TrimAfterWriteBack) { self.finished } else { self.committed };
-            if self.next_trim.is_none() && self.trim < next {
-                self.next_trim = Some((next, ctx.peers.receipts(ctx.now + REMEMBER)));
-            }
+            self.move_trim(ctx);
             self.segments.seal(ctx, self.trim);
         }
         self.segments.replenish(ctx, has_shards);
@@ -373,8 +365,8 @@ fn long_batch(map: &Map) -> usize {
     BATCH_BYTES.min(map.settings.segment_bytes as usize / 8)
 }
 
-/// No write begins while more than this is not finished. A recovery would have to copy all of it
-/// into the pool's reserve, which has 24 segments or a twelfth of the pool for that.
+/// No write begins while more than this is not finished. A recovery would have to write all of it
+/// again, and if a server is away and the pool has no room, to the coordinators.
 fn most_unfinished(map: &Map) -> u64 {
     let segment = u64::from(map.settings.segment_bytes);
     if !map.globals.space.has_room() {

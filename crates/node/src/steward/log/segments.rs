@@ -149,6 +149,11 @@ impl Segments {
         (self.wanted, self.stale) = (self.wanted.max(length), true);
     }
 
+    /// Whether a closed segment waits for the trim mark to move on.
+    pub fn any_awaits(&self, trim: BatchNumber) -> bool {
+        self.open.iter().any(|open| open.closed && open.needed > trim)
+    }
+
     /// Asks for the closed segments below the trim mark to be sealed.
     pub fn seal(&mut self, ctx: &mut Context, trim: BatchNumber) {
         let sealable = self.open.iter().filter(|open| open.closed && open.needed <= trim);
@@ -157,7 +162,7 @@ impl Segments {
             let list = if open.missed.is_some() { &mut kept } else { &mut segments };
             list.push((open.next.segment, open.next.born));
         }
-        // A recovery needs room for all that lies past the mark, so in a shortage it is kept current.
+        // A recovery with no room pins all that lies past the mark, so in a shortage it is kept current.
         let stale = |member: &Member| !ctx.map.globals.space.has_room() && member.trim < trim;
         let due = !segments.is_empty() || ctx.map.members.get(&ctx.me).is_some_and(stale);
         if (due || !kept.is_empty()) && self.sealing.proposal_due(ctx.now) {

@@ -1,0 +1,114 @@
+//! The trim mark, below which a recovery needs nothing.
+//!
+//! An origin takes a write whose reply is not in the tail for one that never applied. So the mark passes
+//! a reply only when its origin has confirmed it, when the origin's deadline has passed, or when it is
+//! logged again in a later batch. The last keeps a silent origin from holding up the whole log.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use hotshard_format::batch::{Entry, MOST_FRAMING, MOST_REPLY};
+use hotshard_format::ids::BatchNumber;
+use hotshard_format::peer::Message;
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::{REQUEST_LIMIT, plus_drift};
+
+use super::Log;
+use super::streams::Stream;
+use crate::channel::peers::Receipt;
+use crate::context::Context;
+use crate::pace::Every;
+
+/// By this long after a reply was sent, its origin's deadline has passed on any clock.
+const REMEMBER: Duration = plus_drift(REQUEST_LIMIT);
+/// How long origins get to confirm their replies. A working one needs a fraction of that.
+const PATIENCE: Duration = Duration::from_millis(60);
+
+/// What the trim mark will be once the replies sent before are safe.
+pub struct NextTrim {
+    mark: BatchNumber,
+    receipts: Vec<Receipt>,
+    /// [`Log::logged`] when the wait began.
+    logged: u64,
+    reviewing: Every,
+    carrying: Option<Carrying>,
+}
+
+/// The unconfirmed replies, on their way to the log once more.
+struct Carrying {
+    unlogged: Vec<Entry<'static>>,
+    /// The others are in the batches before this.
+    end: BatchNumber,
+}
+
+impl Log {
+    pub(super) fn move_trim(&mut self, ctx: &mut Context) {
+        if let Some(mut next) = self.next_trim.take() {
+            next.receipts.retain(|receipt| ctx.peers.awaits_origin(receipt, ctx.now));
+            if next.receipts.is_empty()
+                || !upheld(Rule::TrimAfterReplies)
+                || self.carry(ctx, &mut next)
+            {
+                self.trim = next.mark;
+            } else {
+                self.next_trim = Some(next);
+            }
+        }
+        let mark = if upheld(Rule::TrimAfterWriteBack) { self.finished } else { self.committed };
+        if self.next_trim.is_none() && self.trim < mark {
+            let (receipts, mut reviewing) =
+                (ctx.peers.receipts(ctx.now + REMEMBER), Every::default());
+            reviewing.due(ctx.now, PATIENCE);
+            let logged = self.logged;
+            self.next_trim = Some(NextTrim { mark, receipts, logged, reviewing, carrying: None });
+        }
+    }
+
+    /// Logs the unconfirmed replies again if that pays, and says whether all of them are committed.
+    fn carry(&mut self, ctx: &mut Context, next: &mut NextTrim) -> bool {
+        if next.carrying.is_none()
+            && self.segments.any_awaits(self.trim)
+            && next.reviewing.due(ctx.now, PATIENCE)
+        {
+            let unlogged = unconfirmed_replies(ctx, &next.receipts);
+            let bytes = unlogged.iter().map(most_bytes).sum::<usize>() as u64;
+            let segment = u64::from(ctx.map.settings.segment_bytes);
+            if bytes <= (segment / 8).max((self.logged - next.logged) / 2) {
+                next.carrying = Some(Carrying { unlogged, end: BatchNumber(0) });
+            }
+        }
+        let Some(Carrying { unlogged, end }) = &mut next.carrying else { return false };
+        while let Some(reply) = unlogged.pop_if(|it| self.admits(most_bytes(it) + MOST_FRAMING)) {
+            let first = self.open_number();
+            let (batch, nth) = self.open.open(Stream::Hot);
+            batch.builder.entry(&reply);
+            *end = BatchNumber(first.0 + nth).next();
+            self.close_if_long(ctx);
+            ctx.wake_at(ctx.now);
+        }
+        unlogged.is_empty() && *end <= self.committed
+    }
+}
+
+/// The results that these origins have not confirmed, and may still wait for.
+fn unconfirmed_replies(ctx: &mut Context, receipts: &[Receipt]) -> Vec<Entry<'static>> {
+    let mut replies = Vec::new();
+    for receipt in receipts {
+        let Some(session) = ctx.peers.session(receipt.peer) else { continue };
+        replies.extend(session.unconfirmed(ctx.now, ctx.now + REMEMBER).filter_map(|message| {
+            let (request, result) = match message {
+                Message::Written(request, outcome) => (request, Ok(outcome.into_owned())),
+                Message::Failed(request, error) => (request, Err(error)),
+                _ => return None,
+            };
+            let (origin, result) = (receipt.peer.incarnation, Cow::Owned(result));
+            Some(Entry::Reply { origin, request, result })
+        }));
+    }
+    replies
+}
+
+fn most_bytes(reply: &Entry<'_>) -> usize {
+    let Entry::Reply { result, .. } = reply else { return MOST_REPLY };
+    MOST_REPLY + result.iter().flat_map(|outcome| &outcome.old).map(Vec::len).sum::<usize>()
+}
