@@ -9,6 +9,7 @@ mod pacer;
 mod proposal;
 mod rows;
 
+pub use bytes::Bytes;
 pub use counters::Counters;
 pub use deltas::{Deltas, Packed};
 pub use map::{Additions, Change, Delta, Globals, Map, Settings, Space};

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, Recovery, Segment, Server, Shard};
+use crate::{InPlace, Member, Recovery, Segment, Server, Shard};
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +89,11 @@ pub struct Additions {
     /// The version that last began or finished giving lost data up, or zero. While it stays the same
     /// and nothing is lost, no key vanishes.
     pub last_forfeit: MapVersion,
+    /// By the evicted incarnation. One stays for as long as a stale table may need it.
+    pub tails_in_place: BTreeMap<Incarnation, InPlace>,
+    /// What a replica may lack of a tail that was decided in place while its server was out of reach, by
+    /// offset. Until that is written there, the map is its second replica.
+    pub owed: BTreeMap<(SegmentId, ServerId), BTreeMap<u32, Bytes>>,
 }
 
 /// One row's new content, or with `None` its removal.
@@ -103,6 +109,9 @@ pub enum Change {
     Segment(SegmentId, Option<Segment>),
     Recovery(Incarnation, Option<Recovery>),
     LastForfeit(MapVersion),
+    InPlace(Incarnation, Option<InPlace>),
+    /// One more part that a replica is owed, or with `None` the end of all that it is owed.
+    Owed(SegmentId, ServerId, Option<(u32, Bytes)>),
 }
 
 /// The changes that make `version` from the version before it.
@@ -123,6 +132,11 @@ impl Map {
             Change::Server(id, row) => set(&mut self.servers, id, row),
             Change::Recovery(id, row) => set(&mut self.recoveries, id, row),
             Change::LastForfeit(version) => self.additions.last_forfeit = version,
+            Change::InPlace(id, row) => set(&mut self.additions.tails_in_place, id, row),
+            Change::Owed(id, server, None) => drop(self.additions.owed.remove(&(id, server))),
+            Change::Owed(id, server, Some((offset, bytes))) => {
+                self.additions.owed.entry((id, server)).or_default().insert(offset, bytes);
+            }
             Change::Shard(id, row) if id.index() == self.shards.len() => self.shards.push(row),
             Change::Shard(id, row) => self.shards[id.index()] = row,
             Change::Segment(id, row) => {
@@ -137,6 +151,12 @@ impl Map {
     #[inline]
     pub fn segment(&self, id: SegmentId) -> Option<&Segment> {
         self.segments.get(id.index())?.as_ref()
+    }
+
+    /// Whether the segment's replica on this server may lack records that slots point at.
+    #[inline]
+    pub fn owes(&self, id: SegmentId, server: ServerId) -> bool {
+        self.additions.owed.contains_key(&(id, server))
     }
 
     /// The side that a server or a seat with this number is on, in a pool large enough to have two.

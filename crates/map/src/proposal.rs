@@ -1,5 +1,6 @@
 //! The changes to the map that a node can ask for.
 
+use bytes::Bytes;
 use hotshard_format::ids::{
     BatchNumber, Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId,
 };
@@ -45,9 +46,11 @@ pub enum Proposal {
     /// Raises the server's `swept`.
     Swept { server: ServerId, version: MapVersion },
     /// From the recoverer, in this attempt, before a tail is decided: replaces `room` with that
-    /// many fresh segments, avoiding those servers if possible.
+    /// many fresh segments, avoiding those servers if possible. If the pool cannot spare them, the
+    /// attempt rises and `room` is left empty.
     Room { evicted: Incarnation, attempt: u32, segments: u32, avoid: Vec<ServerId> },
-    /// From the recoverer, in this attempt: decides the tail, unless one is decided.
+    /// From the recoverer, in this attempt: decides the tail, unless one is decided. It lies in `room`,
+    /// or else in the evicted node's open segments, which are then pinned.
     Decide { evicted: Incarnation, attempt: u32, tail: Tail },
     /// The decided tail is in all mapped tables. Once the `retabled` of each of the evicted node's
     /// shards is settled, this seals its segments and deals its shards out under new epochs. If the
@@ -70,4 +73,10 @@ pub enum Proposal {
     /// Like [`Self::Seal`], for segments that hold no change that a stale table has missed. They are
     /// not kept from the cleaner.
     SealPlain { trim: BatchNumber, segments: Vec<(SegmentId, MapVersion)> },
+    /// From the recoverer, in this attempt, before a tail is decided: these bytes of an open segment of
+    /// the evicted node cannot be written to its replica on this server. The map keeps them for it.
+    Owe { evicted: Incarnation, attempt: u32, replica: (SegmentId, ServerId), part: (u32, Bytes) },
+    /// All that the map keeps for this replica is written there. Nothing is added to that once the
+    /// segment is no longer open, and only then does this count.
+    Paid { replica: (SegmentId, ServerId), born: MapVersion },
 }

@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{
-    BatchNumber, Epoch, Incarnation, MapVersion, Seat, SegmentId, ServerId,
+    BatchNumber, Epoch, Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -191,7 +191,7 @@ pub struct Segment {
 pub enum SegmentState {
     /// Part of this node's log. It stays open after an eviction until the recovery is done.
     Open(Incarnation),
-    /// Part of the copy of this evicted node's tail.
+    /// It holds a part of this evicted node's tail, or is room for a copy of that.
     Pinned(Incarnation),
     /// Wholly below its writer's trim mark, so no slot will be pointed at it any more.
     Sealed,
@@ -227,21 +227,22 @@ pub struct Recovery {
     pub trim: BatchNumber,
     /// The member that does the work, if there is any member.
     pub recoverer: Option<Incarnation>,
-    /// Rises whenever `room` or `recoverer` changes.
+    /// Rises whenever room is given or refused, or `recoverer` changes.
     pub attempt: u32,
-    /// Fresh pinned segments that only the present recoverer writes, in this attempt only.
+    /// Fresh pinned segments that only the present recoverer writes, in this attempt only. Once a tail is
+    /// decided in place, the segments that it lies in.
     pub room: Vec<SegmentId>,
-    /// The copy of the tail, once committed. It never changes.
+    /// The tail, once it is decided. It never changes.
     pub tail: Option<Tail>,
     /// The tail is in all tables and the shards are dealt out. The row and the pinned segments
     /// stay until the deadline of every request to the evicted node has passed.
     pub done: bool,
 }
 
-/// Where the copy of an evicted node's last batches lies.
+/// Where an evicted node's last batches lie: in a copy, or in place in its own segments.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tail {
-    /// Batches with the last record for each slot.
+    /// Batches with the changes that tables may lack.
     pub records: Vec<Span>,
     /// Batches with every request's result.
     pub replies: Vec<Span>,
@@ -249,7 +250,16 @@ pub struct Tail {
     pub lost: bool,
 }
 
-/// One batch in a segment.
+/// The changes of a tail that was decided in place. Nothing in its batches says that they count.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InPlace {
+    pub records: Vec<Span>,
+    /// The shards that the evicted node still held, in order. Other changes are in the tables, where
+    /// later ones may have followed them.
+    pub epochs: Vec<(ShardId, Epoch)>,
+}
+
+/// Whole batches that follow each other in a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     pub segment: SegmentId,

@@ -6,7 +6,7 @@ use hotshard_format::ids::MapVersion;
 use hotshard_map::Counters;
 use tracing::warn;
 
-use super::Cleaner;
+use super::{Cleaner, owed};
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::leader::View;
@@ -49,7 +49,9 @@ impl Cleaner {
         let starved = supply.free <= supply.deep
             || round.live_bytes > 0 && round.victims.iter().copied().any(unreadable);
         let patience = if starved { STARVED } else { STALL * (1 << self.abandoned.min(4)) };
-        if view.awake - running.advanced.1 < patience {
+        // One that was planned before a server was lost could use up the segments that deletes need.
+        let is_too_large = (1..=supply.deep.min(owed(view))).contains(&supply.free);
+        if view.awake - running.advanced.1 < patience && !is_too_large {
             return None;
         }
         warn!(pending = round.pending.len(), "abandoning a cleaning round that is stuck");

@@ -130,11 +130,17 @@ impl Pool {
         Some(order.first_chunk()?.map(|server| self.take_table(server, bytes)))
     }
 
-    /// Takes one replica on any server but `beside`, in a site if there is one.
-    pub fn take_second_table(&mut self, map: &Map, bytes: u64, beside: ServerId) -> Option<Extent> {
+    /// Takes one replica on any server but `beside`, in a site if there is one, and else where it leaves
+    /// `least` segments free.
+    pub fn take_second_table(
+        &mut self,
+        map: &Map,
+        bytes: u64,
+        beside: ServerId,
+        least: u64,
+    ) -> Option<Extent> {
         let mut order = self.by_table_share(map);
         order.retain(|id| *id != beside);
-        let least = self.supply(map).deep / 2;
         let leaves_enough = |id| self.free_without(id, bytes, map) >= least;
         let in_site = order.iter().find(|id| self.site_has_room(**id, bytes));
         let elsewhere =

@@ -15,7 +15,10 @@ pub(crate) struct Supply {
     pub capacity: u64,
     /// Puts stop here. The rest is for deletes, cleaning, repair and recovery.
     pub reserve: u64,
-    /// The part of the reserve that is for recovery alone.
+    /// The part of the reserve that only stewards' logs get, for deletes and cleaning. No table and no
+    /// copy of a tail is taken from it.
+    pub kept: u64,
+    /// The part of that which rounds are not planned to use, so that deletes always have a segment.
     pub deep: u64,
     /// A server with more room than all the others together, and by how many blocks.
     pub surplus: Option<(ServerId, u64)>,
@@ -37,8 +40,7 @@ fn pairs(blocks: impl Iterator<Item = u64>) -> u64 {
 fn reserves(capacity: u64, map: &Map) -> (u64, u64) {
     let recovering = map.recoveries.values().filter(|row| !row.done).count();
     let members = (map.members.len() + recovering) as u64;
-    // A tail is mostly a segment or two and at most 16, all members may die at once, and losing
-    // a server takes up to a third of what is free.
+    // Every member may need a segment for deletes, and losing a server takes up to a third of what is free.
     // Cleaning may make every member open a segment before it frees any.
     // And rounds that fit in a small reserve are too short to gain on the writes.
     let deep = (4 + members).max(24).min(capacity / 12).max(2);
@@ -95,8 +97,8 @@ impl Pool {
         let soon = self.usable(map).map(|(_, a, _)| a.holes.blocks() + a.retired_bytes / block);
         let capacity = pairs(self.usable(map).map(|(_, a, size)| (size - a.table_bytes) / block));
         let (deep, reserve) = reserves(capacity, map);
-        // A lost server takes free space and the members' open segments at once. If that left no more
-        // than `deep`, nobody could get a segment to clean into, and puts would stop for good.
+        let kept = deep.midpoint(reserve);
+        // A lost server takes free space and the members' open segments at once, and cleaning must go on.
         let deep = if map.servers.values().all(|server| server.up) { deep } else { deep / 2 };
         let emptiest = self.usable(map).map(|(id, arena, _)| (arena.holes.blocks(), id)).max();
         let surplus = emptiest.and_then(|(most, id)| {
@@ -107,6 +109,7 @@ impl Pool {
             soon_free: pairs(soon),
             capacity,
             reserve,
+            kept,
             deep,
             surplus,
         }

@@ -4,6 +4,7 @@
 mod census;
 mod deal;
 mod drained;
+mod in_place;
 mod members;
 mod recovery;
 mod segments;
@@ -129,6 +130,7 @@ impl State {
         }
         self.finish_round();
         self.release_kept();
+        self.release_tails();
         self.pool.release(&self.map);
         self.remove_drained_servers();
         self.staff_recoveries(&command.hints);
@@ -225,6 +227,10 @@ impl State {
             Proposal::Unused { evicted, attempt, segments } => {
                 self.retire_unused(from, evicted, attempt, &segments);
             }
+            Proposal::Owe { evicted, attempt, replica, part } => {
+                self.owe(from, evicted, attempt, replica, part);
+            }
+            Proposal::Paid { replica, born } => self.paid(replica, born),
             Proposal::CaughtUp { shard, epoch, server, left } => {
                 self.caught_up(from, shard, epoch, (server, left));
             }
@@ -291,6 +297,8 @@ impl State {
     fn put_segment(&mut self, id: SegmentId, row: Option<Segment>) {
         let old = self.map.segment(id).map(|old| &old.replicas);
         self.census.replace(Kind::Segment, old, row.as_ref().map(|row| &row.replicas));
+        let stays = |server| row.iter().flat_map(|row| &row.replicas).any(|it| it.server == server);
+        self.write_off(id, |server| !stays(server));
         self.change(Change::Segment(id, row));
     }
 }

@@ -75,7 +75,7 @@ impl State {
             return;
         }
         for &id in segments {
-            if self.map.segment(id).is_some_and(|row| row.state == SegmentState::Open(evicted)) {
+            if self.is_open_for(evicted, id) {
                 self.retire_segment(id);
             }
         }
@@ -88,7 +88,8 @@ impl State {
         attempt: u32,
         tail: Tail,
     ) {
-        if let Some(row) = self.undecided(from, evicted, attempt) {
+        if let Some(mut row) = self.undecided(from, evicted, attempt) {
+            self.pin_in_place(evicted, &mut row, &tail);
             self.change(Change::Recovery(evicted, Some(Recovery { tail: Some(tail), ..row })));
         }
     }
@@ -127,13 +128,18 @@ impl State {
         self.map.recoveries.get(&evicted).filter(|row| !row.done).cloned()
     }
 
-    fn undecided(&self, from: Incarnation, evicted: Incarnation, attempt: u32) -> Option<Recovery> {
+    pub(super) fn undecided(
+        &self,
+        from: Incarnation,
+        evicted: Incarnation,
+        attempt: u32,
+    ) -> Option<Recovery> {
         let row = self.recovery(evicted)?;
         let open = row.tail.is_none() || !upheld(Rule::DecideOnce);
         (open && row.recoverer == Some(from) && row.attempt == attempt).then_some(row)
     }
 
-    fn retire_room(&mut self, row: &mut Recovery) {
+    pub(super) fn retire_room(&mut self, row: &mut Recovery) {
         for id in std::mem::take(&mut row.room) {
             self.retire_segment(id);
         }

@@ -33,7 +33,7 @@ impl State {
         // The reserve is given out one segment at a time, so that no node can hoard it.
         let most = supply.free.saturating_sub(supply.reserve).max(1);
         let avoid = &avoid[..avoid.len().min(most as usize)];
-        // Once recoveries have had their turn, an heir needs a log to clean up after them.
+        // Older releases kept the deep reserve for recoveries, and then for their heirs' first segments.
         let first = ordinal == 0 && self.map.recoveries.values().all(|row| row.done);
         let room = supply.free > supply.deep || first;
         if !self.formed() || !room || self.map.members[&from].allocations != ordinal {

@@ -5,7 +5,7 @@ use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
 use hotshard_map::{Extent, Map, Placement, Shard, Tables};
 
 use super::{Kind, State};
-use crate::pool::{Content, usable};
+use crate::pool::{Content, Supply, usable};
 
 /// Whether nodes could read these tables directly.
 pub(crate) fn poolable(tables: &Tables, map: &Map) -> bool {
@@ -36,13 +36,37 @@ impl State {
     fn draft_both(&mut self, buckets: u32) -> Option<Tables> {
         let (supply, bytes) = (self.supply(), u64::from(buckets) * BUCKET_BYTES);
         let blocks = bytes / u64::from(self.map.settings.segment_bytes);
+        if !self.is_of_older_release() {
+            return self.sparing(bytes, |state| state.new_tables(buckets));
+        }
         let room =
             supply.free >= blocks + supply.deep / 2 || self.pool.sites_have_room(&self.map, bytes);
         room.then(|| self.new_tables(buckets))?
     }
 
+    /// Takes room for tables, unless that turns out to cost segments which deletes and cleaning need.
+    /// What a table costs depends on the gaps and on the other servers, so it is tried.
+    fn sparing<T>(&mut self, bytes: u64, take: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let Supply { free, kept, .. } = self.supply();
+        let most_cost = 2 * (bytes / u64::from(self.map.settings.segment_bytes) + 2);
+        if free >= kept + most_cost || self.is_of_older_release() {
+            return take(self);
+        }
+        let before = self.pool.clone();
+        let taken = take(self).filter(|_| self.supply().free >= kept.min(free));
+        if taken.is_none() {
+            self.pool = before;
+        }
+        taken
+    }
+
     fn draft_one(&mut self, tables: &Tables, beside: ServerId) -> Option<Tables> {
-        let replica = self.pool.take_second_table(&self.map, tables.bytes(), beside)?;
+        let supply = self.supply();
+        let least =
+            if self.is_of_older_release() { supply.deep / 2 } else { supply.kept.min(supply.free) };
+        let replica = self.sparing(tables.bytes(), |state| {
+            state.pool.take_second_table(&state.map, tables.bytes(), beside, least)
+        })?;
         Some(Tables::new(self.next_version(), tables.buckets, [replica]))
     }
 
@@ -64,8 +88,13 @@ impl State {
             self.map.servers.get(&server).is_some_and(usable) && self.pool.has_room(server, bytes)
         };
         let free = row.epoch == epoch && row.draft.is_none();
-        if free && self.may_propose(row.placement.steward) && homes.into_iter().all(takes) {
-            let replicas = homes.map(|server| self.pool.take_table(server, bytes));
+        let take =
+            |state: &mut Self| Some(homes.map(|server| state.pool.take_table(server, bytes)));
+        if free
+            && self.may_propose(row.placement.steward)
+            && homes.into_iter().all(takes)
+            && let Some(replicas) = self.sparing(bytes, take)
+        {
             let draft = Tables::new(self.next_version(), buckets, replicas);
             self.put_shard(id, Shard { draft: Some(draft), ..row });
         }

@@ -400,3 +400,45 @@ fn the_reserve_outlasts_any_one_server_whatever_members_ask_to_avoid() {
         assert!(state.supply().free >= reserve * 2 / 5, "{:?} of {reserve}", state.supply());
     }
 }
+
+/// A cluster of this release, whose tables are a few segments long.
+fn upgraded_with_large_tables() -> State {
+    let mut state = formed();
+    let upgrade = Step::Upgrade { pool_format: hotshard_format::POOL_FORMAT };
+    state.apply(command(vec![upgrade, Step::ServerGone(ServerId(4))]));
+    for shard in (0..SHARDS).map(ShardId) {
+        let buckets = 2 * SEGMENT / hotshard_format::BUCKET_BYTES as u32;
+        let Shard { epoch, placement, .. } = state.map.shards[shard.index()];
+        let propose = |proposal| command(vec![Step::Proposal(placement.steward, proposal)]);
+        state.apply(propose(Proposal::Draft { shard, epoch, buckets }));
+        let adopt = state.map.shards[shard.index()].draft.as_ref().map(|draft| draft.born);
+        state.apply(propose(Proposal::Reshape { shard, epoch, placement, adopt }));
+        assert_eq!(state.map.shards[shard.index()].tables.buckets, buckets);
+    }
+    state
+}
+
+#[test]
+fn no_table_takes_the_segments_that_deletes_need() {
+    let mut full = upgraded_with_large_tables();
+    while full.supply().free > full.supply().reserve {
+        full.open_segments(SegmentState::Sealed, [&[][..]].into_iter());
+    }
+    let down =
+        |server| Step::ServerUp { server, since: full.pool.arenas[&server].since, up: false };
+    let homes = [ServerId(2), ServerId(3)];
+    for (lost, growth) in [(None, Some(1)), (None, None), (Some(1), Some(0)), (Some(1), None)] {
+        let mut state = full.clone();
+        state.apply(command(Vec::from_iter(lost.map(|server| down(ServerId(server))))));
+        let before = state.supply();
+        for (shard, row) in state.map.clone().all_shards() {
+            let (epoch, steward) = (row.epoch, row.placement.steward);
+            let draft = |more| Proposal::Draft { shard, epoch, buckets: row.tables.buckets + more };
+            let draft = growth.map(|more| Step::Proposal(steward, draft(more)));
+            state.apply(command(vec![draft.unwrap_or(Step::MoveTables { shard, epoch, homes })]));
+        }
+        let after = state.supply();
+        assert!(after.free >= after.kept.min(before.free), "{before:?} turned into {after:?}");
+        assert!(after.free > after.deep);
+    }
+}
