@@ -20,13 +20,18 @@ struct Head {
     /// Covers the rest of the head and the trailer. Each record has its own.
     checksum: U64,
     number: U64,
-    trim: U64,
-    finished: U64,
+    /// By how much the trim mark and the first unfinished batch lag the number, with all ones for a
+    /// mark of zero. Pool formats 1 and 2 have the trim mark here.
+    lags: [U32; 2],
+    /// The number xor the hash of the address. It shows that a batch was written here even when the
+    /// checksum fails, which old bytes cannot. Pool formats 1 and 2 have the first unfinished batch here.
+    stamp: U64,
     trailer_at: U32,
     trailer_length: U32,
 }
 
-const HEAD: usize = size_of::<Head>();
+/// The length of a batch's head.
+pub const HEAD: usize = size_of::<Head>();
 /// A builder keeps the buffers of this many batches for use again, unless they are larger than this.
 const SPARES: usize = 2;
 const MOST_KEPT: usize = 256 << 10;
@@ -109,6 +114,14 @@ impl Builder {
         if record.role == Role::Value { slot } else { slot.hidden() }
     }
 
+    /// Adds bytes that fail their checksum, in place of the record of `slot`, which is damaged in
+    /// every replica. Returns a slot for them with no version yet.
+    pub fn damaged_record(&mut self, slot: Slot, checksums: &Checksums) -> Slot {
+        let damaged = self.record(slot.tag(), Record::default(), checksums);
+        self.starts.pop();
+        if slot.is_hidden() { damaged.hidden() } else { damaged }
+    }
+
     pub fn entry(&mut self, entry: &Entry<'_>) {
         append(entry, &mut self.trailer);
     }
@@ -119,11 +132,12 @@ impl Builder {
             bytes: Vec::with_capacity((2 * self.length()).min(MOST_KEPT)),
             ..Batch::default()
         });
+        let lag = |mark: BatchNumber| u32::try_from(number.0 - mark.0).unwrap_or(u32::MAX).into();
         let mut head = Head {
             checksum: 0.into(),
             number: number.0.into(),
-            trim: marks.trim.0.into(),
-            finished: marks.finished.0.into(),
+            lags: [marks.trim, marks.finished].map(lag),
+            stamp: number.0.into(),
             trailer_at: (self.bytes.len().max(HEAD) as u32).into(),
             trailer_length: (self.trailer.len() as u32).into(),
         };
@@ -134,7 +148,6 @@ impl Builder {
         bytes.extend_from_slice(&self.trailer);
         bytes.resize(bytes.len().next_multiple_of(8), 0);
         self.trailer.clear();
-        self.starts.push(0);
         Batch { bytes, starts: std::mem::replace(&mut self.starts, next.starts), address: None }
     }
 
@@ -153,13 +166,41 @@ impl Head {
     fn content(&self, trailer: &[u8], checksums: &Checksums) -> u64 {
         checksums.of_content(&self.as_bytes()[8..]).rotate_left(1) ^ checksums.of_content(trailer)
     }
+
+    /// Adds the hash of an address, or takes it off again.
+    fn toggle(&mut self, address: u64) {
+        self.checksum ^= address;
+        self.stamp ^= address;
+    }
+
+    /// The head as it was hashed, and its marks, unless no release could have written it at `at`.
+    fn opened(mut self, at: Address, checksums: &Checksums) -> Option<(Self, Marks)> {
+        let (number, address) = (self.number.get(), checksums.of_address(at));
+        let [trim, finished] = if self.stamp == number ^ address {
+            self.toggle(address);
+            self.lags
+                .map(|lag| if lag == u32::MAX { 0 } else { number.wrapping_sub(lag.get().into()) })
+        } else {
+            self.checksum ^= address;
+            [U64::get(zerocopy::transmute!(self.lags)), self.stamp.get()]
+        };
+        let start = self.trailer_at.get() as usize;
+        let marks = Marks { trim: BatchNumber(trim), finished: BatchNumber(finished) };
+        (trim.max(finished) <= number && start >= HEAD && start.is_multiple_of(8))
+            .then_some((self, marks))
+    }
+
+    fn length(&self) -> u64 {
+        (u64::from(self.trailer_at.get()) + u64::from(self.trailer_length.get()))
+            .next_multiple_of(8)
+    }
 }
 
 /// A finished batch, which can be written to any address.
 #[derive(Debug, Default)]
 pub struct Batch {
     bytes: Vec<u8>,
-    /// Where the checksums are.
+    /// Where the records' checksums are.
     starts: Vec<u32>,
     address: Option<Address>,
 }
@@ -172,6 +213,8 @@ impl Batch {
     /// The bytes to write at `address`.
     pub fn bytes_for(&mut self, address: Address, checksums: &Checksums) -> &[u8] {
         for covered in self.address.replace(address).into_iter().chain([address]) {
+            let head = Head::mut_from_prefix(&mut self.bytes).expect("a batch has a head").0;
+            head.toggle(checksums.of_address(covered));
             for &start in &self.starts {
                 let word = U64::mut_from_prefix(&mut self.bytes[start as usize..]);
                 *word.expect("a checksum starts here").0 ^=
@@ -202,13 +245,13 @@ pub enum Unreadable {
 impl Stored {
     /// Reads the batch at the start of `bytes`, if one was written at that address.
     pub fn decode(bytes: &[u8], at: Address, checksums: &Checksums) -> Result<Self, Unreadable> {
-        let (head, _) = Head::ref_from_prefix(bytes).or(Err(Unreadable::Short(HEAD as u64)))?;
-        let start = u64::from(head.trailer_at.get());
-        let end = start + u64::from(head.trailer_length.get());
-        let length = end.next_multiple_of(8);
+        let (head, _) = Head::read_from_prefix(bytes).or(Err(Unreadable::Short(HEAD as u64)))?;
+        let (head, marks) = head.opened(at, checksums).ok_or(Unreadable::Invalid)?;
+        let length = head.length();
         let whole = bytes.get(..length as usize).ok_or(Unreadable::Short(length))?;
-        let mut trailer = &whole[start as usize..end as usize];
-        if head.checksum != head.content(trailer, checksums) ^ checksums.of_address(at) {
+        let mut trailer =
+            &whole[head.trailer_at.get() as usize..][..head.trailer_length.get() as usize];
+        if head.checksum != head.content(trailer, checksums) {
             return Err(Unreadable::Invalid);
         }
         let mut entries = Vec::new();
@@ -217,9 +260,37 @@ impl Stored {
             entries.push(entry);
             trailer = rest;
         }
-        let [number, trim, finished] =
-            [head.number, head.trim, head.finished].map(|word| BatchNumber(word.get()));
-        Ok(Self { number, marks: Marks { trim, finished }, length: length as u32, entries })
+        Ok(Self { number: BatchNumber(head.number.get()), marks, length: length as u32, entries })
+    }
+}
+
+/// What a head says that has its address's stamp, or nearly. Nothing else of it is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamped {
+    /// The batch's number by each of the two words that hold it.
+    pub numbers: [BatchNumber; 2],
+    pub length: u64,
+}
+
+impl Stamped {
+    /// The head at the start of `bytes`. Other bytes pass for one once in 3 billion times.
+    pub fn at_start(bytes: &[u8], at: Address, checksums: &Checksums) -> Option<Self> {
+        Self::within(8, bytes, at, checksums)
+    }
+
+    /// How far into `bytes` the first head is. A search tries many places, so it is stricter.
+    pub fn search(bytes: &[u8], at: Address, checksums: &Checksums) -> Option<u32> {
+        let is_head = |&skipped: &u32| {
+            Self::within(2, &bytes[skipped as usize..], at.plus(skipped), checksums).is_some()
+        };
+        (0..bytes.len() as u32).step_by(8).find(is_head)
+    }
+
+    fn within(flips: u32, bytes: &[u8], at: Address, checksums: &Checksums) -> Option<Self> {
+        let (head, _) = Head::ref_from_prefix(bytes).ok()?;
+        let numbers = [head.number.get(), head.stamp.get() ^ checksums.of_address(at)];
+        ((numbers[0] ^ numbers[1]).count_ones() <= flips)
+            .then(|| Self { numbers: numbers.map(BatchNumber), length: head.length() })
     }
 }
 

@@ -14,8 +14,8 @@ mod departure;
 mod fetcher;
 mod hot_keys;
 mod job;
+mod log_reader;
 mod lookups;
-#[allow(dead_code)]
 mod mend;
 mod node;
 mod origin;

@@ -2,13 +2,12 @@
 
 use hotshard_format::Fingerprint;
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::{
-    BatchNumber, Epoch, Incarnation, MapVersion, RequestId, SegmentId, ShardId,
-};
+use hotshard_format::ids::{BatchNumber, Epoch, Incarnation, MapVersion, RequestId, ShardId};
 use hotshard_format::slot::Slot;
 
 use crate::advance::Advance;
 use crate::channel::pool::Token;
+use crate::log_reader::Reply;
 use crate::steward::{QueueId, Swap, Waiter};
 
 /// Each purpose comes back exactly once: with the result, or with none if the link broke.
@@ -21,6 +20,8 @@ pub enum Purpose {
     Heartbeat,
     /// Bytes of a segment, which either replica can give.
     Segment(Address, Reader),
+    /// A part of one replica of a log.
+    Log(Reply),
     /// A lookup's two buckets, straight from a pooled shard's primary table.
     Direct(RequestId, Epoch),
     /// Buckets for the steward's index: a page if `page`, else the two of the fingerprint's tag.
@@ -96,24 +97,17 @@ pub enum Reader {
     LargeLookup(RequestId, u32),
     /// One try at a page of a scan.
     Scan(RequestId, u32),
-    /// An origin wants the replies in an evicted steward's decided tail.
-    Replies(Incarnation),
     /// A key's queue wants the record that its writes apply to.
     Write(QueueId, Slot),
     /// A key's queue wants only a record's head and key.
     Key(QueueId, Slot),
     Cache(Fingerprint, Slot),
-    /// A recoverer wants this batch of the decided tail.
-    Tail(Incarnation, u32),
-    /// A steward wants what stale tables have missed.
-    CatchUp,
 }
 
 /// A verb of a recovery.
 #[derive(Clone, Copy, Debug)]
 pub enum Step {
     Fence { expected: u64 },
-    Read { segment: SegmentId, offset: u32 },
     Write { attempt: u32 },
     Replay(Advance),
 }

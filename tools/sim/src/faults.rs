@@ -23,6 +23,8 @@ pub struct Faults {
     pub blocks: Vec<(Hosts, Hosts, Nanos)>,
     /// The one memory server in which bits may have flipped.
     pub damaged: Option<usize>,
+    /// Whether new segments are filled with old bytes.
+    pub litters: bool,
     /// When the last fault that has begun, or is scheduled, ends.
     pub healed_at: Nanos,
     pub excuses: Excuses,
@@ -38,6 +40,7 @@ impl Faults {
             server_drain: None,
             blocks: Vec::new(),
             damaged: None,
+            litters: false,
             healed_at: 0,
             excuses: Excuses::default(),
         }
@@ -132,6 +135,7 @@ impl World {
             (Fault::Burst { span }, _) => self.burst(span),
             (Fault::Flood(span), _) => self.flood(span),
             (Fault::Bulk, Host::Node(n)) => self.workload.bulk_nodes.push(n),
+            (Fault::Litter, _) => self.faults.litters = true,
             _ if !self.is_up(host) => {}
             (Fault::Rush { span, gap, batch, write_percent }, Host::Node(node)) => {
                 let until = self.trouble(Trouble::Overload, span);
@@ -154,6 +158,7 @@ impl World {
             }
             (Fault::Reshape { moved, owned }, Host::Node(n)) => self.advise(n, moved, owned),
             (Fault::Damage, Host::Server(s)) => self.damage(s),
+            (Fault::DamageLogs { harm, both }, Host::Server(s)) => self.damage_logs(s, harm, both),
             (Fault::Leave, Host::Node(n)) => self.leave(n),
             (Fault::Drain, Host::Node(n)) => self.drain_node(n),
             (Fault::Drain, Host::Server(s)) => self.begin_server_drain(s),

@@ -10,6 +10,7 @@
 mod coordinator;
 mod cues;
 mod cuts;
+mod damage;
 mod datagrams;
 mod dice;
 mod excuses;
@@ -40,7 +41,9 @@ mod world;
 pub use cuts::Cuts;
 pub use dice::{MICRO, MILLI, Nanos, SECOND};
 pub use host::{Host, Hosts};
-pub use plan::{Cue, Datagrams, Fault, Load, Plan, Scene, Setup, Start, Way, Who};
+pub use plan::{
+    Cue, Datagrams, Fault, Harm, Load, Part, Plan, Scene, Setup, Start, Way, Which, Who,
+};
 pub use report::{Check, Failure, Report, Tally};
 pub use run::run;
 pub use search::{Findings, search, shrink};

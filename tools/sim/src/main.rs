@@ -20,6 +20,9 @@ struct Args {
     /// Skip the seeds of other themes
     #[arg(long)]
     theme: Option<Theme>,
+    /// Also damage the logs in one memory server, or for some seeds in all, and litter new segments
+    #[arg(long)]
+    damage: bool,
     /// How many seeds to run at once [default: one for each core]
     #[arg(short = 'j', long)]
     threads: Option<NonZeroUsize>,
@@ -44,7 +47,9 @@ fn main() -> ExitCode {
     let (seeds, start) = ((args.first..=u64::MAX).filter(wanted).take(args.count), Instant::now());
     let findings =
         search(seeds, threads.map_or(1, usize::from), args.most_failures.get(), |seed| {
-            let plan = if args.shrink { shrink(Plan::random(seed)) } else { Plan::random(seed) };
+            let plan = Plan::random(seed);
+            let plan = if args.damage { plan.with_damaged_logs() } else { plan };
+            let plan = if args.shrink { shrink(plan) } else { plan };
             if args.trace || args.shrink {
                 println!("{:?}\n{:?}\n{:?}", Theme::of(seed), plan.setup, plan.load);
                 plan.prologue.iter().for_each(|fault| println!("{fault:?}"));

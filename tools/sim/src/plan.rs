@@ -167,6 +167,32 @@ pub enum Way {
     Both,
 }
 
+/// What is damaged in a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// One bit in about this many bytes.
+    Anywhere(u32),
+    /// One bit in this part of one batch.
+    Flip(Part, Which),
+    /// The head of one batch is zeroed.
+    Wipe(Which),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Head,
+    Records,
+    Trailer,
+}
+
+/// One of a segment's batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Which {
+    First,
+    Last,
+    Any,
+}
+
 /// Something that befalls one host. Each ends by itself.
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -209,6 +235,14 @@ pub enum Fault {
     /// Bits flip in a memory server's replicas of sealed segments. Only the first server that this
     /// befalls is damaged, and from then on none is lost, so each record keeps a good replica.
     Damage,
+    /// The same, in the segments that a recovery or a stale table may read. With `both`, their other
+    /// replicas are damaged too, which excuses every error but no wrong answer.
+    DamageLogs {
+        harm: Harm,
+        both: bool,
+    },
+    /// From now on, each new segment is full of old bytes, such as values that look like heads.
+    Litter,
     /// A coordinator applies nothing.
     Lag(Nanos),
     /// A coordinator's proposals are lost, or committed late.

@@ -9,7 +9,7 @@ use hotshard_wire::region::CLAIM;
 use hotshard_wire::verb::Verb;
 use hotshard_wire::{Identity, Role, frame};
 
-use crate::dice::{Nanos, SECOND};
+use crate::dice::{Dice, Nanos, SECOND};
 use crate::host::Host;
 use crate::net::{Packet, SocketId};
 use crate::report::Check;
@@ -23,7 +23,7 @@ pub struct Server {
     pub incarnation: u64,
     /// Whether the map has it.
     pub mapped: bool,
-    region: Region,
+    pub region: Region,
     /// Each with the time of its last frame.
     links: BTreeMap<SocketId, (Place, Nanos)>,
 }
@@ -45,10 +45,16 @@ impl Server {
         }
     }
 
-    fn run(&mut self, verb: Verb<'_>) {
+    pub fn run(&mut self, verb: Verb<'_>) {
         let mut request = Vec::new();
         verb.encode(&mut request);
         self.region.execute(&request, &mut Vec::new()).expect("the verb is in range");
+    }
+
+    /// Flips one bit of the byte at `offset`.
+    pub fn flip(&mut self, offset: u64, dice: &mut Dice) {
+        let flipped = self.region.bytes()[offset as usize] ^ 1 << dice.below(8);
+        self.run(Verb::Write { offset, bytes: &[flipped] });
     }
 
     fn detach(&mut self, socket: SocketId) {
@@ -111,8 +117,7 @@ impl World {
             for _ in 0..self.setup.segment_bytes / BYTES_FOR_FLIP {
                 let offset =
                     replica.offset + self.dice.below(self.setup.segment_bytes as usize) as u64;
-                let flipped = server.region.bytes()[offset as usize] ^ 1 << self.dice.below(8);
-                server.run(Verb::Write { offset, bytes: &[flipped] });
+                server.flip(offset, &mut self.dice);
             }
         }
     }

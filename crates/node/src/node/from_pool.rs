@@ -1,6 +1,5 @@
 //! Hands each result from a memory server to the part that asked for it.
 
-use hotshard_format::batch::Stored;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::ServerId;
 use hotshard_format::record::Record;
@@ -78,11 +77,7 @@ impl Node {
             Purpose::Segment(at, Reader::Cache(of, slot)) => {
                 record(at).into_iter().for_each(|record| life.steward.warmed(of, slot, record));
             }
-            Purpose::Segment(at, Reader::Tail(evicted, which)) => {
-                let batch = batch(ctx, at, result).map(|batch| (at, batch));
-                life.recoverer.tail_read(ctx, evicted, which, batch);
-            }
-            Purpose::Segment(at, Reader::CatchUp) => life.steward.log_read(ctx, at, result),
+            Purpose::Log(reply) => reply.set(result),
             Purpose::CatchUp(slot) => life.steward.stale_swapped(slot, result),
             Purpose::Buckets { of, epoch, page, waiter } => {
                 life.steward.fetched(ctx, (of, epoch, page), waiter, server, result)
@@ -96,7 +91,7 @@ impl Node {
             }
             Purpose::Header => life.sweeper.header_read(ctx, server, result),
             Purpose::Recovery(evicted, step) => {
-                life.recoverer.answered(ctx, evicted, server, step, result)
+                life.recoverer.answered(evicted, server, step, result)
             }
             Purpose::Nothing | Purpose::Segment(..) | Purpose::Direct(..) => {
                 self.origin_purpose(server, purpose, result)
@@ -128,10 +123,6 @@ impl Node {
                 let record = record(at);
                 origin.scanned(ctx, request, attempt, record);
             }
-            Purpose::Segment(at, Reader::Replies(steward)) => {
-                let batch = batch(ctx, at, result);
-                origin.replies_read(ctx, steward, batch);
-            }
             Purpose::Direct(request, epoch) => {
                 origin.buckets_read(ctx, request, (server, epoch), result)
             }
@@ -152,8 +143,4 @@ fn record<'a>(
         ctx.pool.avoid_replica(server, at);
     }
     record
-}
-
-fn batch(ctx: &Context, at: Address, bytes: Option<&[u8]>) -> Option<Stored> {
-    Stored::decode(bytes?, at, &ctx.checksums).ok()
 }

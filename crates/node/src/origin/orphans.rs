@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 
 use super::{Origin, split};
 use crate::context::Context;
-use crate::purpose::Reader;
+use crate::log_reader::{Found, SpanReader};
 
 #[derive(Default)]
 pub struct Orphans(BTreeMap<Incarnation, Left>);
@@ -20,9 +20,7 @@ pub struct Orphans(BTreeMap<Incarnation, Left>);
 #[derive(Default)]
 struct Left {
     requests: Vec<RequestId>,
-    /// How many of the tail's batches of replies have been read.
-    read: usize,
-    reading: bool,
+    replies: Option<SpanReader>,
 }
 
 impl Orphans {
@@ -36,19 +34,33 @@ impl Origin {
         if self.orphans.0.is_empty() {
             return;
         }
-        let mut unapplied = Vec::new();
+        let (mut batches, mut read) = (Vec::new(), Vec::new());
         self.orphans.0.retain(|&steward, left| {
             // With no tail to go by, the writes end as unknown at their deadlines.
             let Some(recovery) = ctx.map.recoveries.get(&steward) else { return false };
             let Some(tail) = recovery.tail.as_ref().filter(|_| recovery.done) else { return true };
-            match tail.replies.get(left.read).filter(|_| upheld(Rule::OnceOnly)) {
-                _ if tail.lost => return false,
-                Some(_) if left.reading => {}
-                Some(&span) => left.reading = ctx.read_span(span, Reader::Replies(steward)).is_ok(),
-                None => unapplied.append(&mut left.requests),
+            if tail.lost {
+                return false;
             }
-            !left.requests.is_empty()
+            let spans = if upheld(Rule::OnceOnly) { &tail.replies[..] } else { &[] };
+            let replies = left.replies.get_or_insert_with(|| SpanReader::new(spans));
+            while let Some(found) = replies.next(ctx) {
+                let Found::Batch(batch) = found else {
+                    read.push((steward, matches!(found, Found::End)));
+                    break;
+                };
+                batches.push((steward, batch.stored));
+            }
+            true
         });
+        for (steward, batch) in batches {
+            self.replies_read(ctx, steward, batch);
+        }
+        let mut unapplied = Vec::new();
+        for (steward, is_whole) in read {
+            let left = self.orphans.0.remove(&steward).filter(|_| is_whole);
+            unapplied.extend(left.into_iter().flat_map(|left| left.requests));
+        }
         for request in unapplied {
             // After the deadline the steward was free to forget a reply, so absence proves nothing.
             if self.jobs.get(split(request).0).is_some_and(|running| ctx.now < running.deadline) {
@@ -58,12 +70,9 @@ impl Origin {
         }
     }
 
-    /// Takes in one batch of an evicted steward's replies, or none if the read failed.
-    pub fn replies_read(&mut self, ctx: &mut Context, steward: Incarnation, batch: Option<Stored>) {
+    /// Takes in one batch of an evicted steward's replies.
+    pub(super) fn replies_read(&mut self, ctx: &mut Context, steward: Incarnation, batch: Stored) {
         let Some(left) = self.orphans.0.get_mut(&steward) else { return };
-        left.reading = false;
-        let Some(batch) = batch else { return };
-        left.read += 1;
         // The tail also has replies that did arrive, and a scan uses its request id again.
         let awaited: FxHashSet<RequestId> = left.requests.iter().copied().collect();
         for entry in batch.entries {

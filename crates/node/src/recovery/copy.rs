@@ -7,13 +7,12 @@ use std::collections::BTreeMap;
 
 use hotshard_format::batch::{Batch, Builder, Entry, IN_TAIL, Marks, Update};
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::{BatchNumber, Incarnation, SegmentId, ServerId};
-use hotshard_format::record::Record;
+use hotshard_format::ids::{Incarnation, SegmentId, ServerId};
 use hotshard_format::slot::Slot;
 use hotshard_map::{Proposal, Recovery, Span, Tail};
 use hotshard_wire::verb::Verb;
 
-use super::read::Reading;
+use super::survivors::Survivors;
 use crate::context::Context;
 use crate::purpose::{Purpose, Step};
 
@@ -40,26 +39,17 @@ pub struct Copying {
 impl Copying {
     /// Takes the gap-free run of batches past the trim mark: the last record for each slot in the
     /// epochs that the node still held, and every reply to a node that is still a member.
-    pub fn new(ctx: &Context, evicted: Incarnation, trim: BatchNumber, reading: &Reading) -> Self {
-        let unused = reading.scans.iter().filter(|scan| scan.batches.is_empty() && !reading.lost);
-        let unused = unused.map(|scan| scan.start.segment).collect();
-        let mut copying = Self { lost: reading.lost, unused, ..Self::default() };
-        let found = reading.scans.iter().flat_map(|scan| {
-            scan.batches.iter().map(move |(at, batch)| (batch.number, (scan, *at, batch)))
-        });
-        let found: BTreeMap<_, _> = found.filter(|_| !reading.lost).collect();
-        // The writer's own mark is as true as the one in the map, and newer.
-        let marks = found.last_key_value().map(|(_, (.., batch))| batch.marks).unwrap_or_default();
-        let trim = trim.max(marks.trim);
+    pub fn new(ctx: &Context, evicted: Incarnation, log: &Survivors) -> Self {
+        let mut copying = Self { lost: log.lost, unused: log.unused.clone(), ..Self::default() };
         let (mut builder, mut last) = (Builder::default(), BTreeMap::new());
-        for &(scan, at, batch) in (trim.0..).map_while(|number| found.get(&BatchNumber(number))) {
-            for entry in &batch.entries {
+        for batch in &log.run {
+            for entry in &batch.stored.entries {
                 match entry {
-                    Entry::Update(_) if batch.number < marks.finished => {}
-                    Entry::Update(update) => drop(last.insert(
-                        (update.shard, update.epoch, update.position),
-                        (scan, at, *update),
-                    )),
+                    Entry::Update(_) if batch.stored.number < log.marks.finished => {}
+                    Entry::Update(update) => {
+                        let place = (update.shard, update.epoch, update.position);
+                        last.insert(place, (batch, *update));
+                    }
                     Entry::Reply { origin, .. } if ctx.map.members.contains_key(origin) => {
                         builder.entry(entry)
                     }
@@ -69,18 +59,17 @@ impl Copying {
             }
         }
         copying.cut(ctx, &mut builder, true, true);
-        for (scan, at, update @ Update { slot: old, .. }) in last.into_values() {
+        for (batch, update @ Update { slot: old, .. }) in last.into_values() {
             let row = ctx.shard(update.shard);
             if (row.placement.steward, row.epoch) != (evicted, update.epoch) {
                 continue;
             }
-            let at = at + old.offset();
             let slot = if old.is_empty() {
                 Slot::UNUSED
+            } else if let Some(record) = batch.record(old, &ctx.checksums) {
+                builder.record(old.tag(), record, &ctx.checksums)
             } else {
-                let record =
-                    Record::decode(&scan.bytes[at as usize..], scan.start.plus(at), &ctx.checksums);
-                builder.record(old.tag(), record.expect("a batch is written whole"), &ctx.checksums)
+                builder.damaged_record(old, &ctx.checksums)
             };
             // The next version is above any that the evicted node can still swap in.
             builder.entry(&Entry::Update(Update { slot: slot.after(old), ..update }));

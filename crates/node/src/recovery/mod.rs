@@ -4,11 +4,10 @@
 mod copy;
 mod read;
 mod replay;
+mod survivors;
 
 use std::collections::BTreeMap;
 
-use hotshard_format::batch::Stored;
-use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_map::{Proposal, Recovery};
 
@@ -52,10 +51,8 @@ impl Recoverer {
             .collect();
         self.tasks.retain(|evicted, _| own.iter().any(|(id, _)| id == evicted));
         for (evicted, row) in own {
-            let begin = || Task {
-                stage: Stage::Reading(Reading::new(ctx, evicted)),
-                repeat: Every::default(),
-            };
+            let begin =
+                || Task { stage: Stage::Reading(Reading::default()), repeat: Every::default() };
             self.tasks.entry(evicted).or_insert_with(begin).poll(ctx, evicted, &row);
         }
     }
@@ -63,7 +60,6 @@ impl Recoverer {
     /// Takes in the result of a recovery's verb, or none if its link broke.
     pub fn answered(
         &mut self,
-        ctx: &mut Context,
         evicted: Incarnation,
         server: ServerId,
         step: Step,
@@ -73,9 +69,6 @@ impl Recoverer {
             (Some(Stage::Reading(reading)), Step::Fence { expected }) => {
                 reading.fence_swapped(evicted, server, expected, result)
             }
-            (Some(Stage::Reading(reading)), Step::Read { segment, offset }) => {
-                reading.read(ctx, server, segment, offset, result)
-            }
             (Some(Stage::Copying(copying)), Step::Write { attempt }) => {
                 copying.written(attempt, result.is_some())
             }
@@ -83,20 +76,6 @@ impl Recoverer {
                 replaying.slots.swapped(replay, result)
             }
             _ => {}
-        }
-    }
-
-    /// Takes in one batch of the decided tail, or none if the read failed.
-    pub fn tail_read(
-        &mut self,
-        ctx: &Context,
-        evicted: Incarnation,
-        which: u32,
-        batch: Option<(Address, Stored)>,
-    ) {
-        if let Some(Task { stage: Stage::Replaying(replaying), .. }) = self.tasks.get_mut(&evicted)
-        {
-            replaying.batch_read(ctx, which, batch);
         }
     }
 }
@@ -108,16 +87,14 @@ impl Task {
             (self.stage, self.repeat) = (Stage::Replaying(Replaying::new(tail)), Every::default());
         }
         if let Stage::Reading(reading) = &mut self.stage
-            && reading.poll(ctx, evicted, row.seat)
+            && let Some(log) = reading.poll(ctx, evicted, row)
         {
-            self.stage = Stage::Copying(Copying::new(ctx, evicted, row.trim, reading));
+            self.stage = Stage::Copying(Copying::new(ctx, evicted, &log));
         }
         let proposal = match &mut self.stage {
             Stage::Reading(_) => None,
             Stage::Copying(copying) => copying.poll(ctx, evicted, row),
-            Stage::Replaying(replaying) => {
-                replaying.poll(ctx, evicted).then_some(Proposal::Recovered { evicted })
-            }
+            Stage::Replaying(replaying) => replaying.poll(ctx, evicted, row),
         };
         match proposal {
             Some(proposal) if self.repeat.proposal_due(ctx.now) => {

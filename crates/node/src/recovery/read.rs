@@ -1,19 +1,18 @@
 //! Fencing an evicted node and reading its unsealed segments.
 //!
 //! A batch commits only if both replicas say "not fenced" after the write. So a replica that is read
-//! after its server was fenced holds every batch that ever committed, or will, in that segment.
+//! after its server was fenced was given every batch that ever committed, or will, in that segment.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use hotshard_format::batch::{Stored, Unreadable};
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::{Incarnation, Seat, SegmentId, ServerId};
-use hotshard_map::SegmentState;
-use hotshard_wire::verb::Verb;
+use hotshard_format::ids::{Incarnation, Seat, ServerId};
+use hotshard_map::{Recovery, SegmentState};
 
-use crate::channel::pool::{CHUNKS, word_at};
+use super::survivors::{Hole, Scan, Survivors};
+use crate::channel::pool::word_at;
 use crate::context::Context;
+use crate::log_reader::{Found, LogReader};
 use crate::purpose::{Purpose, Step};
 use crate::sweep::raise_fence;
 
@@ -25,94 +24,87 @@ enum Fence {
     Raised,
 }
 
-/// One segment, as read from one of its replicas.
-pub struct Scan {
-    pub start: Address,
-    pub bytes: Vec<u8>,
-    /// The batches found, each with its offset.
-    pub batches: Vec<(u32, Stored)>,
-    parsed: u32,
-    source: Option<ServerId>,
-    waiting: bool,
-    done: bool,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Reading,
+    Skipping,
+    Done,
 }
 
-impl Scan {
-    fn new(start: Address) -> Self {
-        let (bytes, batches) = Default::default();
-        Self { start, bytes, batches, parsed: 0, source: None, waiting: false, done: false }
-    }
-}
-
+#[derive(Default)]
 pub struct Reading {
     fences: BTreeMap<ServerId, Fence>,
-    pub scans: Vec<Scan>,
-    /// Both replicas of a segment are gone.
-    pub lost: bool,
+    scans: Vec<(LogReader, Progress, Scan)>,
+    /// Silent servers that may have what is damaged elsewhere. All is read again when one of them
+    /// answers, or leaves the map.
+    awaited: Vec<ServerId>,
 }
 
 impl Reading {
-    pub fn new(ctx: &Context, evicted: Incarnation) -> Self {
-        let open =
-            ctx.map.all_segments().filter(|(_, row)| row.state == SegmentState::Open(evicted));
-        let scans =
-            open.map(|(segment, row)| Scan::new(Address { segment, born: row.born, offset: 0 }));
-        Self { fences: BTreeMap::new(), scans: scans.collect(), lost: false }
+    /// Goes on, and returns what the log holds once that is known.
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        evicted: Incarnation,
+        row: &Recovery,
+    ) -> Option<Survivors> {
+        if !self.awaited.is_empty() {
+            let silent = ctx.pool.silent(ctx.now);
+            if self.awaited.iter().all(|server| silent.contains(server)) {
+                return None;
+            }
+            self.awaited.clear();
+        }
+        // Another recoverer may have had the task meanwhile, and freed segments that had no batch.
+        self.scans.retain(|(.., scan)| {
+            ctx.map.segment(scan.start.segment).is_some_and(|row| row.born == scan.start.born)
+        });
+        if self.scans.is_empty() {
+            self.begin(ctx, evicted);
+        }
+        self.raise_fences(ctx, evicted, row.seat);
+        let is_fenced = |server| self.fences.get(&server) == Some(&Fence::Raised);
+        for (reader, progress, scan) in &mut self.scans {
+            while *progress != Progress::Done
+                && let Some(next) = step(ctx, (reader, *progress, scan), is_fenced)
+            {
+                *progress = next;
+            }
+        }
+        if self.scans.iter().any(|(.., scan)| scan.is_lost) {
+            return Some(Survivors::lost());
+        }
+        if self.scans.iter().any(|&(_, progress, _)| progress != Progress::Done) {
+            return None;
+        }
+        let scans = self.scans.drain(..).map(|(.., scan)| scan).collect();
+        Survivors::of(scans, row.trim).map_err(|awaited| self.awaited = awaited).ok()
     }
 
-    /// Goes on, and says whether there is nothing more to read.
-    pub fn poll(&mut self, ctx: &mut Context, evicted: Incarnation, seat: Seat) -> bool {
+    fn begin(&mut self, ctx: &Context, evicted: Incarnation) {
         // The reads are spread over the servers, since a slow link makes them the longest step.
-        let mut sources: Vec<ServerId> = self.scans.iter().filter_map(|scan| scan.source).collect();
-        for scan in self.scans.iter_mut().filter(|scan| !scan.done) {
-            let replicas = ctx
-                .map
-                .segment(scan.start.segment)
-                .map(|row| row.replicas.clone())
-                .unwrap_or_default();
-            self.lost |= replicas.is_empty();
-            for replica in &replicas {
-                let fence = self.fences.entry(replica.server).or_insert(Fence::Low(0));
-                if let Fence::Low(expected) = *fence
-                    && raise_fence(
-                        ctx,
-                        replica.server,
-                        seat,
-                        (expected, evicted),
-                        Purpose::Recovery(evicted, Step::Fence { expected }),
-                    )
-                {
+        let mut reads = BTreeMap::<ServerId, usize>::new();
+        for (segment, row) in ctx.map.all_segments() {
+            if row.state == SegmentState::Open(evicted) {
+                let start = Address { segment, born: row.born, offset: 0 };
+                let rank = |server| (!ctx.pool.is_healthy(server), reads.get(&server).copied());
+                let reader = LogReader::new(&ctx.map, start, rank);
+                reader.servers().take(1).for_each(|first| *reads.entry(first).or_default() += 1);
+                self.scans.push((reader, Progress::Reading, Scan::new(start)));
+            }
+        }
+    }
+
+    fn raise_fences(&mut self, ctx: &mut Context, evicted: Incarnation, seat: Seat) {
+        for server in self.scans.iter().flat_map(|(reader, ..)| reader.servers()) {
+            let fence = self.fences.entry(server).or_insert(Fence::Low(0));
+            if let Fence::Low(expected) = *fence {
+                let purpose = Purpose::Recovery(evicted, Step::Fence { expected });
+                if raise_fence(ctx, server, seat, (expected, evicted), purpose) {
                     *fence = Fence::Swapping;
                 }
             }
-            // A slow source is waited for: it is marked down, and its link dropped, if it stays so.
-            let fenced = replicas.iter().filter(|replica| {
-                self.fences[&replica.server] == Fence::Raised && ctx.pool.is_ready(replica.server)
-            });
-            let best = fenced.max_by_key(|replica| {
-                let others = sources.iter().filter(|&&source| source == replica.server).count();
-                (
-                    scan.source == Some(replica.server),
-                    ctx.pool.is_healthy(replica.server),
-                    Reverse(others),
-                )
-            });
-            let Some(replica) = best.filter(|_| !scan.waiting) else { continue };
-            if scan.source != Some(replica.server) {
-                sources.push(replica.server);
-                *scan = Scan { source: Some(replica.server), ..Scan::new(scan.start) };
-            }
-            let (segment, offset) = (scan.start.segment, scan.bytes.len() as u32);
-            let length = if offset == 0 { CHUNKS.0 } else { CHUNKS.1 }
-                .min(ctx.map.settings.segment_bytes - offset);
-            let read = Verb::Read { offset: replica.offset + u64::from(offset), length };
-            scan.waiting = ctx.pool.send(
-                replica.server,
-                &[read],
-                Purpose::Recovery(evicted, Step::Read { segment, offset }),
-            );
         }
-        self.lost || self.scans.iter().all(|scan| scan.done)
     }
 
     pub fn fence_swapped(
@@ -128,38 +120,32 @@ impl Reading {
         };
         self.fences.insert(server, fence);
     }
+}
 
-    pub fn read(
-        &mut self,
-        ctx: &Context,
-        server: ServerId,
-        segment: SegmentId,
-        offset: u32,
-        bytes: Option<&[u8]>,
-    ) {
-        let awaited = |scan: &&mut Scan| {
-            scan.waiting
-                && (scan.start.segment, scan.source, scan.bytes.len())
-                    == (segment, Some(server), offset as usize)
-        };
-        let Some(scan) = self.scans.iter_mut().find(awaited) else { return };
-        scan.waiting = false;
-        scan.bytes.extend_from_slice(bytes.unwrap_or_default());
-        let room = |parsed| u64::from(ctx.map.settings.segment_bytes - parsed);
-        loop {
-            match Stored::decode(
-                &scan.bytes[scan.parsed as usize..],
-                scan.start.plus(scan.parsed),
-                &ctx.checksums,
-            ) {
-                Ok(batch) => {
-                    let at = scan.parsed;
-                    scan.parsed += batch.length;
-                    scan.batches.push((at, batch));
-                }
-                Err(Unreadable::Short(length)) if length <= room(scan.parsed) => return,
-                Err(_) => return scan.done = true,
+/// Notes the next thing that a segment holds, unless the reader must wait for it.
+fn step(
+    ctx: &mut Context,
+    (reader, progress, scan): (&mut LogReader, Progress, &mut Scan),
+    is_fenced: impl Fn(ServerId) -> bool,
+) -> Option<Progress> {
+    let next = if progress == Progress::Skipping {
+        let numbers = reader.skip(ctx, is_fenced)?;
+        scan.holes.push(Hole { numbers, batches_before: scan.batches.len() });
+        Progress::Reading
+    } else {
+        match reader.next_from(ctx, is_fenced)? {
+            Found::Batch(batch) => {
+                scan.batches.push(batch);
+                Progress::Reading
+            }
+            Found::Damaged => Progress::Skipping,
+            found @ (Found::End | Found::Lost | Found::Freed) => {
+                scan.is_lost = matches!(found, Found::Lost);
+                scan.ends_in_both = reader.servers().count() == 2 && reader.unasked.is_empty();
+                Progress::Done
             }
         }
-    }
+    };
+    scan.unasked.extend(reader.unasked.iter().copied());
+    Some(next)
 }

@@ -1,39 +1,38 @@
 //! Replaying a decided tail into all current tables. Any node may do this any number of times, at
 //! the same time as the evicted node's late swaps. A stale table reads the tail when it catches up.
 
-use hotshard_format::batch::{Entry, Stored};
-use hotshard_format::checksum::Address;
+use hotshard_format::batch::Entry;
 use hotshard_format::ids::Incarnation;
-use hotshard_map::{Span, Tail};
+use hotshard_map::{Proposal, Recovery, Tail};
 
 use crate::advance::Advancing;
-use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::purpose::{Purpose, Reader, Step};
+use crate::log_reader::{Checked, Found, SpanReader};
+use crate::purpose::{Purpose, Step};
 
 pub struct Replaying {
-    spans: Vec<Span>,
-    /// The spans to read, by their places in `spans`, and how many are being read.
-    unread: Vec<u32>,
-    reading: usize,
+    batches: SpanReader,
     pub slots: Advancing,
 }
 
 impl Replaying {
     pub fn new(tail: &Tail) -> Self {
-        let unread = (0..tail.records.len() as u32).collect();
-        Self { spans: tail.records.clone(), unread, reading: 0, slots: Advancing::default() }
+        Self { batches: SpanReader::new(&tail.records), slots: Advancing::default() }
     }
 
-    /// Goes on, and says whether all current tables have the tail.
-    pub fn poll(&mut self, ctx: &mut Context, evicted: Incarnation) -> bool {
-        self.unread.retain(|&which| {
-            let read: Result<(), Unreadable> =
-                ctx.read_span(self.spans[which as usize], Reader::Tail(evicted, which));
-            self.reading += usize::from(read.is_ok());
-            // With both replicas of a part of the tail gone, the map takes the shards for lost.
-            read == Err(Unreadable::ForNow)
-        });
+    /// Goes on, and returns the proposal that is due.
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        evicted: Incarnation,
+        row: &Recovery,
+    ) -> Option<Proposal> {
+        let last = loop {
+            match self.batches.next(ctx) {
+                Some(Found::Batch(batch)) => self.add(ctx, batch),
+                other => break other,
+            }
+        };
         self.slots.poll(
             ctx,
             |slot, tables| {
@@ -41,13 +40,16 @@ impl Replaying {
             },
             |slot| Purpose::Recovery(evicted, Step::Replay(slot)),
         );
-        self.unread.is_empty() && self.reading == 0 && self.slots.is_done()
+        let is_gone = |segment| ctx.map.segment(segment).is_none_or(|row| row.replicas.is_empty());
+        let is_lost = row.tail.iter().flat_map(|tail| &tail.records).any(|it| is_gone(it.segment));
+        if matches!(last?, Found::Damaged) && !is_lost {
+            return None;
+        }
+        self.slots.is_done().then_some(Proposal::Recovered { evicted })
     }
 
-    pub fn batch_read(&mut self, ctx: &Context, which: u32, batch: Option<(Address, Stored)>) {
-        self.reading -= 1;
-        let Some((at, batch)) = batch else { return self.unread.push(which) };
-        for entry in batch.entries {
+    fn add(&mut self, ctx: &Context, Checked { at, stored, .. }: Checked) {
+        for entry in stored.entries {
             let Entry::Update(update) = entry else { continue };
             let new = update.slot.placed(at.segment, at.offset);
             for replica in &ctx.shard(update.shard).tables.replicas {

@@ -221,12 +221,7 @@ impl Steward {
         }
     }
 
-    /// Takes in bytes of the log, for a stale table that is catching up.
-    pub fn log_read(&mut self, ctx: &Context, at: Address, bytes: Option<&[u8]>) {
-        self.write_back.log_read(ctx, at, bytes);
-    }
-
-    /// Takes in what a swap found in such a table.
+    /// Takes in what a swap found in a stale table that is catching up.
     pub fn stale_swapped(&mut self, slot: Advance, found: Option<&[u8]>) {
         self.write_back.stale_swapped(slot, found);
     }

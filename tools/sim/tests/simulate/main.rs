@@ -1,6 +1,7 @@
 //! The simulator's fixed seeds, a script for each bug that it has found, and proof that it can fail.
 
 mod cuts;
+mod damaged_logs;
 mod ids;
 mod regressions;
 mod sabotage;

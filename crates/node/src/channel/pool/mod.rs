@@ -39,9 +39,6 @@ const HEDGE_AHEAD: usize = 4 << 20;
 /// The most bad replicas that are remembered. One that is forgotten is just read again.
 const BAD_REPLICAS: usize = 1 << 14;
 
-/// In reading a whole segment, which may well be an empty spare: the first read, and the later ones.
-pub const CHUNKS: (u32, u32) = (4 << 10, 256 << 10);
-
 /// Why a segment cannot be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unreadable {

@@ -8,40 +8,41 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::batch::{Entry, IN_TAIL, Stored, Unreadable, Update};
+use hotshard_format::batch::{Entry, IN_TAIL, Update};
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::{Epoch, MapVersion, ServerId, ShardId};
+use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Proposal, Stale};
+use hotshard_map::{Proposal, Stale, Writers};
 
 use crate::advance::Advancing;
-use crate::channel::pool::CHUNKS;
 use crate::context::Context;
+use crate::log_reader::{Checked, Found, LogReader};
 use crate::pace::{Every, Pace};
-use crate::purpose::{Purpose, Reader};
+use crate::purpose::Purpose;
 use crate::steward::log::missed::Missed;
 use crate::steward::shard::load::bulk_rate;
 
-const READS_IN_FLIGHT: usize = 4;
+const SEGMENTS_AT_ONCE: usize = 4;
 /// How often it looks for stale tables that are within reach.
 const LOOK: Duration = Duration::from_millis(20);
 
 /// A stale table that is catching up.
-#[derive(Clone, Copy)]
 struct Target {
     /// The shard's epoch and the table's `left`. A change of either defeats the proposal, and only
     /// that lets changes go to the log again.
     terms: (Epoch, MapVersion),
     /// Changes of earlier epochs may be for other tables.
     first_epoch: Epoch,
+    writers: Writers,
+    /// A batch that it may need is damaged in every replica, so it can never be current again.
+    doomed: bool,
 }
 
 #[derive(Default)]
 pub struct CatchUp {
     targets: BTreeMap<(ShardId, ServerId), Target>,
-    /// Where to go on in each segment, and how much to read there.
-    unread: Vec<(Address, u32)>,
-    reading: usize,
+    /// The segments that are not read to their ends, each with its writer.
+    unread: Vec<(LogReader, Incarnation)>,
     pub slots: Advancing,
     /// All of the log is read, and `slots` takes no more.
     closing: bool,
@@ -75,35 +76,18 @@ impl CatchUp {
         });
     }
 
-    /// Takes in bytes of a segment, or none if the read failed.
-    pub fn read(&mut self, ctx: &Context, mut at: Address, bytes: Option<&[u8]>) {
-        self.reading -= 1;
-        let Some(mut bytes) = bytes else { return self.unread.push((at, CHUNKS.0)) };
-        loop {
-            let room = ctx.map.settings.segment_bytes - at.offset;
-            let batch = match Stored::decode(bytes, at, &ctx.checksums) {
-                Ok(batch) => batch,
-                Err(Unreadable::Short(length)) if length <= room.into() => {
-                    return self.unread.push((at, (length as u32).max(CHUNKS.1)));
+    fn add_batch(&mut self, Checked { at, stored, .. }: Checked) {
+        // An update in a log may never have been committed. One in a tail that names these
+        // shards is decided, or else their steward would still be the evicted node.
+        let decided = stored.number == IN_TAIL && upheld(Rule::CatchUpWithTails);
+        for entry in stored.entries {
+            match entry {
+                Entry::Missed(update) => self.add(update),
+                Entry::Update(update) if decided => {
+                    self.add(Update { slot: update.slot.placed(at.segment, at.offset), ..update });
                 }
-                Err(_) => return,
-            };
-            // An update in a log may never have been committed. One in a tail that names these
-            // shards is decided, or else their steward would still be the evicted node.
-            let decided = batch.number == IN_TAIL && upheld(Rule::CatchUpWithTails);
-            for entry in batch.entries {
-                match entry {
-                    Entry::Missed(update) => self.add(update),
-                    Entry::Update(update) if decided => {
-                        self.add(Update {
-                            slot: update.slot.placed(at.segment, at.offset),
-                            ..update
-                        });
-                    }
-                    _ => {}
-                }
+                _ => {}
             }
-            (at, bytes) = (at.plus(batch.length), &bytes[batch.length as usize..]);
         }
     }
 
@@ -113,7 +97,12 @@ impl CatchUp {
             let row = ctx.shard(shard);
             let is_back = |stale: &&Stale| ctx.map.servers[&stale.replica.server].up;
             for stale in row.tables.stale.iter().filter(is_back) {
-                let target = Target { terms: (row.epoch, stale.left), first_epoch: stale.epoch };
+                let target = Target {
+                    terms: (row.epoch, stale.left),
+                    first_epoch: stale.epoch,
+                    writers: stale.writers.clone(),
+                    doomed: false,
+                };
                 self.targets.insert((shard, stale.replica.server), target);
                 if tables.iter().all(|other| other.writers != stale.writers) {
                     tables.push(stale);
@@ -123,35 +112,40 @@ impl CatchUp {
         if tables.is_empty() {
             return;
         }
-        let needed = |writer| tables.iter().any(|stale| stale.writers.include(writer));
-        let log = ctx.map.all_segments().filter(|(_, row)| row.state.writer().is_some_and(needed));
-        let starts = log.map(|(segment, row)| Address { segment, born: row.born, offset: 0 });
-        (self.unread, self.closing) = (starts.map(|at| (at, CHUNKS.0)).collect(), false);
+        let needed = |writer: &_| tables.iter().any(|stale| stale.writers.include(*writer));
+        let log = ctx.map.all_segments().filter_map(|(segment, row)| {
+            let writer = row.state.writer().filter(needed)?;
+            let start = Address { segment, born: row.born, offset: 0 };
+            Some((LogReader::new(&ctx.map, start, |server| !ctx.pool.is_healthy(server)), writer))
+        });
+        (self.unread, self.closing) = (log.collect(), false);
     }
 
     fn read_log(&mut self, ctx: &mut Context) {
-        // A segment that is gone was not needed: the map drops a stale table with any part of its log.
-        self.unread.retain(|(at, _)| {
-            let row = ctx.map.segment(at.segment);
-            row.is_some_and(|row| row.born == at.born && !row.replicas.is_empty())
-        });
-        for which in (0..self.unread.len()).rev() {
-            if self.reading >= READS_IN_FLIGHT || self.slots.is_backed_up() {
-                return;
-            }
+        let mut waiting = 0;
+        while waiting < self.unread.len().min(SEGMENTS_AT_ONCE) && !self.slots.is_backed_up() {
             if self.pace.free_at() > ctx.now {
                 return ctx.wake_at(self.pace.free_at());
             }
-            let (at, length) = self.unread[which];
-            let length = length.min(ctx.map.settings.segment_bytes - at.offset);
-            if ctx
-                .pool
-                .read_segment(&ctx.map, at, length, Purpose::Segment(at, Reader::CatchUp))
-                .is_ok()
-            {
-                self.unread.swap_remove(which);
-                self.reading += 1;
-                self.pace.spend(ctx.last_pool_round, length.into(), bulk_rate(ctx));
+            let which = self.unread.len() - 1 - waiting;
+            let (reader, writer) = &mut self.unread[which];
+            let found = reader.next(ctx);
+            if let asked @ 1.. = std::mem::take(&mut reader.asked_bytes) {
+                self.pace.spend(ctx.last_pool_round, asked, bulk_rate(ctx));
+            }
+            match found {
+                Some(Found::Batch(batch)) => self.add_batch(batch),
+                Some(Found::Damaged) if reader.unasked.is_empty() => {
+                    tracing::error!("a log that stale tables need is damaged in every replica");
+                    for target in self.targets.values_mut() {
+                        target.doomed |= target.writers.include(*writer);
+                    }
+                    self.unread.remove(which);
+                }
+                Some(Found::Damaged) | None => waiting += 1,
+                // A segment that is gone was not needed: the map drops a stale table with any part
+                // of its log.
+                Some(Found::End | Found::Lost | Found::Freed) => drop(self.unread.remove(which)),
             }
         }
     }
@@ -176,20 +170,20 @@ impl CatchUp {
             },
             Purpose::CatchUp,
         );
-        self.closing |= self.unread.is_empty() && self.reading == 0;
+        self.closing |= self.unread.is_empty();
         if self.closing
             && self.slots.is_done()
             && !self.targets.is_empty()
             && self.every.proposal_due(ctx.now)
         {
-            ctx.proposals.extend(self.targets.iter().map(|(&(shard, server), target)| {
+            ctx.proposals.extend(self.targets.iter().filter_map(|(&(shard, server), target)| {
                 let (epoch, left) = target.terms;
-                Proposal::CaughtUp { shard, epoch, server, left }
+                (!target.doomed).then_some(Proposal::CaughtUp { shard, epoch, server, left })
             }));
         }
     }
 
     fn is_idle(&self) -> bool {
-        self.targets.is_empty() && self.reading == 0 && self.slots.is_done()
+        self.targets.is_empty() && self.slots.is_done()
     }
 }

@@ -4,7 +4,6 @@
 //! steward has moved the slot on, finds something else and does nothing.
 
 use hotshard_format::Fingerprint;
-use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, MapVersion, ServerId, ShardId};
 use hotshard_format::slot::{SLOT_BYTES, Slot};
 use hotshard_map::Extent;
@@ -130,10 +129,6 @@ impl WriteBack {
 
     pub fn follow_map(&mut self, ctx: &mut Context) {
         self.catch_up.follow_map(ctx);
-    }
-
-    pub fn log_read(&mut self, ctx: &Context, at: Address, bytes: Option<&[u8]>) {
-        self.catch_up.read(ctx, at, bytes);
     }
 
     pub fn stale_swapped(&mut self, slot: Advance, found: Option<&[u8]>) {

@@ -1,0 +1,346 @@
+//! The one reader of the batches in a segment, for recoveries, decided tails and stale tables.
+//!
+//! It reads one replica for as long as every head, trailer and record there passes its check. Where
+//! one fails, which the bytes behind the last batch do too, it asks the other replica, and mends
+//! the one that is damaged. A batch commits only once both replicas have it. So the log ends where
+//! no replica has a whole batch and at least one shows no sign that it ever had.
+
+mod replica;
+
+use arrayvec::ArrayVec;
+use hotshard_format::batch::{Entry, HEAD, Stamped, Stored};
+use hotshard_format::checksum::{Address, Checksums};
+use hotshard_format::ids::{BatchNumber, ServerId};
+use hotshard_format::record::Record;
+use hotshard_format::slot::Slot;
+use hotshard_map::{Map, Span};
+
+pub use self::replica::Reply;
+use self::replica::{CHUNKS, Place, Replica, Sight, Wanting};
+use crate::context::Context;
+
+/// A batch whose head and trailer are good, with each record that is good in any replica.
+pub struct Checked {
+    pub at: Address,
+    pub stored: Stored,
+    pub bytes: Vec<u8>,
+    /// None of its records is damaged.
+    pub is_whole: bool,
+}
+
+impl Checked {
+    fn new(at: Address, stored: Stored, window: &[u8], checksums: &Checksums) -> Self {
+        let bytes = window[..stored.length as usize].to_vec();
+        let mut batch = Self { at, stored, bytes, is_whole: false };
+        batch.is_whole = batch.damaged(checksums).is_empty();
+        batch
+    }
+
+    /// The record for the slot of one of its updates, unless that is damaged.
+    pub fn record(&self, slot: Slot, checksums: &Checksums) -> Option<Record<'_>> {
+        record_in(&self.bytes, self.at, slot, checksums)
+    }
+
+    fn damaged(&self, checksums: &Checksums) -> Vec<Slot> {
+        let slots = self.stored.entries.iter().filter_map(|entry| match entry {
+            Entry::Update(update) if !update.slot.is_empty() => Some(update.slot),
+            _ => None,
+        });
+        slots.filter(|&slot| self.record(slot, checksums).is_none()).collect()
+    }
+
+    /// Takes its damaged records from another replica's bytes, where those are good.
+    fn merge(&mut self, other: &[u8], checksums: &Checksums) {
+        for slot in self.damaged(checksums) {
+            if let Some(record) = record_in(other, self.at, slot, checksums) {
+                let range = slot.offset() as usize..slot.offset() as usize + record.length();
+                self.bytes[range.clone()].copy_from_slice(&other[range]);
+            }
+        }
+        self.is_whole = self.damaged(checksums).is_empty();
+    }
+}
+
+fn record_in<'a>(
+    batch: &'a [u8],
+    at: Address,
+    slot: Slot,
+    checksums: &Checksums,
+) -> Option<Record<'a>> {
+    Record::decode(batch.get(slot.offset() as usize..)?, at.plus(slot.offset()), checksums)
+}
+
+/// What comes next in a segment.
+pub enum Found {
+    Batch(Checked),
+    /// A batch that may have been committed, and that no replica within reach has a good head and
+    /// trailer of. The reader stays there, and tries a replica that comes back.
+    Damaged,
+    End,
+    /// Both replicas are gone.
+    Lost,
+    /// The segment has left the map.
+    Freed,
+}
+
+/// A replica, by its place in the reader, must be read first.
+struct Need(usize, Wanting);
+
+pub struct LogReader {
+    /// Where the next batch is.
+    at: Address,
+    /// Where the batches are known to end, if that is known.
+    known_end: Option<u32>,
+    /// The batch before it has a stamp, which pool formats 1 and 2 lack.
+    is_stamped: bool,
+    /// The one to read first comes first.
+    replicas: ArrayVec<Replica, 2>,
+    /// While a damaged batch is being skipped: its offset, and what its heads say.
+    skipping: Option<(u32, Vec<Stamped>)>,
+    /// The servers that were silent, and so were not asked for what was last found.
+    pub unasked: ArrayVec<ServerId, 2>,
+    /// The bytes that it has asked for since its owner last took this.
+    pub asked_bytes: u64,
+}
+
+impl LogReader {
+    /// Reads from `at` to the end of the log, from the server with the lowest `rank` if it can.
+    pub fn new<R: Ord>(map: &Map, at: Address, rank: impl Fn(ServerId) -> R) -> Self {
+        let extents = map.segment(at.segment).into_iter().flat_map(|row| &row.replicas);
+        let mut replicas: ArrayVec<_, 2> = extents.map(|it| Replica::new(it.server)).collect();
+        replicas.sort_by_key(|replica| rank(replica.server));
+        let unasked = ArrayVec::new();
+        Self {
+            at,
+            known_end: None,
+            is_stamped: false,
+            replicas,
+            skipping: None,
+            unasked,
+            asked_bytes: 0,
+        }
+    }
+
+    /// Reads batches that both replicas are known to have been given.
+    pub fn of_span(ctx: &Context, Span { segment, offset, length }: Span) -> Self {
+        let born = ctx.map.segment(segment).map(|row| row.born).unwrap_or_default();
+        let at = Address { segment, born, offset };
+        let reader = Self::new(&ctx.map, at, |server| !ctx.pool.is_healthy(server));
+        Self { known_end: Some(offset + length), ..reader }
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> {
+        self.replicas.iter().map(|replica| replica.server)
+    }
+
+    /// Goes on, and returns nothing while it waits.
+    pub fn next(&mut self, ctx: &mut Context) -> Option<Found> {
+        self.next_from(ctx, |_| true)
+    }
+
+    /// The same, but it waits with the reads on a server until that is `allowed`.
+    pub fn next_from(
+        &mut self,
+        ctx: &mut Context,
+        allowed: impl Fn(ServerId) -> bool,
+    ) -> Option<Found> {
+        if ctx.map.segment(self.at.segment).is_none_or(|row| row.born != self.at.born) {
+            return Some(Found::Freed);
+        }
+        self.follow_map(ctx);
+        if self.replicas.is_empty() {
+            return Some(Found::Lost);
+        }
+        let present = self.present(ctx)?;
+        self.judge(ctx, &present).map_err(|need| self.fetch(ctx, need, allowed)).ok()
+    }
+
+    /// After [`Found::Damaged`], searches for the next batch, and returns nothing while it waits.
+    /// Then it gives the numbers that the damaged batch may have, if nothing else was skipped.
+    pub fn skip(
+        &mut self,
+        ctx: &mut Context,
+        allowed: impl Fn(ServerId) -> bool,
+    ) -> Option<Option<Vec<BatchNumber>>> {
+        self.follow_map(ctx);
+        let present = self.present(ctx)?;
+        if self.skipping.is_none() {
+            let heads = self.replicas.iter().map(|replica| replica.window(self.at));
+            let heads = heads.filter_map(|head| Stamped::at_start(head, self.at, &ctx.checksums));
+            self.skipping = Some((self.at.offset, heads.collect()));
+            self.at = self.at.plus(8);
+        }
+        self.search(ctx, &present).map_err(|need| self.fetch(ctx, need, allowed)).ok()?;
+        let (start, heads) = self.skipping.take()?;
+        let is_alone = heads.iter().any(|head| head.length == u64::from(self.at.offset - start));
+        Some(is_alone.then(|| heads.iter().flat_map(|head| head.numbers).collect()))
+    }
+
+    /// What was read from a replica that has left the map may be another segment's bytes.
+    fn follow_map(&mut self, ctx: &Context) {
+        self.replicas.retain(|replica| ctx.replica_offset(replica.server, self.at).is_some());
+    }
+
+    /// The replicas to go by, unless a read of one is awaited. A silent one is left out if the
+    /// other is not.
+    fn present(&mut self, ctx: &Context) -> Option<ArrayVec<usize, 2>> {
+        let mut silent = ctx.pool.silent(ctx.now);
+        if self.servers().all(|server| silent.contains(&server)) {
+            silent.retain(|&server| !ctx.pool.is_ready(server));
+        }
+        self.unasked = self.servers().filter(|server| silent.contains(server)).collect();
+        let mut present = ArrayVec::new();
+        for (which, replica) in self.replicas.iter_mut().enumerate() {
+            if !self.unasked.contains(&replica.server) {
+                (!replica.is_reading()).then(|| present.push(which))?;
+            }
+        }
+        (!present.is_empty() || self.replicas.is_empty()).then_some(present)
+    }
+
+    fn room(&self, ctx: &Context) -> u32 {
+        self.known_end.unwrap_or(ctx.map.settings.segment_bytes).saturating_sub(self.at.offset)
+    }
+
+    fn fetch(
+        &mut self,
+        ctx: &mut Context,
+        Need(which, Wanting(length)): Need,
+        allowed: impl Fn(ServerId) -> bool,
+    ) {
+        let is_under_way = self.at.offset > 0 || self.known_end.is_some();
+        let is_first = self.servers().take(which).all(|server| self.unasked.contains(&server));
+        let ahead = if is_under_way && is_first { CHUNKS.1 } else { CHUNKS.0 };
+        let length = length.max(ahead).min(self.room(ctx));
+        let replica = &mut self.replicas[which];
+        if allowed(replica.server) {
+            self.asked_bytes += u64::from(replica.fetch(ctx, self.at, length));
+        }
+    }
+
+    fn judge(&mut self, ctx: &mut Context, present: &[usize]) -> Result<Found, Need> {
+        let (at, room) = (self.at, self.room(ctx));
+        if (room as usize) < HEAD {
+            return Ok(Found::End);
+        }
+        // Two replicas that both show nothing need no long search. One alone does.
+        for reach in [CHUNKS.0, CHUNKS.1] {
+            let sought = self.known_end.is_none().then_some(reach);
+            let place = Place { at, room, reach: sought, is_stamped: self.is_stamped };
+            let (mut best, mut marked) = (None::<(usize, Checked)>, ArrayVec::<usize, 2>::new());
+            for &which in present {
+                let replica = &mut self.replicas[which];
+                match replica.look(place, &ctx.checksums).map_err(|wanting| Need(which, wanting))? {
+                    Sight::Blank => continue,
+                    Sight::Batch(stored) if best.is_none() => {
+                        let batch = Checked::new(at, stored, replica.window(at), &ctx.checksums);
+                        if batch.is_whole && which == present[0] {
+                            return Ok(self.pass(batch, &ctx.checksums));
+                        }
+                        best = Some((which, batch));
+                    }
+                    Sight::Batch(_) | Sight::Flawed => {}
+                }
+                marked.push(which);
+            }
+            let is_in_all = marked.len() == present.len();
+            if marked.is_empty() && present.len() == 2 {
+                break;
+            }
+            match best {
+                Some((source, batch)) if is_in_all || batch.is_whole && reach == CHUNKS.1 => {
+                    let batch = self.reconcile(ctx, batch, &marked)?;
+                    self.replicas.swap(0, source);
+                    return Ok(self.pass(batch, &ctx.checksums));
+                }
+                None if is_in_all => return Ok(Found::Damaged),
+                _ => {}
+            }
+        }
+        Ok(Found::End)
+    }
+
+    /// Completes the batch from the replicas that were given it, and mends those.
+    fn reconcile(
+        &self,
+        ctx: &mut Context,
+        mut batch: Checked,
+        holders: &[usize],
+    ) -> Result<Checked, Need> {
+        let mut copies = ArrayVec::<_, 2>::new();
+        for &which in holders {
+            let replica = &self.replicas[which];
+            let bytes = replica.exactly(batch.at, batch.stored.length);
+            copies.push((replica.server, bytes.map_err(|wanting| Need(which, wanting))?));
+        }
+        copies.iter().for_each(|(_, bytes)| batch.merge(bytes, &ctx.checksums));
+        for (server, bytes) in copies {
+            let mut differing = (0..bytes.len()).filter(|&at| bytes[at] != batch.bytes[at]);
+            if let Some(first) = differing.next() {
+                let last = differing.next_back().unwrap_or(first);
+                ctx.mend(server, batch.at.plus(first as u32), &batch.bytes[first..=last]);
+            }
+        }
+        Ok(batch)
+    }
+
+    fn pass(&mut self, batch: Checked, checksums: &Checksums) -> Found {
+        self.is_stamped = Stamped::at_start(&batch.bytes, self.at, checksums).is_some();
+        self.at = self.at.plus(batch.stored.length);
+        Found::Batch(batch)
+    }
+
+    /// Moves to the next head in any replica, or else to the segment's end.
+    fn search(&mut self, ctx: &Context, present: &[usize]) -> Result<(), Need> {
+        while let length @ 1.. = self.room(ctx).min(CHUNKS.1) {
+            let mut heads = ArrayVec::<u32, 2>::new();
+            for &which in present {
+                let bytes = self.replicas[which].exactly(self.at, length);
+                let bytes = bytes.map_err(|wanting| Need(which, wanting))?;
+                heads.extend(Stamped::search(bytes, self.at, &ctx.checksums));
+            }
+            if let Some(&skipped) = heads.iter().min() {
+                self.at = self.at.plus(skipped);
+                break;
+            }
+            // A head may lie across the end of these bytes.
+            self.at = self.at.plus(if length == CHUNKS.1 { length - HEAD as u32 } else { length });
+        }
+        Ok(())
+    }
+}
+
+/// Reads the spans of a decided tail, a few at a time.
+pub struct SpanReader {
+    unread: Vec<Span>,
+    readers: Vec<LogReader>,
+}
+
+impl SpanReader {
+    const AT_ONCE: usize = 16;
+
+    pub fn new(spans: &[Span]) -> Self {
+        Self { unread: spans.to_vec(), readers: Vec::new() }
+    }
+
+    /// Returns a batch, in any order, or nothing while it waits. [`Found::End`] follows the last,
+    /// and [`Found::Damaged`] means that no replica can give one of them any more.
+    pub fn next(&mut self, ctx: &mut Context) -> Option<Found> {
+        let mut which = 0;
+        loop {
+            if self.readers.len() < Self::AT_ONCE {
+                self.readers.extend(self.unread.pop().map(|span| LogReader::of_span(ctx, span)));
+            }
+            let Some(reader) = self.readers.get_mut(which) else {
+                return self.readers.is_empty().then_some(Found::End);
+            };
+            match reader.next(ctx) {
+                Some(Found::End) => drop(self.readers.remove(which)),
+                Some(Found::Damaged) if !reader.unasked.is_empty() => which += 1,
+                Some(batch @ Found::Batch(_)) => return Some(batch),
+                Some(Found::Damaged | Found::Lost | Found::Freed) => return Some(Found::Damaged),
+                None => which += 1,
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! What a reader of a log has from one replica, and what those bytes show.
+
+use std::sync::{Arc, OnceLock};
+
+use hotshard_format::batch::{HEAD, Stamped, Stored, Unreadable};
+use hotshard_format::checksum::{Address, Checksums};
+use hotshard_format::ids::ServerId;
+use hotshard_format::record::Record;
+use hotshard_wire::frame::MAX_BODY;
+use hotshard_wire::verb::Verb;
+
+use crate::context::Context;
+use crate::purpose::Purpose;
+
+/// The first read in a segment, which may well be an empty spare, and the longest read.
+pub const CHUNKS: (u32, u32) = (4 << 10, 256 << 10);
+
+/// Takes the result of one read, which is empty if the link broke.
+#[derive(Clone, Debug, Default)]
+pub struct Reply(Arc<OnceLock<Vec<u8>>>);
+
+impl Reply {
+    pub fn set(self, result: Option<&[u8]>) {
+        self.0.get_or_init(|| result.unwrap_or_default().to_vec());
+    }
+}
+
+/// What one replica has at an address.
+pub enum Sight {
+    /// A batch whose head and trailer are good.
+    Batch(Stored),
+    /// A batch was written there, and its head or trailer is damaged.
+    Flawed,
+    /// No sign that a batch was written there, or soon after.
+    Blank,
+}
+
+/// What is known of the place where a batch is looked for.
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub at: Address,
+    /// The bytes from there to the end.
+    pub room: u32,
+    /// How far to search for a sign of a batch, unless one is known to have been written there.
+    pub reach: Option<u32>,
+    /// The segment's writer stamps its heads, so the length in any other is not worth following.
+    pub is_stamped: bool,
+}
+
+/// The number of bytes from the address on that must be read first.
+pub struct Wanting(pub u32);
+
+pub struct Replica {
+    pub server: ServerId,
+    /// The offset in the segment at which `bytes` begin.
+    from: u32,
+    bytes: Vec<u8>,
+    /// The read of what follows `bytes`.
+    reply: Option<Reply>,
+    /// Where a batch is known to have been written before `bytes` were read.
+    written: Option<u32>,
+}
+
+impl Replica {
+    pub fn new(server: ServerId) -> Self {
+        Self { server, from: 0, bytes: Vec::new(), reply: None, written: None }
+    }
+
+    /// Takes in the reply if it has come, and says whether one is still awaited.
+    pub fn is_reading(&mut self) -> bool {
+        if let Some(bytes) = self.reply.as_ref().and_then(|reply| reply.0.get()) {
+            self.bytes.extend_from_slice(bytes);
+            self.reply = None;
+        }
+        self.reply.is_some()
+    }
+
+    /// The bytes that are at hand from `at` on.
+    pub fn window(&self, at: Address) -> &[u8] {
+        let skipped = at.offset.checked_sub(self.from);
+        skipped.and_then(|skipped| self.bytes.get(skipped as usize..)).unwrap_or_default()
+    }
+
+    pub fn exactly(&self, at: Address, length: u32) -> Result<&[u8], Wanting> {
+        self.window(at).get(..length as usize).ok_or(Wanting(length))
+    }
+
+    /// Reads on toward having `length` bytes from `at` on, and returns how many it asked for.
+    pub fn fetch(&mut self, ctx: &mut Context, at: Address, length: u32) -> u32 {
+        let kept = self.window(at).len();
+        self.bytes.drain(..self.bytes.len() - kept);
+        self.from = at.offset;
+        let length = (length - kept as u32).min(CHUNKS.1);
+        let Some(offset) = ctx.replica_offset(self.server, at.plus(kept as u32)) else { return 0 };
+        let reply = Reply::default();
+        let purpose = Purpose::Log(reply.clone());
+        let sent = ctx.pool.send(self.server, &[Verb::Read { offset, length }], purpose);
+        self.reply = sent.then_some(reply);
+        if sent { length } else { 0 }
+    }
+
+    pub fn look(&mut self, place: Place, checksums: &Checksums) -> Result<Sight, Wanting> {
+        let Place { at, room, reach, is_stamped } = place;
+        let bytes = self.window(at);
+        // A batch was written in one frame.
+        let longest = match is_stamped && Stamped::at_start(bytes, at, checksums).is_none() {
+            true => HEAD as u32,
+            false => room.min(MAX_BODY as u32),
+        };
+        match Stored::decode(bytes, at, checksums) {
+            Ok(batch) => return Ok(Sight::Batch(batch)),
+            Err(Unreadable::Short(length)) if length <= longest.into() => {
+                return Err(Wanting(length as u32));
+            }
+            Err(_) => {}
+        }
+        let Some(reach) = reach.filter(|_| self.written != Some(at.offset)) else {
+            return Ok(Sight::Flawed);
+        };
+        if !shows_a_batch(self.exactly(at, reach.min(room))?, at, checksums) {
+            return Ok(Sight::Blank);
+        }
+        // The writer may be alive, and the sign newer than the bytes that failed. So they are read again.
+        self.written = Some(at.offset);
+        self.bytes.clear();
+        Err(Wanting(HEAD as u32))
+    }
+}
+
+/// A replica takes a segment's batches in order and with no gap, so a later one is a sign too.
+fn shows_a_batch(bytes: &[u8], at: Address, checksums: &Checksums) -> bool {
+    let first_record = || Record::decode(bytes.get(HEAD..)?, at.plus(HEAD as u32), checksums);
+    Stamped::at_start(bytes, at, checksums).is_some()
+        || first_record().is_some()
+        || Stamped::search(bytes, at, checksums).is_some()
+}

@@ -1,0 +1,118 @@
+//! Which of the batches that were found in an evicted node's segments count, and whether one that
+//! may have been committed is missing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hotshard_format::batch::Marks;
+use hotshard_format::checksum::Address;
+use hotshard_format::ids::{BatchNumber, SegmentId, ServerId};
+
+use crate::log_reader::Checked;
+
+/// What one segment holds.
+pub struct Scan {
+    pub start: Address,
+    pub batches: Vec<Checked>,
+    pub holes: Vec<Hole>,
+    /// Both replicas are gone.
+    pub is_lost: bool,
+    /// Two replicas showed where the batches end.
+    pub ends_in_both: bool,
+    /// The servers that were silent while some of it was read.
+    pub unasked: BTreeSet<ServerId>,
+}
+
+/// Batches that are damaged in every replica that was asked.
+pub struct Hole {
+    /// If it is one batch, the numbers that it may have.
+    pub numbers: Option<Vec<BatchNumber>>,
+    /// How many of the segment's good batches lie before it.
+    pub batches_before: usize,
+}
+
+impl Scan {
+    pub fn new(start: Address) -> Self {
+        let (batches, holes, unasked) = Default::default();
+        Self { start, batches, holes, is_lost: false, ends_in_both: false, unasked }
+    }
+
+    /// Whether the batch with the number `missing` may be in a hole. The batches below `finished`
+    /// were committed when one before `missing` was closed, so all that was appended ahead of any of
+    /// them is older still.
+    fn may_hide(&self, missing: BatchNumber, finished: BatchNumber) -> bool {
+        self.holes.iter().any(|hole| {
+            let later = &self.batches[hole.batches_before..];
+            hole.numbers.as_ref().is_none_or(|numbers| numbers.contains(&missing))
+                && later.iter().all(|batch| batch.stored.number >= finished)
+        })
+    }
+}
+
+#[derive(Default)]
+pub struct Survivors {
+    /// The gap-free run of batches from the trim mark on.
+    pub run: Vec<Checked>,
+    /// Those of the newest batch.
+    pub marks: Marks,
+    /// A batch that may have been committed is in no replica.
+    pub lost: bool,
+    /// The segments in which neither replica has a sign of a batch.
+    pub unused: Vec<SegmentId>,
+}
+
+impl Survivors {
+    pub fn lost() -> Self {
+        Self { lost: true, ..Self::default() }
+    }
+
+    /// Fails with the silent servers that must be heard before something is called lost.
+    pub fn of(scans: Vec<Scan>, trim: BatchNumber) -> Result<Self, Vec<ServerId>> {
+        let batches = || scans.iter().flat_map(|scan| &scan.batches);
+        // A batch that was appended again has several copies, and the last one here counts.
+        let mut copies: Vec<&Checked> = batches().collect();
+        copies.sort_by_key(|batch| batch.is_whole);
+        let found: BTreeMap<_, _> = copies.into_iter().map(|it| (it.stored.number, it)).collect();
+        // The writer's own mark is as true as the one in the map, and newer.
+        let marks = found.values().next_back().map(|batch| batch.stored.marks).unwrap_or_default();
+        let trim = trim.max(marks.trim);
+        let run = (trim.0..).map_while(|number| found.get(&BatchNumber(number)));
+        let run: Vec<Address> = run.map(|batch| batch.at).collect();
+        let missing = BatchNumber(trim.0 + run.len() as u64);
+        let last = found.range(..missing).next_back();
+        let finished = last.map(|(_, batch)| batch.stored.marks.finished).unwrap_or_default();
+
+        let was_committed = missing < marks.finished;
+        let lost = was_committed || scans.iter().any(|scan| scan.may_hide(missing, finished));
+        let lacks_a_record = |batch: &Checked| {
+            !batch.is_whole && batch.stored.number >= marks.finished && run.contains(&batch.at)
+        };
+        let doubtful = scans.iter().filter(|scan| {
+            was_committed
+                || scan.may_hide(missing, finished)
+                || scan.batches.iter().any(lacks_a_record)
+        });
+        let awaited: Vec<ServerId> = doubtful.flat_map(|scan| &scan.unasked).copied().collect();
+        if !awaited.is_empty() {
+            tracing::warn!(
+                ?awaited,
+                "a log is damaged, and its recovery waits for the other replica"
+            );
+            return Err(awaited);
+        }
+        if lost {
+            tracing::error!(batch = missing.0, "a batch of a log is damaged in every replica");
+            return Ok(Self::lost());
+        }
+        let is_blank = |scan: &&Scan| scan.batches.is_empty() && scan.holes.is_empty();
+        let unused = scans.iter().filter(is_blank).filter(|scan| scan.ends_in_both);
+        let unused = unused.map(|scan| scan.start.segment).collect();
+        let is_in_run = |batch: &Checked| {
+            let nth = batch.stored.number.0.checked_sub(trim.0);
+            nth.and_then(|nth| run.get(nth as usize)) == Some(&batch.at)
+        };
+        let mut run: Vec<_> =
+            scans.into_iter().flat_map(|it| it.batches).filter(is_in_run).collect();
+        run.sort_by_key(|batch| batch.stored.number);
+        Ok(Self { run, marks, lost, unused })
+    }
+}

@@ -1,0 +1,146 @@
+//! Damage to the logs in the pool, and old bytes in new segments.
+
+use std::ops::Range;
+
+use hotshard_format::batch::{HEAD, Stamped};
+use hotshard_format::checksum::{Address, Checksums};
+use hotshard_map::{Change, Delta, Extent};
+use hotshard_wire::verb::Verb;
+
+use crate::dice::{Dice, MILLI, SECOND};
+use crate::plan::{Fault, Harm, Part, Plan, Which, Who};
+use crate::scenes::befall;
+use crate::world::World;
+
+/// Old bytes are put in this much of a segment, which is all of it in most runs.
+const LITTERED: u32 = 256 << 10;
+/// Where a head has its trailer's offset.
+const TRAILER_AT: usize = 32;
+
+impl Plan {
+    /// The same plan, in which bits also flip again and again in the logs.
+    pub fn with_damaged_logs(mut self) -> Self {
+        let mut dice = Dice::new(self.seed.rotate_left(32));
+        let (both, mut at) = (dice.percent(20), dice.between(0, self.load.span));
+        self.scenes.push(befall(0, Who::AnyNode, Fault::Litter));
+        let longest_gap = dice.spread(50 * MILLI, SECOND);
+        while at < self.load.span + SECOND {
+            let part = dice.pick(&[Part::Head, Part::Records, Part::Trailer]);
+            let which = dice.pick(&[Which::First, Which::Last, Which::Last, Which::Any]);
+            let harms =
+                [Harm::Flip(part, which), Harm::Anywhere(dice.spread(256, 64 << 10) as u32)];
+            let fault = Fault::DamageLogs { harm: dice.pick(&harms), both };
+            self.scenes.push(befall(at, Who::AnyServer, fault));
+            at += dice.between(MILLI, longest_gap);
+        }
+        self
+    }
+}
+
+impl World {
+    pub(crate) fn damage_logs(&mut self, s: usize, harm: Harm, both: bool) {
+        let s = *self.faults.damaged.get_or_insert(s);
+        self.faults.excuses.data_lost |= both;
+        let logs = self.map().all_segments().filter(|(_, row)| row.state.writer().is_some());
+        for (segment, row) in Vec::from_iter(logs.map(|(id, row)| (id, row.clone()))) {
+            let places = Vec::from_iter(row.replicas.iter().filter_map(|it| self.place_of(it)));
+            let here = places.iter().find(|(server, _)| *server == s);
+            let Some(&here) = here.filter(|_| both || places.len() == 2) else { continue };
+            let start = Address { segment, born: row.born, offset: 0 };
+            let (range, flips) = match harm {
+                Harm::Anywhere(bytes) => {
+                    let size = self.setup.segment_bytes;
+                    (Some(0..size as usize), size.div_ceil(bytes))
+                }
+                Harm::Flip(part, which) => (self.part_of_batch(here, start, part, which), 1),
+                Harm::Wipe(which) => (self.part_of_batch(here, start, Part::Head, which), 0),
+            };
+            let Some(range) = range.filter(|range| !range.is_empty()) else { continue };
+            self.tally.add("logs damaged", 1);
+            for &(server, base) in places.iter().filter(|&&place| both || place == here) {
+                let server = self.servers[server].as_mut().expect("it has the replica");
+                if let Harm::Wipe(_) = harm {
+                    server
+                        .run(Verb::Write { offset: base + range.start as u64, bytes: &[0; HEAD] });
+                }
+                for _ in 0..flips {
+                    server.flip(
+                        base + (range.start + self.dice.below(range.len())) as u64,
+                        &mut self.dice,
+                    );
+                }
+            }
+        }
+    }
+
+    /// The number of the server that has a replica, and the offset there, if that process still runs.
+    fn place_of(&self, replica: &Extent) -> Option<(usize, u64)> {
+        let incarnation = self.map().servers[&replica.server].incarnation;
+        let has_it =
+            |s: &usize| self.servers[*s].as_ref().is_some_and(|it| it.incarnation == incarnation);
+        Some(((0..self.servers.len()).find(has_it)?, replica.offset))
+    }
+
+    fn part_of_batch(
+        &mut self,
+        (s, base): (usize, u64),
+        start: Address,
+        part: Part,
+        which: Which,
+    ) -> Option<Range<usize>> {
+        let checksums = Checksums::new(self.map().settings.seed);
+        let region = self.servers[s].as_ref()?.region.bytes();
+        let bytes = &region[base as usize..][..self.setup.segment_bytes as usize];
+        let (mut batches, mut at) = (Vec::new(), 0);
+        while let Some(head) = Stamped::at_start(&bytes[at..], start.plus(at as u32), &checksums)
+            && let Some(batch) =
+                bytes[at..].get(..head.length as usize).filter(|it| it.len() > HEAD)
+        {
+            let trailer = u32::from_le_bytes(*batch[TRAILER_AT..].first_chunk()?) as usize;
+            let (records, trailer, end) =
+                (at + HEAD, at + trailer.min(batch.len()), at + batch.len());
+            batches.push([at..records, records..trailer, trailer..end][part as usize].clone());
+            at = end;
+        }
+        let nth = match which {
+            Which::First => 0,
+            Which::Last => batches.len().checked_sub(1)?,
+            Which::Any => self.dice.choose(0..batches.len())?,
+        };
+        batches.get(nth).cloned()
+    }
+
+    pub(crate) fn tally_lost_tails(&mut self) {
+        let mut tails = self.map().recoveries.values().filter_map(|row| row.tail.as_ref());
+        let is_lost = tails.any(|tail| tail.lost);
+        self.tally.add("tails lost", is_lost.into());
+    }
+
+    /// Fills the segments that this version opens, before any node has heard of them.
+    pub(crate) fn litter(&mut self, delta: &Delta) {
+        for change in &delta.changes {
+            let Change::Segment(_, Some(row)) = change else { continue };
+            if !self.faults.litters || row.born != delta.version {
+                continue;
+            }
+            for (s, offset) in
+                Vec::from_iter(row.replicas.iter().filter_map(|it| self.place_of(it)))
+            {
+                let bytes = old_bytes(self.setup.segment_bytes, &mut self.dice);
+                self.servers[s]
+                    .iter_mut()
+                    .for_each(|it| it.run(Verb::Write { offset, bytes: &bytes }));
+            }
+        }
+    }
+}
+
+/// Values that users may have stored: noise, or one number over and over, which read as a head
+/// gives a length that fits the segment.
+fn old_bytes(segment_bytes: u32, dice: &mut Dice) -> Vec<u8> {
+    let length = dice.between(HEAD as u64, segment_bytes.into()) / 8 * 8;
+    let (is_noise, word) = (dice.percent(20), length | dice.pick(&[0, 8]) << 32);
+    let words =
+        (0..segment_bytes.min(LITTERED) / 8).map(|_| if is_noise { dice.any() } else { word });
+    words.flat_map(u64::to_le_bytes).collect()
+}

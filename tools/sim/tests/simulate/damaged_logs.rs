@@ -1,0 +1,118 @@
+//! Logs that are damaged just before a recovery or a stale table reads them.
+
+use hotshard_sim::*;
+
+use crate::script::{assert_passes, assert_reaches, at, crash, on, plan, server};
+
+const PARTS: [Part; 3] = [Part::Head, Part::Records, Part::Trailer];
+const BATCHES: [Which; 3] = [Which::First, Which::Last, Which::Any];
+
+/// Nine seeds in a row flip a bit in each part of each batch.
+fn flip(seed: u64) -> Harm {
+    Harm::Flip(PARTS[seed as usize % 3], BATCHES[seed as usize / 3 % 3])
+}
+
+/// Two servers have every segment, and the steward dies with changes that no table has.
+fn steward_dies(seed: u64, harm: Harm, both: bool) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.servers, plan.load.keys, plan.load.span) = (2, 12, SECOND);
+    plan.load.delete_percent = 20;
+    let damage = Fault::DamageLogs { harm, both };
+    let acts = [(0, Who::Subject, crash(100)), (10 * MILLI, Who::AnyServer, damage)];
+    plan.scenes = vec![on(300, Cue::Swap, &acts)];
+    plan
+}
+
+#[test]
+fn a_recovery_reads_past_damage_in_one_replica_and_mends_it() {
+    assert_reaches(&["damaged_records", "tails with records"], 27, |seed| {
+        steward_dies(seed, flip(seed), false)
+    });
+}
+
+#[test]
+fn a_recovery_reads_past_a_head_that_is_wiped_in_one_replica() {
+    assert_reaches(&["damaged_records", "tails with records"], 9, |seed| {
+        steward_dies(seed, Harm::Wipe(BATCHES[seed as usize % 3]), false)
+    });
+}
+
+#[test]
+fn a_recovery_waits_for_the_good_replica_that_is_away() {
+    assert_reaches(&["logs damaged", "tails with records"], 18, |seed| {
+        let mut plan = steward_dies(seed, flip(seed), false);
+        plan.scenes[0].acts[1].1 = server(0);
+        plan.scenes[0].acts.push((0, server(1), Fault::Pause(2500 * MILLI)));
+        plan
+    });
+}
+
+#[test]
+fn damage_to_both_replicas_is_a_loss_and_never_an_old_value() {
+    assert_reaches(&["DATALOSS", "tails lost"], 12, |seed| steward_dies(seed, flip(seed), true));
+}
+
+#[test]
+fn a_record_that_is_damaged_in_both_replicas_does_not_take_the_tail_with_it() {
+    let harm = Harm::Flip(Part::Records, Which::Last);
+    let tally = assert_passes(12, |seed| steward_dies(seed, harm, true));
+    assert!(tally.counts.contains_key("DATALOSS") && !tally.counts.contains_key("tails lost"));
+}
+
+#[test]
+fn an_old_batch_that_is_damaged_in_both_replicas_is_skipped() {
+    for harm in [Harm::Flip(Part::Head, Which::First), Harm::Wipe(Which::First)] {
+        let tally = assert_passes(8, |seed| {
+            let mut plan = steward_dies(seed, harm, true);
+            (plan.setup.segment_bytes, plan.setup.region_bytes) = (1 << 20, 64 << 20);
+            (plan.load.hot_keys, plan.setup.tuning.no_copies) = (12, true);
+            plan
+        });
+        assert!(
+            tally.counts.contains_key("logs damaged") && !tally.counts.contains_key("tails lost")
+        );
+    }
+}
+
+/// The first server is away while the keys change. Once it has caught up, its tables are the only
+/// ones, and no node has them in memory.
+fn table_catches_up(seed: u64, before_its_return: Fault) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.shards, plan.load.keys, plan.load.delete_percent) = (3, 200, 20);
+    // No table is replaced at this pace.
+    (plan.setup.first_buckets, plan.setup.tuning.bulk_bytes_per_second) = (2000, Some(400 << 10));
+    let absence =
+        [(0, server(0), Fault::Pause(900 * MILLI)), (850 * MILLI, server(1), before_its_return)];
+    let pause = Fault::Pause(3 * SECOND);
+    let others = [(server(1), pause), (server(2), pause), (Who::Subject, crash(100))];
+    let others = others.map(|(who, fault)| (20 * MILLI, who, fault));
+    plan.scenes = vec![at(100, Who::AnyNode, &absence), on(100, Cue::ProposeCaughtUp, &others)];
+    plan
+}
+
+#[test]
+fn a_stale_table_catches_up_past_damage_in_one_replica() {
+    assert_reaches(&["damaged_records", "catch_ups"], 9, |seed| {
+        table_catches_up(seed, Fault::DamageLogs { harm: flip(seed), both: false })
+    });
+}
+
+/// The simulator fails a run in which a server refuses a frame.
+#[test]
+fn old_bytes_in_large_segments_cause_no_read_that_a_server_refuses() {
+    assert_reaches(&["catch_ups", "recoveries"], 4, |seed| {
+        let mut plan = table_catches_up(seed, Fault::Litter);
+        (plan.setup.segment_bytes, plan.setup.region_bytes) = (16 << 20, 1 << 30);
+        plan.prologue = vec![(0, Host::Node(0), Fault::Litter)];
+        plan
+    });
+}
+
+#[test]
+fn the_first_seeds_pass_with_damaged_logs() {
+    let seeds = 4 * Theme::TURNS.len() as u64;
+    let tally = assert_passes(seeds, |seed| Plan::random(seed).with_damaged_logs());
+    for path in ["damaged_records", "catch_ups", "tails with records"] {
+        assert!(tally.counts.contains_key(path), "no seed reached {path:?}");
+    }
+}
