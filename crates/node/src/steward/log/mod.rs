@@ -56,6 +56,8 @@ struct Closed {
     attempt: u32,
     /// Where the present attempt went.
     address: Option<Address>,
+    /// If that fails, the next begins no earlier than this.
+    retry_at: Moment,
     /// The servers that have not answered it.
     awaited: ArrayVec<ServerId, 2>,
     committed: bool,
@@ -166,13 +168,23 @@ impl Log {
 
     /// Adds a missed change to the open batch, or else asks for a segment with room for it.
     pub fn add_missed(&mut self, ctx: &Context, update: Update) -> Option<BatchNumber> {
-        let (needed, first) = (self.open.length() + MISSED_BYTES, self.open_number());
+        self.add_entry(ctx, (Stream::Missed, MISSED_BYTES), &Entry::Missed(update))
+    }
+
+    /// Adds an entry of up to so many bytes that earlier batches wait for, and so needs no credit.
+    fn add_entry(
+        &mut self,
+        ctx: &Context,
+        (stream, bytes): (Stream, usize),
+        entry: &Entry<'_>,
+    ) -> Option<BatchNumber> {
+        let (needed, first) = (self.open.length() + bytes, self.open_number());
         if needed > self.room {
             self.segments.want(needed);
             return None;
         }
-        let (batch, nth) = self.open.open(Stream::Missed);
-        batch.builder.entry(&Entry::Missed(update));
+        let (batch, nth) = self.open.open(stream);
+        batch.builder.entry(entry);
         self.close_if_long(ctx);
         Some(BatchNumber(first.0 + nth))
     }
@@ -214,7 +226,7 @@ impl Log {
     /// Closes the open batches, and appends every batch that has no place or waits on a stuck server.
     pub fn append(&mut self, ctx: &mut Context) {
         self.close(ctx);
-        let mut all_placed = true;
+        let (mut all_placed, mut pauses) = (true, false);
         let skip = (self.committed.0 - self.finished.0) as usize;
         for (number, closed) in
             (self.committed.0..).map(BatchNumber).zip(self.closed.range_mut(skip..))
@@ -225,8 +237,13 @@ impl Log {
             if hedge && !(is_late() && self.hedging.free_at() <= ctx.now + HEDGE_AHEAD) {
                 continue;
             }
+            pauses |= !hedge && ctx.now < closed.retry_at;
+            if pauses && !hedge {
+                all_placed = false;
+                continue;
+            }
             let Some((address, replicas)) =
-                self.segments.place(ctx, (number, closed.stream), closed.batch.length(), hedge)
+                self.segments.place(ctx, closed.stream, closed.batch.length(), hedge)
             else {
                 all_placed &= hedge;
                 continue;
@@ -236,6 +253,7 @@ impl Log {
                 self.hedging.spend(ctx.last_pool_round, closed.length as u64, HEDGE_RATE);
             }
             (closed.address, closed.attempt) = (Some(address), closed.attempt + 1);
+            closed.retry_at = ctx.now + retry_pause(closed.attempt);
             closed.awaited = replicas.iter().map(|replica| replica.server).collect();
             let bytes = closed.batch.bytes_for(address, &ctx.checksums);
             for replica in replicas {
@@ -246,7 +264,9 @@ impl Log {
                 assert!(sent, "a batch is placed only on servers that are ready");
             }
         }
-        let waits = !all_placed || self.bytes > 0 && self.bytes as u64 > most_unfinished(&ctx.map);
+        let waits = !all_placed
+            || self.segments.are_too_many()
+            || self.bytes > 0 && self.bytes as u64 > most_unfinished(&ctx.map);
         self.room = if all_placed { self.segments.most_room(ctx) } else { 0 };
         self.credit = if waits { 0 } else { self.room };
         if self.credit == 0 && !waits {
@@ -282,6 +302,7 @@ impl Log {
             let (length, at, queues) =
                 (closed.length, closed.at, std::mem::take(&mut closed.queues));
             self.window.answered(length, at, now);
+            self.segments.committed(number, address);
             self.open.recycle(stream, batch);
             Some((address, queues))
         })
@@ -353,10 +374,18 @@ impl Log {
             let unpublished = self.closed.iter().filter(|closed| closed.unpublished > 0);
             self.overdue_at = unpublished.map(|closed| closed.limit).chain(self.open_limit).min();
             self.move_trim(ctx);
-            self.segments.seal(ctx, self.trim);
+            let attempts = self.closed.iter().filter(|closed| !closed.committed);
+            let attempts = attempts.filter_map(|closed| closed.address);
+            self.segments.seal(ctx, self.trim, |id| attempts.clone().any(|at| at.segment == id));
         }
         self.segments.replenish(ctx, has_shards);
     }
+}
+
+/// A broken link closes the segments that it led to. So if links keep breaking, attempts are spaced out,
+/// or they would use up the pool faster than the cleaner frees it.
+fn retry_pause(attempt: u32) -> Duration {
+    Duration::from_millis(20) * ((1 << attempt.saturating_sub(2).min(4)) - 1)
 }
 
 /// The length at which a batch is closed.

@@ -17,8 +17,8 @@ use crate::steward::log::streams::Stream;
 /// Beside two for the streams to fill, keep as many as were filled in this long, up to `MOST` in all.
 const AHEAD: Duration = Duration::from_millis(300);
 const MOST: usize = 16;
-/// The most segments that a recovery may have to read.
-const UNSEALED: usize = 96;
+/// No write begins while this many closed segments are unsealed, since a recovery has to read them all.
+const UNSEALED: usize = 80;
 /// A segment that has taken no missed change for this long is for any stream again.
 const MISSED_LULL: Duration = Duration::from_secs(1);
 
@@ -26,7 +26,7 @@ struct Open {
     /// Where the next batch goes.
     next: Address,
     replicas: Extents,
-    /// It may be sealed when the trim mark reaches this.
+    /// The batches that were committed in it are before this.
     needed: BatchNumber,
     closed: bool,
     /// That of its first batch, unless missed changes have taken it over.
@@ -106,7 +106,7 @@ impl Segments {
     pub fn place(
         &mut self,
         ctx: &Context,
-        (batch, stream): (BatchNumber, Stream),
+        stream: Stream,
         length: u32,
         hedge: bool,
     ) -> Option<(Address, Extents)> {
@@ -125,7 +125,7 @@ impl Segments {
             let open = &mut self.open[at];
             let address = open.next;
             if length <= ctx.map.settings.segment_bytes - address.offset {
-                (open.next, open.needed) = (address.plus(length), open.needed.max(batch.next()));
+                open.next = address.plus(length);
                 if stream == Stream::Missed {
                     self.stale |= !open.is_for_missed();
                     (open.stream, open.missed) = (Some(stream), Some(ctx.now));
@@ -137,6 +137,17 @@ impl Segments {
             (open.closed, self.stale) = (true, true);
             self.filled.push_back(ctx.now);
         }
+    }
+
+    /// Notes where a batch was committed.
+    pub fn committed(&mut self, batch: BatchNumber, at: Address) {
+        for open in self.open.iter_mut().filter(|open| open.next.segment == at.segment) {
+            open.needed = open.needed.max(batch.next());
+        }
+    }
+
+    pub fn are_too_many(&self) -> bool {
+        self.open.len() >= UNSEALED && self.open.iter().filter(|it| it.closed).count() >= UNSEALED
     }
 
     /// The bytes left in the emptiest segment that takes appends.
@@ -154,9 +165,16 @@ impl Segments {
         self.open.iter().any(|open| open.closed && open.needed > trim)
     }
 
-    /// Asks for the closed segments below the trim mark to be sealed.
-    pub fn seal(&mut self, ctx: &mut Context, trim: BatchNumber) {
-        let sealable = self.open.iter().filter(|open| open.closed && open.needed <= trim);
+    /// Asks for the closed segments below the trim mark to be sealed, but for those in which a batch
+    /// `may_commit` yet. An attempt that was given up holds none back.
+    pub fn seal(
+        &mut self,
+        ctx: &mut Context,
+        trim: BatchNumber,
+        may_commit: impl Fn(SegmentId) -> bool,
+    ) {
+        let is_done = |open: &&Open| open.needed <= trim && !may_commit(open.next.segment);
+        let sealable = self.open.iter().filter(|open| open.closed).filter(is_done);
         let (mut segments, mut kept) = (Vec::new(), Vec::new());
         for open in sealable {
             let list = if open.missed.is_some() { &mut kept } else { &mut segments };
@@ -177,7 +195,7 @@ impl Segments {
 
     /// Asks for more segments if there are too few, or if all of them depend on one server.
     pub fn replenish(&mut self, ctx: &mut Context, has_shards: bool) {
-        if !self.stale || !has_shards || self.open.len() >= UNSEALED {
+        if !self.stale || !has_shards {
             return;
         }
         let Some(ordinal) = ctx.map.members.get(&ctx.me).map(|member| member.allocations) else {
@@ -188,7 +206,7 @@ impl Segments {
         }
         while self.filled.pop_front_if(|at| ctx.now - *at > AHEAD).is_some() {}
         // In a shortage, a spare here could be what another node lacks to clean into.
-        let ample = ctx.map.globals.space.has_room();
+        let ample = ctx.map.globals.space.has_room() && self.open.len() < UNSEALED;
         // Spares count as used, so all members' extra ones together stay a small part of the pool.
         let segments = capacity(&ctx.map) / u64::from(ctx.map.settings.segment_bytes);
         let extra = self.filled.len().min(segments as usize / 16 / ctx.map.members.len());

@@ -78,12 +78,12 @@ impl Log {
             }
         }
         let Some(Carrying { unlogged, end }) = &mut next.carrying else { return false };
-        while let Some(reply) = unlogged.pop_if(|it| self.admits(most_bytes(it) + MOST_FRAMING)) {
-            let first = self.open_number();
-            let (batch, nth) = self.open.open(Stream::Hot);
-            batch.builder.entry(&reply);
-            *end = BatchNumber(first.0 + nth).next();
-            self.close_if_long(ctx);
+        while let Some(reply) = unlogged.last()
+            && let Some(batch) =
+                self.add_entry(ctx, (Stream::Hot, most_bytes(reply) + MOST_FRAMING), reply)
+        {
+            unlogged.pop();
+            *end = batch.next();
             ctx.wake_at(ctx.now);
         }
         unlogged.is_empty() && *end <= self.committed
