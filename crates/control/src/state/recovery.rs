@@ -55,7 +55,9 @@ impl State {
         avoid: &[ServerId],
     ) {
         let Some(mut row) = self.undecided(from, evicted, attempt) else { return };
-        let avoid = (0..segments).map(|_| avoid);
+        let (supply, older) = (self.supply(), self.is_of_older_release());
+        let may_spare = older || supply.free >= u64::from(segments) + supply.kept;
+        let avoid = (0..if may_spare { segments } else { 0 }).map(|_| avoid);
         let Some(room) = self.open_segments(SegmentState::Pinned(evicted), avoid) else { return };
         self.retire_room(&mut row);
         self.change(Change::Recovery(

@@ -35,7 +35,7 @@ impl State {
         let avoid = &avoid[..avoid.len().min(most as usize)];
         // Older releases kept the deep reserve for recoveries, and then for their heirs' first segments.
         let first = ordinal == 0 && self.map.recoveries.values().all(|row| row.done);
-        let room = supply.free > supply.deep || first;
+        let room = !self.is_of_older_release() || supply.free > supply.deep || first;
         if !self.formed() || !room || self.map.members[&from].allocations != ordinal {
             return;
         }

@@ -13,7 +13,7 @@ use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::ids::{BatchNumber, ServerId};
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
-use hotshard_map::{Map, Span};
+use hotshard_map::{Map, SegmentState, Span};
 
 pub use self::replica::Reply;
 use self::replica::{CHUNKS, Place, Replica, Sight, Wanting};
@@ -187,6 +187,11 @@ impl LogReader {
         let mut silent = ctx.pool.silent(ctx.now);
         if self.servers().all(|server| silent.contains(&server)) {
             silent.retain(|&server| !ctx.pool.is_ready(server));
+        }
+        // What a replica is still owed would look like damage, but only to those who read a decided tail.
+        let row = ctx.map.segment(self.at.segment);
+        if row.is_some_and(|row| !matches!(row.state, SegmentState::Open(_))) {
+            silent.extend(self.servers().filter(|&server| ctx.map.owes(self.at.segment, server)));
         }
         self.unasked = self.servers().filter(|server| silent.contains(server)).collect();
         let mut present = ArrayVec::new();

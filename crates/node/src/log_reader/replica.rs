@@ -20,6 +20,10 @@ pub const CHUNKS: (u32, u32) = (4 << 10, 256 << 10);
 pub struct Reply(Arc<OnceLock<Vec<u8>>>);
 
 impl Reply {
+    pub fn get(&self) -> Option<&[u8]> {
+        self.0.get().map(Vec::as_slice)
+    }
+
     pub fn set(self, result: Option<&[u8]>) {
         self.0.get_or_init(|| result.unwrap_or_default().to_vec());
     }
@@ -68,7 +72,7 @@ impl Replica {
 
     /// Takes in the reply if it has come, and says whether one is still awaited.
     pub fn is_reading(&mut self) -> bool {
-        if let Some(bytes) = self.reply.as_ref().and_then(|reply| reply.0.get()) {
+        if let Some(bytes) = self.reply.as_ref().and_then(Reply::get) {
             self.bytes.extend_from_slice(bytes);
             self.reply = None;
         }

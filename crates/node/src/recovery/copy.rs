@@ -34,6 +34,8 @@ pub struct Copying {
     attempt: Option<u32>,
     unanswered: usize,
     failed: bool,
+    /// The last attempt in which it asked for room.
+    asked: Option<u32>,
 }
 
 impl Copying {
@@ -95,6 +97,15 @@ impl Copying {
         self.pieces.push(Piece { batch, is_replies, segment, offset });
     }
 
+    fn segments(&self) -> usize {
+        self.pieces.last().map_or(0, |piece| piece.segment + 1)
+    }
+
+    /// Whether the map has answered that it cannot spare the room.
+    pub fn is_refused(&self, row: &Recovery) -> bool {
+        self.asked.is_some_and(|asked| asked < row.attempt) && row.room.len() < self.segments()
+    }
+
     /// Goes on, and returns the proposal that is due.
     pub fn poll(
         &mut self,
@@ -102,8 +113,7 @@ impl Copying {
         evicted: Incarnation,
         row: &Recovery,
     ) -> Option<Proposal> {
-        let (attempt, segments) =
-            (row.attempt, self.pieces.last().map_or(0, |piece| piece.segment + 1));
+        let (attempt, segments) = (row.attempt, self.segments());
         if row.room.len() >= segments && self.attempt != Some(attempt) {
             (self.attempt, self.unanswered, self.failed) = (Some(attempt), 0, false);
             self.failed = self.write(ctx, evicted, row).is_none();
@@ -112,6 +122,7 @@ impl Copying {
         if self.attempt != Some(attempt) || self.failed {
             let avoid: Vec<ServerId> =
                 ctx.map.servers.keys().copied().filter(|&id| !ctx.pool.is_healthy(id)).collect();
+            self.asked = Some(attempt);
             return Some(Proposal::Room { evicted, attempt, segments: segments as u32, avoid });
         }
         let spans = |of_replies| {

@@ -1,7 +1,11 @@
-//! Recovery of an evicted node: fence it, read the tail of its log, have a copy of that decided, and
-//! replay the copy into the tables. Every step may be repeated, by this node or the next.
+//! Recovery of an evicted node: fence it, read the tail of its log, have that decided, and replay it
+//! into the tables. The tail is copied if the pool can spare the room, and else stays in place. Every
+//! step may be repeated, by this node or the next.
 
+mod changes;
 mod copy;
+mod in_place;
+mod owed;
 mod read;
 mod replay;
 mod survivors;
@@ -11,16 +15,21 @@ use std::collections::BTreeMap;
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_map::{Proposal, Recovery};
 
+pub use self::changes::Changes;
 use self::copy::Copying;
+use self::in_place::Placing;
+use self::owed::Payer;
 use self::read::Reading;
 use self::replay::Replaying;
+use self::survivors::Survivors;
 use crate::context::Context;
 use crate::pace::Every;
 use crate::purpose::Step;
 
 enum Stage {
     Reading(Reading),
-    Copying(Copying),
+    Copying(Copying, Survivors),
+    Placing(Placing),
     Replaying(Replaying),
 }
 
@@ -33,6 +42,7 @@ struct Task {
 #[derive(Default)]
 pub struct Recoverer {
     tasks: BTreeMap<Incarnation, Task>,
+    payer: Payer,
 }
 
 impl Recoverer {
@@ -41,6 +51,7 @@ impl Recoverer {
     }
 
     pub fn poll(&mut self, ctx: &mut Context) {
+        self.payer.poll(ctx);
         let is_own = |row: &Recovery| !row.done && row.recoverer == Some(ctx.me);
         let own: Vec<_> = ctx
             .map
@@ -69,7 +80,7 @@ impl Recoverer {
             (Some(Stage::Reading(reading)), Step::Fence { expected }) => {
                 reading.fence_swapped(evicted, server, expected, result)
             }
-            (Some(Stage::Copying(copying)), Step::Write { attempt }) => {
+            (Some(Stage::Copying(copying, _)), Step::Write { attempt }) => {
                 copying.written(attempt, result.is_some())
             }
             (Some(Stage::Replaying(replaying)), Step::Replay(replay)) => {
@@ -84,21 +95,31 @@ impl Task {
     fn poll(&mut self, ctx: &mut Context, evicted: Incarnation, row: &Recovery) {
         if let Some(tail) = row.tail.as_ref().filter(|_| !matches!(self.stage, Stage::Replaying(_)))
         {
-            (self.stage, self.repeat) = (Stage::Replaying(Replaying::new(tail)), Every::default());
+            (self.stage, self.repeat) =
+                (Stage::Replaying(Replaying::new(ctx, evicted, tail)), Every::default());
         }
         if let Stage::Reading(reading) = &mut self.stage
             && let Some(log) = reading.poll(ctx, evicted, row)
         {
-            self.stage = Stage::Copying(Copying::new(ctx, evicted, &log));
+            self.stage = Stage::Copying(Copying::new(ctx, evicted, &log), log);
+        }
+        if let Stage::Copying(copying, log) = &self.stage
+            && copying.is_refused(row)
+        {
+            (self.stage, self.repeat) = (Stage::Placing(Placing::new(ctx, log)), Every::default());
+        }
+        if matches!(&self.stage, Stage::Placing(placing) if placing.is_outdated(ctx, evicted)) {
+            self.stage = Stage::Reading(Reading::default());
         }
         let proposal = match &mut self.stage {
             Stage::Reading(_) => None,
-            Stage::Copying(copying) => copying.poll(ctx, evicted, row),
+            Stage::Copying(copying, _) => copying.poll(ctx, evicted, row),
+            Stage::Placing(placing) => placing.poll(ctx, evicted, row.attempt),
             Stage::Replaying(replaying) => replaying.poll(ctx, evicted, row),
         };
         match proposal {
             Some(proposal) if self.repeat.proposal_due(ctx.now) => {
-                if let Stage::Copying(copying) = &self.stage {
+                if let Stage::Copying(copying, _) = &self.stage {
                     let segments = copying.unused.clone();
                     ctx.proposals.push(Proposal::Unused {
                         evicted,

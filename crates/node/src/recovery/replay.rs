@@ -1,23 +1,25 @@
 //! Replaying a decided tail into all current tables. Any node may do this any number of times, at
 //! the same time as the evicted node's late swaps. A stale table reads the tail when it catches up.
 
-use hotshard_format::batch::Entry;
 use hotshard_format::ids::Incarnation;
 use hotshard_map::{Proposal, Recovery, Tail};
 
+use super::Changes;
 use crate::advance::Advancing;
 use crate::context::Context;
-use crate::log_reader::{Checked, Found, SpanReader};
 use crate::purpose::{Purpose, Step};
 
 pub struct Replaying {
-    batches: SpanReader,
+    changes: Changes,
     pub slots: Advancing,
 }
 
 impl Replaying {
-    pub fn new(tail: &Tail) -> Self {
-        Self { batches: SpanReader::new(&tail.records), slots: Advancing::default() }
+    pub fn new(ctx: &Context, evicted: Incarnation, tail: &Tail) -> Self {
+        Self {
+            changes: Changes::new(&ctx.map, evicted, &tail.records),
+            slots: Advancing::default(),
+        }
     }
 
     /// Goes on, and returns the proposal that is due.
@@ -27,12 +29,12 @@ impl Replaying {
         evicted: Incarnation,
         row: &Recovery,
     ) -> Option<Proposal> {
-        let last = loop {
-            match self.batches.next(ctx) {
-                Some(Found::Batch(batch)) => self.add(ctx, batch),
-                other => break other,
+        let (changes, is_whole) = self.changes.poll(ctx)?;
+        for update in changes {
+            for replica in &ctx.shard(update.shard).tables.replicas {
+                self.slots.push(update.shard, replica.server, update.position, update.slot);
             }
-        };
+        }
         self.slots.poll(
             ctx,
             |slot, tables| {
@@ -42,19 +44,9 @@ impl Replaying {
         );
         let is_gone = |segment| ctx.map.segment(segment).is_none_or(|row| row.replicas.is_empty());
         let is_lost = row.tail.iter().flat_map(|tail| &tail.records).any(|it| is_gone(it.segment));
-        if matches!(last?, Found::Damaged) && !is_lost {
+        if !is_whole && !is_lost {
             return None;
         }
         self.slots.is_done().then_some(Proposal::Recovered { evicted })
-    }
-
-    fn add(&mut self, ctx: &Context, Checked { at, stored, .. }: Checked) {
-        for entry in stored.entries {
-            let Entry::Update(update) = entry else { continue };
-            let new = update.slot.placed(at.segment, at.offset);
-            for replica in &ctx.shard(update.shard).tables.replicas {
-                self.slots.push(update.shard, replica.server, update.position, new);
-            }
-        }
     }
 }

@@ -52,6 +52,9 @@ impl Scan {
 pub struct Survivors {
     /// The gap-free run of batches from the trim mark on.
     pub run: Vec<Checked>,
+    /// The rest of the batches, and the numbers of all that were found more than once.
+    pub others: Vec<Checked>,
+    pub repeated: BTreeSet<BatchNumber>,
     /// Those of the newest batch.
     pub marks: Marks,
     /// A batch that may have been committed is in no replica.
@@ -110,9 +113,12 @@ impl Survivors {
             let nth = batch.stored.number.0.checked_sub(trim.0);
             nth.and_then(|nth| run.get(nth as usize)) == Some(&batch.at)
         };
-        let mut run: Vec<_> =
-            scans.into_iter().flat_map(|it| it.batches).filter(is_in_run).collect();
+        let mut seen = BTreeSet::new();
+        let repeated =
+            batches().map(|it| it.stored.number).filter(|it| !seen.insert(*it)).collect();
+        let (mut run, others): (Vec<_>, _) =
+            scans.into_iter().flat_map(|it| it.batches).partition(is_in_run);
         run.sort_by_key(|batch| batch.stored.number);
-        Ok(Self { run, marks, lost, unused })
+        Ok(Self { run, others, repeated, marks, lost, unused })
     }
 }

@@ -237,7 +237,8 @@ impl Node {
             proposals.extend(match &row.tail {
                 _ if row.done || row.recoverer != Some(id) => None,
                 Some(_) => Some(Proposal::Recovered { evicted }),
-                None if row.room.is_empty() => {
+                // The map refuses room by raising the attempt, so every other attempt does without.
+                None if row.room.is_empty() && attempt % 2 == 1 => {
                     Some(Proposal::Room { evicted, attempt, segments: 1, avoid: Vec::new() })
                 }
                 None => Some(Proposal::Decide { evicted, attempt, tail: Tail::default() }),

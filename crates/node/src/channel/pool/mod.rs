@@ -199,7 +199,8 @@ impl<T: Token> Pool<T> {
             let far = usize::from(map.side(replica.server.index()) != map.side(self.seat.index()));
             let cost = (trouble << 40 | far << 39 | (server.outstanding + planned(position)) << 1)
                 + (which ^ self.turn);
-            server.ready.then_some((cost, position, replica.offset + u64::from(at.offset)))
+            let is_readable = server.ready && !map.owes(at.segment, replica.server);
+            is_readable.then_some((cost, position, replica.offset + u64::from(at.offset)))
         });
         let (_, position, offset) =
             ready.min_by_key(|replica| replica.0).ok_or(Unreadable::ForNow)?;

@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::log_reader::{Checked, Found, LogReader};
 use crate::pace::{Every, Pace};
 use crate::purpose::Purpose;
+use crate::recovery::Changes;
 use crate::steward::log::missed::Missed;
 use crate::steward::shard::load::bulk_rate;
 
@@ -43,6 +44,8 @@ pub struct CatchUp {
     targets: BTreeMap<(ShardId, ServerId), Target>,
     /// The segments that are not read to their ends, each with its writer.
     unread: Vec<(LogReader, Incarnation)>,
+    /// The same for the tails that were decided in place.
+    tails: Vec<(Changes, Incarnation)>,
     pub slots: Advancing,
     /// All of the log is read, and `slots` takes no more.
     closing: bool,
@@ -118,7 +121,34 @@ impl CatchUp {
             let start = Address { segment, born: row.born, offset: 0 };
             Some((LogReader::new(&ctx.map, start, |server| !ctx.pool.is_healthy(server)), writer))
         });
+        let tails = ctx.map.additions.tails_in_place.iter();
+        let tails = tails.filter(|(writer, _)| needed(writer) && upheld(Rule::CatchUpWithTails));
+        self.tails = Vec::from_iter(
+            tails.map(|(&writer, tail)| (Changes::new(&ctx.map, writer, &tail.records), writer)),
+        );
         (self.unread, self.closing) = (log.collect(), false);
+    }
+
+    fn read_tails(&mut self, ctx: &mut Context) {
+        // The map keeps a tail for as long as a stale table may need it.
+        self.tails.retain(|(_, writer)| ctx.map.additions.tails_in_place.contains_key(writer));
+        while let Some((tail, writer)) = self.tails.last_mut()
+            && let Some((changes, is_whole)) = tail.poll(ctx)
+        {
+            let writer = *writer;
+            self.tails.pop();
+            changes.for_each(|update| self.add(update));
+            if !is_whole {
+                self.doom(writer);
+            }
+        }
+    }
+
+    fn doom(&mut self, writer: Incarnation) {
+        tracing::error!("a log that stale tables need is damaged in every replica");
+        for target in self.targets.values_mut() {
+            target.doomed |= target.writers.include(writer);
+        }
     }
 
     fn read_log(&mut self, ctx: &mut Context) {
@@ -128,7 +158,7 @@ impl CatchUp {
                 return ctx.wake_at(self.pace.free_at());
             }
             let which = self.unread.len() - 1 - waiting;
-            let (reader, writer) = &mut self.unread[which];
+            let (reader, _) = &mut self.unread[which];
             let found = reader.next(ctx);
             if let asked @ 1.. = std::mem::take(&mut reader.asked_bytes) {
                 self.pace.spend(ctx.last_pool_round, asked, bulk_rate(ctx));
@@ -136,11 +166,8 @@ impl CatchUp {
             match found {
                 Some(Found::Batch(batch)) => self.add_batch(batch),
                 Some(Found::Damaged) if reader.unasked.is_empty() => {
-                    tracing::error!("a log that stale tables need is damaged in every replica");
-                    for target in self.targets.values_mut() {
-                        target.doomed |= target.writers.include(*writer);
-                    }
-                    self.unread.remove(which);
+                    let (_, writer) = self.unread.remove(which);
+                    self.doom(writer);
                 }
                 Some(Found::Damaged) | None => waiting += 1,
                 // A segment that is gone was not needed: the map drops a stale table with any part
@@ -160,7 +187,9 @@ impl CatchUp {
         }
         if self.targets.is_empty() {
             self.unread.clear();
+            self.tails.clear();
         }
+        self.read_tails(ctx);
         self.read_log(ctx);
         self.slots.poll(
             ctx,
@@ -170,7 +199,7 @@ impl CatchUp {
             },
             Purpose::CatchUp,
         );
-        self.closing |= self.unread.is_empty();
+        self.closing |= self.unread.is_empty() && self.tails.is_empty();
         if self.closing
             && self.slots.is_done()
             && !self.targets.is_empty()
