@@ -20,6 +20,9 @@ No count can find the end of the old commands, so the count is gone (`crates/red
 when the socket is first empty. Otherwise it ends after 1 s of silence. If commands keep coming and the pause was too long for any write, the connection is answered and closed.
 A TLS connection that opened during the pause has sent no command, and is not charged.
 
+The first version added each new pause to the last for as long as the charge stood. A tester of this fix found that stalls of 0.25 s, less than 1 s apart, then added up without end, so a busy
+connection had all its writes refused and was closed. One client's costly `SCAN`s were enough. Short pauses now add up only while bytes from the earlier one are still unread.
+
 ## What lost
 
 | Option | Outcome |
@@ -30,7 +33,7 @@ A TLS connection that opened during the pause has sent no command, and is not ch
 
 ## The test
 
-`crates/redis/src/tests/pauses.rs`. Both tests fail without the fix. One sends the tail in pieces 150 ms apart, as a slow proxy would.
+`crates/redis/src/tests/pauses.rs`. Two tests fail without the fix, and the third failed with its first version. One sends the tail in pieces 150 ms apart, as a slow proxy would.
 
 ## The cost
 

@@ -6,6 +6,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::waiting::LONGEST_WAIT;
+
 /// No socket is full with this few bytes, so nothing was held back behind them.
 const FEW_BYTES: usize = 1 << 10;
 /// The silence that ends a longer backlog, and the time after the pause by which it must have begun.
@@ -15,6 +17,8 @@ pub struct Backlog {
     /// How long the node has stood still since the first of them may have been sent.
     pub pause: Duration,
     woke: Instant,
+    /// How many more bytes were in the socket then. With TLS it counts too many.
+    unread: usize,
     silence: Duration,
     idle_since: Option<Instant>,
 }
@@ -23,7 +27,7 @@ pub struct Backlog {
 pub enum Verdict {
     Lasts,
     Ended,
-    /// Commands keep coming, so the old ones cannot be told from the new.
+    /// Commands keep coming, so those that are too old for a write cannot be told from the new.
     Endless,
 }
 
@@ -31,18 +35,35 @@ impl Backlog {
     /// `unread` bytes are in the socket, as the node wakes from `pause`.
     pub fn new(earlier: Option<Self>, pause: Duration, unread: usize, now: Instant) -> Self {
         let silence = if unread <= FEW_BYTES { Duration::ZERO } else { QUIET };
-        let (before, least) = earlier.map(|it| (it.pause, it.silence)).unwrap_or_default();
-        Self { pause: before + pause, woke: now, silence: silence.max(least), idle_since: None }
+        let new = Self { pause, woke: now, unread, silence, idle_since: None };
+        match earlier {
+            Some(old) if old.pause > LONGEST_WAIT => Self {
+                pause: old.pause + pause,
+                woke: old.woke,
+                silence: silence.max(old.silence),
+                ..new
+            },
+            // Short pauses add up only against bytes that have surely waited through them all.
+            Some(old) if old.unread > 0 => {
+                Self { pause: old.pause + pause, silence: silence.max(old.silence), ..new }
+            }
+            _ => new,
+        }
+    }
+
+    pub fn read(&mut self, bytes: usize) {
+        self.unread = self.unread.saturating_sub(bytes);
     }
 
     /// `is_idle` says that every command so far has been taken.
     pub fn review(&mut self, is_idle: bool, now: Instant) -> Verdict {
         let since = self.idle_since.or(is_idle.then_some(now));
         self.idle_since = since.filter(|_| is_idle);
+        self.unread = if is_idle { 0 } else { self.unread };
         if since.is_some_and(|since| now - since >= self.silence) {
             Verdict::Ended
         } else if !is_idle && now - self.woke >= QUIET {
-            Verdict::Endless
+            if self.pause > LONGEST_WAIT { Verdict::Endless } else { Verdict::Ended }
         } else {
             Verdict::Lasts
         }

@@ -359,7 +359,7 @@ impl Connection {
                 stats.bytes_in += count as u64;
                 self.readable = count == asked || self.hung_up || !self.stream.short_read_empties();
                 (self.starved, self.read_at) = (false, now);
-                self.waiting.read();
+                self.waiting.read(count);
                 self.delivery.heard(now);
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,

@@ -13,7 +13,8 @@ const STALL: Duration = Duration::from_millis(100);
 /// this long, beyond the least that a write needs, so that a long pipeline is never refused just for its length.
 const LEAST: Duration = Duration::from_millis(150);
 /// A write that has waited for longer may be refused.
-const LONGEST_WAIT: Duration = REQUEST_LIMIT.saturating_sub(LEAST).saturating_sub(LEAST_WRITE_TIME);
+pub const LONGEST_WAIT: Duration =
+    REQUEST_LIMIT.saturating_sub(LEAST).saturating_sub(LEAST_WRITE_TIME);
 
 /// When the jobs of a command must end.
 #[derive(Clone, Copy)]
@@ -42,7 +43,8 @@ impl Waiting {
     }
 
     /// Bytes were read from the socket.
-    pub fn read(&mut self) {
+    pub fn read(&mut self, bytes: usize) {
+        self.backlog.iter_mut().for_each(|backlog| backlog.read(bytes));
         (self.arrived, self.stalled) = (self.unread_since, Duration::ZERO);
     }
 
@@ -62,8 +64,8 @@ impl Waiting {
         let Some(backlog) = &mut self.backlog else { return true };
         match backlog.review(is_idle, now) {
             Verdict::Lasts => {}
-            Verdict::Endless if backlog.pause > LONGEST_WAIT => return false,
-            Verdict::Endless | Verdict::Ended => self.backlog = None,
+            Verdict::Endless => return false,
+            Verdict::Ended => self.backlog = None,
         }
         true
     }
@@ -95,7 +97,7 @@ mod tests {
         let mut now = start;
         for wait in waits {
             waiting.readable(true, now);
-            waiting.read();
+            waiting.read(1);
             waiting.deadlines(now);
             waiting.held(now);
             now += Duration::from_millis(*wait);

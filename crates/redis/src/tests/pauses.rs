@@ -66,3 +66,15 @@ fn over_tls_a_pause_is_not_held_against_later_writes() {
     thread::sleep(Duration::from_secs(3));
     assert_eq!(open.ask("SET a fresh"), "+OK");
 }
+
+#[test]
+fn short_pauses_do_not_add_up_against_a_client_that_keeps_up() {
+    let rig = Rig::new();
+    let (mut client, writes) = (rig.client(), "INCR counter\n".repeat(200));
+    assert_eq!(client.ask("PING"), "+PONG");
+    for _ in 0..12 {
+        rig.state().pause = Some(Duration::from_millis(250));
+        rig.until(|rig| rig.state().pause.is_none());
+        assert!(client.send(&writes).replies(200).iter().all(|reply| reply.starts_with(':')));
+    }
+}
