@@ -21,6 +21,9 @@ after its last, and writes its end mark only if the two agree. So a dump into a 
 
 `load` had the same hole, since rows that it had stored could be lost and given up before it reported success. It makes the same check.
 
+A tester of this fix found two ways past the check of `load`: a second loss while a first was not yet accepted, when there is no era at either end, and a power cut just before the last row,
+which `status` had yet to show. So a load now also waits until every server has answered a new probe, and fails if one that it began with is gone and any data is unreadable.
+
 ## What lost
 
 | Option | Outcome |
@@ -36,5 +39,5 @@ their set-up, which showed nothing. They were run again with only this fix out.
 
 ## The cost
 
-Two calls to the coordinators for each dump and load. A dump now also fails if data is lost just after its last page, though it would have been whole.
+Two calls to the coordinators for each dump and load, and up to 200 ms at the end of a load for the probes. A dump now also fails if data is lost just after its last page, though it would have been whole.
 The map has a new field, which is part of why a coordinator's folder is at format 1.4.

@@ -29,6 +29,9 @@ There were five causes.
 - The tester's leads are refused too: a date's digits as `expires_at_ms`, which deleted the key, columns such as `key_ttl` and `valid_until`, and a quote in a tab-separated file
   that swallows rows. So are UTF-32, and UTF-16 without a mark.
 
+The first version ignored quotes in every column's name. A tester of the fix found that a file in single quotes, which 0.2.0 refused, then loaded with the quotes in every key and value.
+Such a header is refused again, with that reason.
+
 ## What lost
 
 Refusing every repeated header in a file with a title was the first plan. It would have refused a titled file joined to an untitled one, which reads rightly. Refusing U+FFFD

@@ -116,6 +116,9 @@ pub enum Request {
     /// that is down has a last replica, unless `give_up_servers` is set. Only what the servers have shown
     /// in the time that the operator has `waited` counts.
     AcceptLoss { give_up_servers: bool, waited: Duration },
+    /// Done when every server that is up has answered in the time that the operator has `waited`.
+    /// It changes nothing.
+    ConfirmServers { waited: Duration },
 }
 
 /// How far a [`Request`] has come.

@@ -208,6 +208,8 @@ fn a_file_that_could_be_misread_is_refused() {
         ("a.csv", b"key,value\na,1\nsep=,\nkey,value\n", "line 4: a further file"),
         ("a.csv", b"key,value\na,1\nFor June, final\nkey,value\n", "line 4: a further file"),
         ("a.csv", b"budget:1,5\nkey,value\nuser:1,x\n", "line 1: \"budget:1\" looks like a row"),
+        ("a.csv", b"'key','value'\n'a','1'\n", "line 1: the column \"'key'\" has quotes"),
+        ("a.csv", b"key, \"\"\"value\"\"\"\n", "line 1: the column \"\\\"value\\\"\" has quotes"),
         ("a.csv", b"key,value,key_ttl\n", "line 1: the column \"key_ttl\" is not read"),
         ("a.csv", b"key,value,Valid until\n", "line 1: the column \"Valid until\" is not read"),
         ("a.csv", b"key,value,expires_at_ms\na,1,202701070930\n", "line 2: expires_at_ms must"),

@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 
 use super::backup::Draft;
 use super::census::{Census, Counts, Fate};
+use super::losses::Outset;
 use super::summary::Summary;
 use super::{Membership, PAUSE, Progress, allow_retry, flush_and_wait, join_all};
 use super::{pipeline, progress_bar};
@@ -79,7 +80,8 @@ fn to_file(args: &Args) -> Result<Summary> {
 fn dump(args: &Args, output: impl Write) -> Result<(Summary, Era)> {
     let (start, stop) = (Instant::now(), Stop::on_signal()?);
     let guests = args.membership.join()?;
-    let era = args.membership.era()?.context(Error::DataLoss)?;
+    let outset = Outset::note(&args.membership)?;
+    let era = outset.status.era.context(Error::DataLoss)?;
     let shards = Shards { count: guests.0[0].status().shards, next: AtomicU32::new(0) };
     let bar = progress_bar("dumping", Some(shards.count.into()))?;
     let mut writer = Writer::new(output, era)?;
@@ -97,7 +99,7 @@ fn dump(args: &Args, output: impl Write) -> Result<(Summary, Era)> {
         written.and_then(|progress| Ok((progress, scanned?)))
     })?;
     // A key that was lost and then given up fails no page.
-    ensure!(args.membership.era()? == Some(era), "data was lost while the dump ran");
+    ensure!(outset.is_same_era()?, "data was lost while the dump ran");
     writer.finish()?;
     Ok((Summary::new(progress, counts).timed(start.elapsed()), era))
 }

@@ -14,6 +14,7 @@ use indicatif::ProgressBar;
 
 use super::backup::kept_beside;
 use super::census::{Census, Fate};
+use super::losses::Outset;
 use super::summary::Summary;
 use super::writer::{self, Batch};
 use super::{Membership, Progress, join_all, progress_bar};
@@ -177,7 +178,7 @@ fn load(args: &Args) -> Result<Summary> {
         source.notes.add(earlier, "which may have keys that were lost before this one was made");
     }
     let guests = args.membership.join()?;
-    let era = args.membership.era()?;
+    let outset = Outset::note(&args.membership)?;
     thread::scope(|scope| {
         let (mut feeders, mut streams) = (Vec::new(), Vec::new());
         for store in &guests.0 {
@@ -200,7 +201,10 @@ fn load(args: &Args) -> Result<Summary> {
             .and(flushed)
             .and_then(|()| go_on())
             .with_context(|| format!("only the first {count} rows were loaded: {name}"))?;
-        ensure!(args.membership.era()? == era, "data was lost while the load ran; run it again");
+        ensure!(
+            outset.has_kept_writes()?,
+            "data was lost or put out of reach while the load ran; run it again"
+        );
         Ok(Summary::new(source.progress, counts).with_notes(source.notes))
     })
 }

@@ -5,6 +5,7 @@ mod backup;
 mod census;
 pub mod dump;
 pub mod load;
+mod losses;
 mod summary;
 mod writer;
 
@@ -15,7 +16,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use hotshard_client::{Config, Error, Pipeline, Store};
-use hotshard_control::Era;
 use indicatif::{ProgressBar, ProgressStyle};
 
 use self::census::Counts;
@@ -63,22 +63,6 @@ impl Membership {
             bail!("cannot join the cluster: {}", late.last_dial_error().unwrap_or_else(hint));
         }
         Ok(Guests(stores))
-    }
-
-    /// The cluster's era as its leader has it now, or `None` while data is lost.
-    fn era(&self) -> Result<Option<Era>> {
-        let (client, began) = (self.target.access()?.client(), Instant::now());
-        loop {
-            let trouble = match client.status() {
-                Ok(overview) if overview.status.leading => return Ok(overview.status.era),
-                Ok(_) => anyhow!("no coordinator leads"),
-                Err(error) => error.into(),
-            };
-            if began.elapsed() >= PATIENCE {
-                return Err(trouble.context("cannot learn whether data was lost"));
-            }
-            thread::sleep(PAUSE);
-        }
     }
 }
 

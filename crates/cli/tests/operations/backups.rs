@@ -66,7 +66,16 @@ fn a_load_that_spans_an_accepted_loss_fails() {
     let mut load = piped_load(&local, "--rate 1000");
     lose_everything(&mut local);
     drop(load.0.stdin.take());
-    ends_with(load, "data was lost while the load ran");
+    ends_with(load, "data was lost or put out of reach while the load ran");
+}
+
+#[test]
+fn a_load_that_ends_just_after_a_power_cut_fails() {
+    let mut local = Local::start();
+    let mut load = piped_load(&local, "--rate 1000");
+    (0..3).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    drop(load.0.stdin.take());
+    ends_with(load, "hotshard: ");
 }
 
 #[test]

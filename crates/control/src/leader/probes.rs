@@ -224,6 +224,14 @@ impl Probes {
         })
     }
 
+    /// Succeeds if every server that is up has answered a probe that began no longer than `span` ago.
+    pub fn confirm(&self, span: Duration, view: View) -> Result<(), Refusal> {
+        let up = view.map.servers.iter().filter(|(_, row)| row.up);
+        let silent = up.filter(|(id, _)| !self.confirms(**id, span, view));
+        let silent = Vec::from_iter(silent.map(|(_, row)| row.address.clone()));
+        if silent.is_empty() { Ok(()) } else { Err(Refusal::Unconfirmed(silent)) }
+    }
+
     /// Whether this server has answered a probe that began no longer than `span` ago, and no other since.
     pub fn confirms(&self, id: ServerId, span: Duration, view: View) -> bool {
         let target = self.targets.get(&view.map.servers[&id].address);

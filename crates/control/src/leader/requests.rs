@@ -21,6 +21,9 @@ impl Leader {
             Request::AcceptLoss { give_up_servers, waited } => {
                 self.accept_loss(give_up_servers, waited, view)
             }
+            Request::ConfirmServers { waited } => {
+                self.servers.probes.confirm(waited, view).map(|()| Progress::Done)
+            }
             Request::DrainNode(node) => self.drain_node(node, view),
         }
     }

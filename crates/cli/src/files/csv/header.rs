@@ -10,6 +10,7 @@ use crate::files::expiry::{EXPIRES, TTL};
 use crate::files::{Notes, quoted};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
+const QUOTES: [char; 2] = ['"', '\''];
 /// How many records, such as a title, may come before the header.
 const MAX_PREAMBLE: usize = 10;
 
@@ -180,6 +181,15 @@ impl Shape {
         else {
             return Ok(None);
         };
+        for (name, wanted) in
+            [(&names[key], &options.key_column), (&names[value], &options.value_column)]
+        {
+            ensure!(
+                !name.contains(QUOTES) || wanted.contains(QUOTES),
+                "line {header_line}: the column {name:?} has quotes in its name, and the rows would \
+                 keep theirs. Put a field in one pair of double quotes, or in none"
+            );
+        }
         let spaced = record.is_spaced && names.len() > 1;
         let padded = spaced || [key, value].iter().any(|&at| names[at].trim() != names[at]);
         let (ttl, expires) = (column(TTL)?, column(EXPIRES)?);
@@ -202,7 +212,8 @@ impl Shape {
 
 /// A column's name without the ways in which people vary it: `TTL Seconds` is `ttl_seconds`.
 fn plain(name: &str) -> String {
-    name.to_lowercase().replace(|c: char| c.is_whitespace() || "_-\"'".contains(c), "")
+    name.to_lowercase()
+        .replace(|c: char| c.is_whitespace() || "_-".contains(c) || QUOTES.contains(&c), "")
 }
 
 /// Like [`plain`] for ASCII, and cheap enough for every field of every row.

@@ -1,0 +1,59 @@
+//! Learns from the coordinators whether data was lost during a transfer.
+
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use hotshard_control::{Request, Status};
+use hotshard_coordinator::admin::Client;
+
+use super::{Membership, PATIENCE, PAUSE};
+
+/// The cluster as its leader had it when a transfer began.
+pub struct Outset {
+    client: Client,
+    pub status: Status,
+}
+
+impl Outset {
+    pub fn note(membership: &Membership) -> Result<Self> {
+        let client = membership.target.access()?.client();
+        Ok(Self { status: status(&client)?, client })
+    }
+
+    /// Whether no key can have vanished since, so that a scan which met no loss has missed none.
+    pub fn is_same_era(&self) -> Result<bool> {
+        Ok(status(&self.client)?.era == self.status.era)
+    }
+
+    /// Whether all that was stored since can be read, by what the servers show from now on.
+    pub fn has_kept_writes(&self) -> Result<bool> {
+        let began = Instant::now();
+        persist(|| {
+            Ok(self.client.request(Request::ConfirmServers { waited: began.elapsed() })?)
+        })?;
+        let now = status(&self.client)?;
+        let is_up = |id| now.server_list.iter().any(|server| server.id == id && server.up);
+        let mut before = self.status.server_list.iter().filter(|server| server.up);
+        let has_servers = before.all(|server| is_up(server.id));
+        Ok(now.era == self.status.era && (has_servers || now.unreadable == 0))
+    }
+}
+
+fn status(client: &Client) -> Result<Status> {
+    persist(|| {
+        let status = client.status()?.status;
+        ensure!(status.leading, "no coordinator leads");
+        Ok(status)
+    })
+}
+
+fn persist<T>(ask: impl Fn() -> Result<T>) -> Result<T> {
+    let began = Instant::now();
+    loop {
+        match ask() {
+            Err(_) if began.elapsed() < PATIENCE => thread::sleep(PAUSE),
+            result => return result.context("cannot learn whether data was lost"),
+        }
+    }
+}
