@@ -79,4 +79,9 @@ pub enum Proposal {
     /// All that the map keeps for this replica is written there. Nothing is added to that once the
     /// segment is no longer open, and only then does this count.
     Paid { replica: (SegmentId, ServerId), born: MapVersion },
+    /// From the recoverer: a batch of the decided tail is damaged in every replica, so the tail is lost.
+    TailDamaged { evicted: Incarnation },
+    /// A batch that the stale table on this server may need is damaged in every replica. If the
+    /// epoch matches, that table is dropped.
+    LogDamaged { shard: ShardId, epoch: Epoch, server: ServerId },
 }

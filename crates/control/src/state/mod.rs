@@ -231,6 +231,10 @@ impl State {
                 self.owe(from, evicted, attempt, replica, part);
             }
             Proposal::Paid { replica, born } => self.paid(replica, born),
+            Proposal::TailDamaged { evicted } => self.tail_damaged(from, evicted),
+            Proposal::LogDamaged { shard, epoch, server } => {
+                self.log_damaged(from, shard, epoch, server);
+            }
             Proposal::CaughtUp { shard, epoch, server, left } => {
                 self.caught_up(from, shard, epoch, (server, left));
             }

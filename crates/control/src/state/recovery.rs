@@ -96,6 +96,15 @@ impl State {
         }
     }
 
+    pub(super) fn tail_damaged(&mut self, from: Incarnation, evicted: Incarnation) {
+        if let Some(mut row) = self.recovery(evicted).filter(|row| row.recoverer == Some(from))
+            && let Some(tail) = row.tail.as_mut().filter(|tail| !tail.lost)
+        {
+            tail.lost = true;
+            self.change(Change::Recovery(evicted, Some(row)));
+        }
+    }
+
     pub(super) fn recovered(&mut self, evicted: Incarnation, hints: &Hints) {
         let Some(row) = self.recovery(evicted) else { return };
         let Some(tail) = row.tail.as_ref().filter(|_| !self.takers(hints, None).is_empty()) else {

@@ -89,6 +89,19 @@ impl State {
         }
     }
 
+    pub(super) fn log_damaged(
+        &mut self,
+        from: Incarnation,
+        id: ShardId,
+        epoch: Epoch,
+        server: ServerId,
+    ) {
+        let row = self.stewarded(from, id, epoch);
+        if let Some(doomed) = row.and_then(|row| Some(row.tables.stale_on(server)?.replica)) {
+            self.drop_stale(|stale| stale.replica == doomed);
+        }
+    }
+
     /// Drops stale tables that are gone, or whose log is.
     pub(super) fn drop_stale(&mut self, doomed: impl Fn(&Stale) -> bool) {
         self.edit_shards(

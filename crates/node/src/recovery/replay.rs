@@ -42,10 +42,8 @@ impl Replaying {
             },
             |slot| Purpose::Recovery(evicted, Step::Replay(slot)),
         );
-        let is_gone = |segment| ctx.map.segment(segment).is_none_or(|row| row.replicas.is_empty());
-        let is_lost = row.tail.iter().flat_map(|tail| &tail.records).any(|it| is_gone(it.segment));
-        if !is_whole && !is_lost {
-            return None;
+        if !is_whole && row.tail.as_ref().is_some_and(|tail| !tail.lost) {
+            return Some(Proposal::TailDamaged { evicted });
         }
         self.slots.is_done().then_some(Proposal::Recovered { evicted })
     }

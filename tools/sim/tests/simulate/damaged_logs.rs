@@ -74,6 +74,18 @@ fn an_old_batch_that_is_damaged_in_both_replicas_is_skipped() {
     }
 }
 
+#[test]
+fn a_decided_tail_is_read_from_its_good_replica_or_is_lost() {
+    for (both, path) in [(false, "damaged_records"), (true, "tails lost")] {
+        assert_reaches(&[path, "tails with records"], 9, |seed| {
+            let mut plan = steward_dies(seed, flip(seed), both);
+            let (_, who, damage) = plan.scenes[0].acts.remove(1);
+            plan.scenes.push(on(300, Cue::ProposeDecide, &[(0, who, damage)]));
+            plan
+        });
+    }
+}
+
 /// The first server is away while the keys change. Once it has caught up, its tables are the only
 /// ones, and no node has them in memory.
 fn table_catches_up(seed: u64, before_its_return: Fault) -> Plan {
@@ -95,6 +107,14 @@ fn a_stale_table_catches_up_past_damage_in_one_replica() {
     assert_reaches(&["damaged_records", "catch_ups"], 9, |seed| {
         table_catches_up(seed, Fault::DamageLogs { harm: flip(seed), both: false })
     });
+}
+
+#[test]
+fn a_stale_table_whose_log_is_damaged_in_both_replicas_never_turns_current() {
+    let harm = Harm::Flip(Part::Trailer, Which::First);
+    let tally =
+        assert_passes(6, |seed| table_catches_up(seed, Fault::DamageLogs { harm, both: true }));
+    assert!(tally.counts.contains_key("logs damaged") && !tally.counts.contains_key("catch_ups"));
 }
 
 /// The simulator fails a run in which a server refuses a frame.

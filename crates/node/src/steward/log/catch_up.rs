@@ -205,9 +205,12 @@ impl CatchUp {
             && !self.targets.is_empty()
             && self.every.proposal_due(ctx.now)
         {
-            ctx.proposals.extend(self.targets.iter().filter_map(|(&(shard, server), target)| {
+            ctx.proposals.extend(self.targets.iter().map(|(&(shard, server), target)| {
                 let (epoch, left) = target.terms;
-                (!target.doomed).then_some(Proposal::CaughtUp { shard, epoch, server, left })
+                match target.doomed {
+                    true => Proposal::LogDamaged { shard, epoch, server },
+                    false => Proposal::CaughtUp { shard, epoch, server, left },
+                }
             }));
         }
     }
