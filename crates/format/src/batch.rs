@@ -2,6 +2,7 @@
 //! batch changes and which requests it answers.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
@@ -265,10 +266,11 @@ impl Stored {
 }
 
 /// What a head says that has its address's stamp, or nearly. Nothing else of it is checked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stamped {
     /// The batch's number by each of the two words that hold it.
     pub numbers: [BatchNumber; 2],
+    pub trailer: Range<usize>,
     pub length: u64,
 }
 
@@ -289,8 +291,13 @@ impl Stamped {
     fn within(flips: u32, bytes: &[u8], at: Address, checksums: &Checksums) -> Option<Self> {
         let (head, _) = Head::ref_from_prefix(bytes).ok()?;
         let numbers = [head.number.get(), head.stamp.get() ^ checksums.of_address(at)];
-        ((numbers[0] ^ numbers[1]).count_ones() <= flips)
-            .then(|| Self { numbers: numbers.map(BatchNumber), length: head.length() })
+        let start = head.trailer_at.get() as usize;
+        let trailer = start..start + head.trailer_length.get() as usize;
+        ((numbers[0] ^ numbers[1]).count_ones() <= flips).then(|| Self {
+            numbers: numbers.map(BatchNumber),
+            trailer,
+            length: head.length(),
+        })
     }
 }
 

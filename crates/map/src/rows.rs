@@ -266,3 +266,9 @@ pub struct Span {
     pub offset: u32,
     pub length: u32,
 }
+
+impl Span {
+    /// Stands in a tail's `replies` for those that are damaged in every replica. A write that has
+    /// no reply in such a tail may still have applied.
+    pub const LOST: Self = Self { segment: SegmentId(u32::MAX), offset: 0, length: 0 };
+}

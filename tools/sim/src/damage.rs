@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use hotshard_format::batch::{HEAD, Stamped};
 use hotshard_format::checksum::{Address, Checksums};
-use hotshard_map::{Change, Delta, Extent};
+use hotshard_map::{Change, Delta, Extent, Recovery, Span};
 use hotshard_wire::verb::Verb;
 
 use crate::dice::{Dice, MILLI, SECOND};
@@ -14,21 +14,27 @@ use crate::world::World;
 
 /// Old bytes are put in this much of a segment, which is all of it in most runs.
 const LITTERED: u32 = 256 << 10;
-/// Where a head has its trailer's offset.
-const TRAILER_AT: usize = 32;
 
 impl Plan {
     /// The same plan, in which bits also flip again and again in the logs.
     pub fn with_damaged_logs(mut self) -> Self {
         let mut dice = Dice::new(self.seed.rotate_left(32));
         let (both, mut at) = (dice.percent(20), dice.between(0, self.load.span));
+        // A record whose good replica is cut off cannot be read, and one with none holds up a drain.
+        self.cuts.clear();
+        for scene in self.scenes.iter_mut().filter(|_| both) {
+            scene.acts.retain(|(.., fault)| !matches!(fault, Fault::Drain));
+        }
         self.scenes.push(befall(0, Who::AnyNode, Fault::Litter));
         let longest_gap = dice.spread(50 * MILLI, SECOND);
         while at < self.load.span + SECOND {
             let part = dice.pick(&[Part::Head, Part::Records, Part::Trailer]);
             let which = dice.pick(&[Which::First, Which::Last, Which::Last, Which::Any]);
-            let harms =
-                [Harm::Flip(part, which), Harm::Anywhere(dice.spread(256, 64 << 10) as u32)];
+            let harms = [
+                Harm::Flip(part, which),
+                Harm::Mangle(part, which),
+                Harm::Anywhere(dice.spread(256, 64 << 10) as u32),
+            ];
             let fault = Fault::DamageLogs { harm: dice.pick(&harms), both };
             self.scenes.push(befall(at, Who::AnyServer, fault));
             at += dice.between(MILLI, longest_gap);
@@ -53,6 +59,7 @@ impl World {
                     (Some(0..size as usize), size.div_ceil(bytes))
                 }
                 Harm::Flip(part, which) => (self.part_of_batch(here, start, part, which), 1),
+                Harm::Mangle(part, which) => (self.part_of_batch(here, start, part, which), 4),
                 Harm::Wipe(which) => (self.part_of_batch(here, start, Part::Head, which), 0),
             };
             let Some(range) = range.filter(|range| !range.is_empty()) else { continue };
@@ -96,9 +103,8 @@ impl World {
             && let Some(batch) =
                 bytes[at..].get(..head.length as usize).filter(|it| it.len() > HEAD)
         {
-            let trailer = u32::from_le_bytes(*batch[TRAILER_AT..].first_chunk()?) as usize;
             let (records, trailer, end) =
-                (at + HEAD, at + trailer.min(batch.len()), at + batch.len());
+                (at + HEAD, at + head.trailer.start.min(batch.len()), at + batch.len());
             batches.push([at..records, records..trailer, trailer..end][part as usize].clone());
             at = end;
         }
@@ -110,10 +116,16 @@ impl World {
         batches.get(nth).cloned()
     }
 
-    pub(crate) fn tally_lost_tails(&mut self) {
-        let mut tails = self.map().recoveries.values().filter_map(|row| row.tail.as_ref());
-        let is_lost = tails.any(|tail| tail.lost);
-        self.tally.add("tails lost", is_lost.into());
+    pub(crate) fn tally_tails(&mut self, delta: &Delta) {
+        let is_down = self.map().servers.values().any(|server| !server.up);
+        for change in &delta.changes {
+            if let Change::Recovery(_, Some(Recovery { tail: Some(tail), .. })) = change {
+                self.tally.add("tails lost", tail.lost.into());
+                self.tally
+                    .add("tails that lack replies", tail.replies.contains(&Span::LOST).into());
+                self.tally.add("tails with a server down", is_down.into());
+            }
+        }
     }
 
     /// Fills the segments that this version opens, before any node has heard of them.

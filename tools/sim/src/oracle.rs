@@ -32,7 +32,7 @@ impl World {
 
     pub(crate) fn map_changed(&mut self, delta: &Delta) {
         self.litter(delta);
-        self.tally_lost_tails();
+        self.tally_tails(delta);
         self.tally_changes(delta);
         let (space, now) = (self.map().globals.space, self.now());
         self.faults.excuses.space_is(space, now);

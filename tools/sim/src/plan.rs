@@ -174,6 +174,8 @@ pub enum Harm {
     Anywhere(u32),
     /// One bit in this part of one batch.
     Flip(Part, Which),
+    /// Too many bits there to find by trying.
+    Mangle(Part, Which),
     /// The head of one batch is zeroed.
     Wipe(Which),
 }

@@ -5,6 +5,7 @@
 //! the one that is damaged. A batch commits only once both replicas have it. So the log ends where
 //! no replica has a whole batch and at least one shows no sign that it ever had.
 
+mod correct;
 mod replica;
 
 use arrayvec::ArrayVec;
@@ -15,6 +16,7 @@ use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_map::{Map, SegmentState, Span};
 
+use self::correct::Corrector;
 pub use self::replica::Reply;
 use self::replica::{CHUNKS, Place, Replica, Sight, Wanting};
 use crate::context::Context;
@@ -97,6 +99,7 @@ pub struct LogReader {
     replicas: ArrayVec<Replica, 2>,
     /// While a damaged batch is being skipped: its offset, and what its heads say.
     skipping: Option<(u32, Vec<Stamped>)>,
+    corrector: Corrector,
     /// The servers that were silent, and so were not asked for what was last found.
     pub unasked: ArrayVec<ServerId, 2>,
     /// The bytes that it has asked for since its owner last took this.
@@ -109,13 +112,14 @@ impl LogReader {
         let extents = map.segment(at.segment).into_iter().flat_map(|row| &row.replicas);
         let mut replicas: ArrayVec<_, 2> = extents.map(|it| Replica::new(it.server)).collect();
         replicas.sort_by_key(|replica| rank(replica.server));
-        let unasked = ArrayVec::new();
+        let (unasked, corrector) = Default::default();
         Self {
             at,
             known_end: None,
             is_stamped: false,
             replicas,
             skipping: None,
+            corrector,
             unasked,
             asked_bytes: 0,
         }
@@ -258,16 +262,32 @@ impl LogReader {
                     self.replicas.swap(0, source);
                     return Ok(self.pass(batch, &ctx.checksums));
                 }
-                None if is_in_all => return Ok(Found::Damaged),
+                None if is_in_all => {
+                    let Some(batch) = self.correct(ctx, &marked)? else {
+                        return Ok(Found::Damaged);
+                    };
+                    let batch = self.reconcile(ctx, batch, &marked)?;
+                    return Ok(self.pass(batch, &ctx.checksums));
+                }
                 _ => {}
             }
         }
         Ok(Found::End)
     }
 
+    /// Tries to make a batch of one replica's bytes, though its head or trailer is damaged in all.
+    fn correct(&mut self, ctx: &Context, holders: &[usize]) -> Result<Option<Checked>, Need> {
+        let (at, length) = (self.at, self.room(ctx).min(CHUNKS.1));
+        for &which in holders {
+            self.replicas[which].exactly(at, length).map_err(|wanting| Need(which, wanting))?;
+        }
+        let mut replicas = holders.iter().map(|&which| &self.replicas[which]);
+        Ok(replicas.find_map(|replica| self.corrector.batch(replica, at, &ctx.checksums)))
+    }
+
     /// Completes the batch from the replicas that were given it, and mends those.
     fn reconcile(
-        &self,
+        &mut self,
         ctx: &mut Context,
         mut batch: Checked,
         holders: &[usize],
@@ -279,6 +299,10 @@ impl LogReader {
             copies.push((replica.server, bytes.map_err(|wanting| Need(which, wanting))?));
         }
         copies.iter().for_each(|(_, bytes)| batch.merge(bytes, &ctx.checksums));
+        // Its other replica will have the record, but a recovery cannot wait for that.
+        if !self.unasked.is_empty() {
+            self.corrector.records(&mut batch, &ctx.checksums);
+        }
         for (server, bytes) in copies {
             let mut differing = (0..bytes.len()).filter(|&at| bytes[at] != batch.bytes[at]);
             if let Some(first) = differing.next() {

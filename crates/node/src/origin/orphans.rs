@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use hotshard_format::batch::{Entry, Stored};
 use hotshard_format::ids::{Incarnation, RequestId};
 use hotshard_format::rules::{Rule, upheld};
+use hotshard_map::Span;
 use rustc_hash::FxHashSet;
 
 use super::{Origin, split};
@@ -42,11 +43,13 @@ impl Origin {
             if tail.lost {
                 return false;
             }
-            let spans = if upheld(Rule::OnceOnly) { &tail.replies[..] } else { &[] };
+            let all = if upheld(Rule::OnceOnly) { &tail.replies[..] } else { &[] };
+            let spans = all.strip_suffix(&[Span::LOST]).unwrap_or(all);
+            let has_all = spans.len() == all.len();
             let replies = left.replies.get_or_insert_with(|| SpanReader::new(spans));
             while let Some(found) = replies.next(ctx) {
                 let Found::Batch(batch) = found else {
-                    read.push((steward, matches!(found, Found::End)));
+                    read.push((steward, matches!(found, Found::End) && has_all));
                     break;
                 };
                 batches.push((steward, batch.stored));

@@ -9,7 +9,7 @@ use hotshard_format::batch::{Batch, Builder, Entry, IN_TAIL, Marks, Update};
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId};
 use hotshard_format::slot::Slot;
-use hotshard_map::{Proposal, Recovery, Span, Tail};
+use hotshard_map::{Proposal, Recovery, Span};
 use hotshard_wire::verb::Verb;
 
 use super::survivors::Survivors;
@@ -27,7 +27,6 @@ struct Piece {
 #[derive(Default)]
 pub struct Copying {
     pieces: Vec<Piece>,
-    lost: bool,
     /// The evicted node's segments that have no batch.
     pub unused: Vec<SegmentId>,
     /// The attempt whose room was written, the writes that are unanswered, and whether one failed.
@@ -42,7 +41,7 @@ impl Copying {
     /// Takes the gap-free run of batches past the trim mark: the last record for each slot in the
     /// epochs that the node still held, and every reply to a node that is still a member.
     pub fn new(ctx: &Context, evicted: Incarnation, log: &Survivors) -> Self {
-        let mut copying = Self { lost: log.lost, unused: log.unused.clone(), ..Self::default() };
+        let mut copying = Self { unused: log.unused.clone(), ..Self::default() };
         let (mut builder, mut last) = (Builder::default(), BTreeMap::new());
         for batch in &log.run {
             for entry in &batch.stored.entries {
@@ -112,6 +111,7 @@ impl Copying {
         ctx: &mut Context,
         evicted: Incarnation,
         row: &Recovery,
+        log: &Survivors,
     ) -> Option<Proposal> {
         let (attempt, segments) = (row.attempt, self.segments());
         if row.room.len() >= segments && self.attempt != Some(attempt) {
@@ -135,7 +135,7 @@ impl Copying {
                 })
                 .collect()
         };
-        let tail = || Tail { records: spans(false), replies: spans(true), lost: self.lost };
+        let tail = || log.tail(spans(false), spans(true));
         (self.unanswered == 0).then(|| Proposal::Decide { evicted, attempt, tail: tail() })
     }
 

@@ -50,7 +50,7 @@ impl Placing {
         let segments =
             in_segments.map(|own| (Address { offset: 0, ..own[0].at }, doubtful(log, own)));
         let (writes, proposed, repeat) = Default::default();
-        let tail = Tail { records, replies, lost: log.lost };
+        let tail = log.tail(records, replies);
         Self { tail, segments: segments.collect(), writes, proposed, repeat }
     }
 

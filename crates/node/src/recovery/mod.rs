@@ -113,7 +113,7 @@ impl Task {
         }
         let proposal = match &mut self.stage {
             Stage::Reading(_) => None,
-            Stage::Copying(copying, _) => copying.poll(ctx, evicted, row),
+            Stage::Copying(copying, log) => copying.poll(ctx, evicted, row, log),
             Stage::Placing(placing) => placing.poll(ctx, evicted, row.attempt),
             Stage::Replaying(replaying) => replaying.poll(ctx, evicted, row),
         };

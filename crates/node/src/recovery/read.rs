@@ -149,3 +149,36 @@ fn step(
     scan.unasked.extend(reader.unasked.iter().copied());
     Some(next)
 }
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::{MapVersion, SegmentId};
+    use hotshard_map::{Change, Extent, Segment};
+
+    use super::*;
+    use crate::Config;
+
+    /// The task went to another recoverer and back between two polls, and that one freed a spare.
+    #[test]
+    fn a_segment_that_is_freed_during_the_reading_is_not_lost() {
+        let (evicted, id) = (Incarnation(1), SegmentId(0));
+        let (seat, trim, recoverer, room, tail) = Default::default();
+        let row = Recovery { seat, trim, recoverer, attempt: 0, room, tail, done: false };
+        let replicas = [1, 2].map(|id| Extent { server: ServerId(id), offset: 0 }).into();
+        let spare = Segment { born: MapVersion(3), replicas, state: SegmentState::Open(evicted) };
+        let reborn = Segment {
+            born: MapVersion(9),
+            state: SegmentState::Open(Incarnation(2)),
+            ..spare.clone()
+        };
+        for successor in [None, Some(reborn)] {
+            let (mut reading, ctx) = (Reading::default(), &mut Context::new(Config::for_tests()));
+            ctx.map.settings.segment_bytes = 1 << 20;
+            ctx.map.change(Change::Segment(id, Some(spare.clone())));
+            assert!(reading.poll(ctx, evicted, &row).is_none());
+            ctx.map.change(Change::Segment(id, successor));
+            let log = reading.poll(ctx, evicted, &row).expect("nothing is left to read");
+            assert!(!log.lost && log.unused.is_empty());
+        }
+    }
+}

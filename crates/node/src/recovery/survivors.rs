@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hotshard_format::batch::Marks;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, SegmentId, ServerId};
+use hotshard_map::{Span, Tail};
+use rustc_hash::FxHashSet;
 
 use crate::log_reader::Checked;
 
@@ -50,7 +52,7 @@ impl Scan {
 
 #[derive(Default)]
 pub struct Survivors {
-    /// The gap-free run of batches from the trim mark on.
+    /// The batches from the trim mark on, which have no gap from the first unfinished one on.
     pub run: Vec<Checked>,
     /// The rest of the batches, and the numbers of all that were found more than once.
     pub others: Vec<Checked>,
@@ -59,6 +61,8 @@ pub struct Survivors {
     pub marks: Marks,
     /// A batch that may have been committed is in no replica.
     pub lost: bool,
+    /// A finished batch is missing that an origin may not have had its reply from.
+    pub lacks_replies: bool,
     /// The segments in which neither replica has a sign of a batch.
     pub unused: Vec<SegmentId>,
 }
@@ -66,6 +70,12 @@ pub struct Survivors {
 impl Survivors {
     pub fn lost() -> Self {
         Self { lost: true, ..Self::default() }
+    }
+
+    /// The tail for these spans of it.
+    pub fn tail(&self, records: Vec<Span>, mut replies: Vec<Span>) -> Tail {
+        replies.extend(self.lacks_replies.then_some(Span::LOST));
+        Tail { records, replies, lost: self.lost }
     }
 
     /// Fails with the silent servers that must be heard before something is called lost.
@@ -78,21 +88,22 @@ impl Survivors {
         // The writer's own mark is as true as the one in the map, and newer.
         let marks = found.values().next_back().map(|batch| batch.stored.marks).unwrap_or_default();
         let trim = trim.max(marks.trim);
-        let run = (trim.0..).map_while(|number| found.get(&BatchNumber(number)));
-        let run: Vec<Address> = run.map(|batch| batch.at).collect();
-        let missing = BatchNumber(trim.0 + run.len() as u64);
+        // All tables have the batches up to here, so one that is missing takes only replies with it.
+        let unfinished = trim.max(marks.finished);
+        let replied = found.range(trim..unfinished).map(|(_, batch)| batch);
+        let lacks_replies = (replied.clone().count() as u64) < unfinished.0 - trim.0;
+        let needed = (unfinished.0..).map_while(|number| found.get(&BatchNumber(number)));
+        let missing = BatchNumber(unfinished.0 + needed.clone().count() as u64);
+        let run: FxHashSet<Address> = replied.chain(needed).map(|batch| batch.at).collect();
         let last = found.range(..missing).next_back();
         let finished = last.map(|(_, batch)| batch.stored.marks.finished).unwrap_or_default();
 
-        let was_committed = missing < marks.finished;
-        let lost = was_committed || scans.iter().any(|scan| scan.may_hide(missing, finished));
+        let lost = scans.iter().any(|scan| scan.may_hide(missing, finished));
         let lacks_a_record = |batch: &Checked| {
-            !batch.is_whole && batch.stored.number >= marks.finished && run.contains(&batch.at)
+            !batch.is_whole && batch.stored.number >= unfinished && run.contains(&batch.at)
         };
         let doubtful = scans.iter().filter(|scan| {
-            was_committed
-                || scan.may_hide(missing, finished)
-                || scan.batches.iter().any(lacks_a_record)
+            scan.may_hide(missing, finished) || scan.batches.iter().any(lacks_a_record)
         });
         let awaited: Vec<ServerId> = doubtful.flat_map(|scan| &scan.unasked).copied().collect();
         if !awaited.is_empty() {
@@ -109,16 +120,13 @@ impl Survivors {
         let is_blank = |scan: &&Scan| scan.batches.is_empty() && scan.holes.is_empty();
         let unused = scans.iter().filter(is_blank).filter(|scan| scan.ends_in_both);
         let unused = unused.map(|scan| scan.start.segment).collect();
-        let is_in_run = |batch: &Checked| {
-            let nth = batch.stored.number.0.checked_sub(trim.0);
-            nth.and_then(|nth| run.get(nth as usize)) == Some(&batch.at)
-        };
+        let is_in_run = |batch: &Checked| run.contains(&batch.at);
         let mut seen = BTreeSet::new();
         let repeated =
             batches().map(|it| it.stored.number).filter(|it| !seen.insert(*it)).collect();
         let (mut run, others): (Vec<_>, _) =
             scans.into_iter().flat_map(|it| it.batches).partition(is_in_run);
         run.sort_by_key(|batch| batch.stored.number);
-        Ok(Self { run, others, repeated, marks, lost, unused })
+        Ok(Self { run, others, repeated, marks, lost, lacks_replies, unused })
     }
 }

@@ -2,7 +2,7 @@
 
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, assert_reaches, at, crash, on, plan, server};
+use crate::script::{assert_passes, assert_reaches, at, crash, cut, on, plan, server};
 
 const PARTS: [Part; 3] = [Part::Head, Part::Records, Part::Trailer];
 const BATCHES: [Which; 3] = [Which::First, Which::Last, Which::Any];
@@ -10,6 +10,10 @@ const BATCHES: [Which; 3] = [Which::First, Which::Last, Which::Any];
 /// Nine seeds in a row flip a bit in each part of each batch.
 fn flip(seed: u64) -> Harm {
     Harm::Flip(PARTS[seed as usize % 3], BATCHES[seed as usize / 3 % 3])
+}
+
+fn mangle(seed: u64) -> Harm {
+    Harm::Mangle(PARTS[seed as usize % 3], BATCHES[seed as usize / 3 % 3])
 }
 
 /// Two servers have every segment, and the steward dies with changes that no table has.
@@ -37,19 +41,50 @@ fn a_recovery_reads_past_a_head_that_is_wiped_in_one_replica() {
     });
 }
 
+fn good_replica_is_away(seed: u64, harm: Harm) -> Plan {
+    let mut plan = steward_dies(seed, harm, false);
+    plan.scenes[0].acts[1].1 = server(0);
+    plan.scenes[0].acts.push((0, server(1), Fault::Pause(2500 * MILLI)));
+    plan
+}
+
 #[test]
 fn a_recovery_waits_for_the_good_replica_that_is_away() {
     assert_reaches(&["logs damaged", "tails with records"], 18, |seed| {
-        let mut plan = steward_dies(seed, flip(seed), false);
-        plan.scenes[0].acts[1].1 = server(0);
-        plan.scenes[0].acts.push((0, server(1), Fault::Pause(2500 * MILLI)));
+        good_replica_is_away(seed, mangle(seed))
+    });
+}
+
+#[test]
+fn one_flipped_bit_does_not_make_a_recovery_wait_for_a_server() {
+    for seed in 0..18 {
+        let Report { failure, tally } = run(&good_replica_is_away(seed, flip(seed)), false);
+        assert_eq!(failure, None, "seed {seed}");
+        let paths = ["logs damaged", "tails with a server down"];
+        assert!(paths.iter().all(|path| tally.counts.contains_key(path)), "seed {seed} waited");
+    }
+}
+
+/// Replies do not reach the origins, so they depend on batches that the tables have.
+#[test]
+fn a_write_whose_reply_is_damaged_in_both_replicas_is_not_applied_again() {
+    assert_reaches(&["tails that lack replies"], 12, |seed| {
+        let mut plan = steward_dies(seed, Harm::Mangle(Part::Trailer, Which::Any), true);
+        let damage = plan.scenes[0].acts[1].2;
+        let acts = [
+            (0, Who::Subject, cut(Hosts::NODES, Way::Out, 100)),
+            (0, Who::Subject, Fault::Burst { span: 60 * MILLI }),
+            (70 * MILLI, Who::Subject, crash(100)),
+            (80 * MILLI, Who::AnyServer, damage),
+        ];
+        (plan.scenes, plan.load.write_percent) = (vec![at(50, Who::Owner, &acts)], 90);
         plan
     });
 }
 
 #[test]
 fn damage_to_both_replicas_is_a_loss_and_never_an_old_value() {
-    assert_reaches(&["DATALOSS", "tails lost"], 12, |seed| steward_dies(seed, flip(seed), true));
+    assert_reaches(&["DATALOSS", "tails lost"], 12, |seed| steward_dies(seed, mangle(seed), true));
 }
 
 #[test]
@@ -61,7 +96,7 @@ fn a_record_that_is_damaged_in_both_replicas_does_not_take_the_tail_with_it() {
 
 #[test]
 fn an_old_batch_that_is_damaged_in_both_replicas_is_skipped() {
-    for harm in [Harm::Flip(Part::Head, Which::First), Harm::Wipe(Which::First)] {
+    for harm in [Harm::Mangle(Part::Head, Which::First), Harm::Wipe(Which::First)] {
         let tally = assert_passes(8, |seed| {
             let mut plan = steward_dies(seed, harm, true);
             (plan.setup.segment_bytes, plan.setup.region_bytes) = (1 << 20, 64 << 20);
@@ -78,7 +113,7 @@ fn an_old_batch_that_is_damaged_in_both_replicas_is_skipped() {
 fn a_decided_tail_is_read_from_its_good_replica_or_is_lost() {
     for (both, path) in [(false, "damaged_records"), (true, "tails lost")] {
         assert_reaches(&[path, "tails with records"], 9, |seed| {
-            let mut plan = steward_dies(seed, flip(seed), both);
+            let mut plan = steward_dies(seed, mangle(seed), both);
             let (_, who, damage) = plan.scenes[0].acts.remove(1);
             plan.scenes.push(on(300, Cue::ProposeDecide, &[(0, who, damage)]));
             plan
@@ -111,7 +146,7 @@ fn a_stale_table_catches_up_past_damage_in_one_replica() {
 
 #[test]
 fn a_stale_table_whose_log_is_damaged_in_both_replicas_never_turns_current() {
-    let harm = Harm::Flip(Part::Trailer, Which::First);
+    let harm = Harm::Mangle(Part::Trailer, Which::First);
     let tally =
         assert_passes(6, |seed| table_catches_up(seed, Fault::DamageLogs { harm, both: true }));
     assert!(tally.counts.contains_key("logs damaged") && !tally.counts.contains_key("catch_ups"));
