@@ -28,3 +28,35 @@ impl Context {
         let _ = self.pool.send(server, &[Verb::Write { offset, bytes: good }], Purpose::Nothing);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::{MapVersion, SegmentId};
+    use hotshard_map::{Change, Extent, Segment, SegmentState};
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_mend_goes_only_to_memory_that_the_segment_still_has() {
+        let at = Address { segment: SegmentId(0), born: MapVersion(9), offset: 8 };
+        let row = |born, server| {
+            let replicas = [Extent { server: ServerId(server), offset: 0 }].into_iter().collect();
+            Some(Segment { born: MapVersion(born), replicas, state: SegmentState::Sealed })
+        };
+        let cases = [
+            (row(9, 1), false, 1),
+            (None, false, 0),
+            (row(12, 1), false, 0),
+            (row(9, 2), false, 0),
+            (row(9, 1), true, 0),
+        ];
+        for (row, is_fenced, mends) in cases {
+            let mut ctx = Context::new(Config::for_tests());
+            ctx.map.change(Change::Segment(at.segment, row));
+            ctx.pool.fenced = is_fenced;
+            ctx.mend(ServerId(1), at, &[7; 8]);
+            assert_eq!(ctx.counters.damaged_records, mends);
+        }
+    }
+}
