@@ -39,7 +39,10 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         under_replicated: count(|homes, map| homes.short(map)),
         unreadable: count(|homes, map| !homes.readable(map)),
         lost: state.census.lost(),
-        era: (state.census.lost() == 0 && !state.is_forfeiting()).then(|| crate::Era::of(map)),
+        era: (state.census.lost() == 0
+            && !state.is_forfeiting()
+            && map.shards_with_lost_slots().next().is_none())
+        .then(|| crate::Era::of(map)),
         shards_stale: state.census.count(|kind, _| kind == Kind::Stale),
         segments_repaired: state.tally.segments_repaired,
         evictions: state.tally.evictions,
@@ -180,14 +183,20 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
             Some(format!("memory server {} cannot be used: {objection}", address.escape_debug()))
         }));
     }
-    let damaged = leader.map_or(0, |leader| leader.cleaner.damaged_segments());
     let counts = [
         (status.shards_recovering.into(), "shards are being recovered"),
         (status.under_replicated, "segments and tables are short of a replica"),
         (status.unreadable, "segments and tables have no replica that can be read"),
         (status.lost, "segments and tables are lost; `hotshard accept-loss` goes on without them"),
         (status.shards_stale, "shards have a stale table, which has to catch up or be replaced"),
-        (damaged, "segments hold a record with no good replica"),
+        (
+            view.map.segments_with_lost_records().count() as u64,
+            "segments hold a record with no good replica; `hotshard accept-loss` deletes such records",
+        ),
+        (
+            view.map.shards_with_lost_slots().count() as u64,
+            "shards have a slot with no good replica; `hotshard accept-loss` deletes such slots",
+        ),
     ];
     problems.extend(counts.iter().filter(|(n, _)| *n > 0).map(|(n, what)| format!("{n} {what}")));
     if status.space == Space::Full {

@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use crate::checksum::{Address, Checksums};
 use crate::encoding::append;
 use crate::ids::{BatchNumber, Epoch, Incarnation, RequestId, ShardId};
-use crate::record::{Record, Role};
+use crate::record::Record;
 use crate::slot::Slot;
 use crate::write::{Error, Outcome};
 
@@ -111,8 +111,7 @@ impl Builder {
         let start = self.bytes.len() as u32;
         self.starts.push(start);
         record.encode(&mut self.bytes, checksums);
-        let slot = Slot::in_batch(tag, start, record.length() as u32, record.expires.is_some());
-        if record.role == Role::Value { slot } else { slot.hidden() }
+        record.slot(tag, start)
     }
 
     /// Adds bytes that fail their checksum, in place of the record of `slot`, which is damaged in

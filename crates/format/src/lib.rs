@@ -2,6 +2,7 @@
 //! between peers, with the ids and times that they are made of.
 
 pub mod batch;
+pub mod cell;
 pub mod checksum;
 pub mod cursor;
 pub mod encoding;

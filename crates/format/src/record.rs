@@ -7,7 +7,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::{Address, Checksums};
 use crate::fields::Fields;
-use crate::rules::{Rule, upheld};
+use crate::slot::Slot;
 use crate::time::UnixMillis;
 use crate::write::Error;
 
@@ -98,16 +98,6 @@ impl<'a> Record<'a> {
         (head.checksum == content ^ checksums.of_address(at)).then_some(record)
     }
 
-    /// Reads a record as if its value were empty, if it is a value's and has no ids, so that a put
-    /// may replace it unread. Nothing is checked, so this is only for a reader who knows by other
-    /// means that the record is there.
-    #[inline]
-    pub fn decode_key(bytes: &'a [u8]) -> Option<Self> {
-        let (head, record, _) = Self::decode_head(bytes)?;
-        let has_ids = head.flags.get() & HAS_IDS != 0 && upheld(Rule::PutKeepsIds);
-        (record.role == Role::Value && !has_ids).then_some(record)
-    }
-
     /// Also gives what follows the key.
     #[inline]
     fn decode_head(bytes: &'a [u8]) -> Option<(&'a Head, Self, &'a [u8])> {
@@ -140,6 +130,13 @@ impl<'a> Record<'a> {
     pub fn length(&self) -> usize {
         let ids = if self.ids.is_empty() { 0 } else { size_of::<U32>() + self.ids.len() };
         size_of::<Head>() + self.key.len() + self.value.len() + ids
+    }
+
+    /// A slot for it at `offset` in a batch that has no place yet.
+    #[inline]
+    pub fn slot(&self, tag: u32, offset: u32) -> Slot {
+        let slot = Slot::in_batch(tag, offset, self.length() as u32, self.expires.is_some());
+        if self.role == Role::Value { slot } else { slot.hidden() }
     }
 
     /// Appends the record with a checksum that does not cover an address yet.

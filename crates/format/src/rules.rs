@@ -63,7 +63,7 @@ pub enum Rule {
     UnknownAtDeadline,
     /// A key that is deleted or expires leaves its ids in a tombstone.
     DeleteKeepsIds,
-    /// A put reads the whole record that it replaces if that has ids.
+    /// A put keeps the ids of the record that it replaces.
     PutKeepsIds,
     /// A key's record drops ids only once their chunk is in an earlier batch.
     ChunkBeforeDrop,

@@ -57,9 +57,11 @@ fn scale(hash: u32, range: u32) -> u32 {
 }
 
 /// From the lowest bit: tag (32), size class (8), expiring (1), offset in 8-byte units (21),
-/// segment (22), version (43), hidden (1). An empty slot has tag zero and keeps a version.
+/// segment (22), version (35), room for a table's [check](crate::cell) (8), hidden (1). An empty slot
+/// has tag zero and keeps a version.
 ///
-/// The version counts the changes of this one slot, so no content recurs at an address.
+/// The version counts the changes of this one slot and wraps around, so no content recurs at an
+/// address for as long as any verb can be under way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slot {
     #[serde(with = "postcard::fixint::le")]
@@ -72,12 +74,25 @@ const SIZE: (u32, u32) = (32, 8);
 const EXPIRING: (u32, u32) = (40, 1);
 const OFFSET: (u32, u32) = (41, 21);
 const SEGMENT: (u32, u32) = (62, 22);
-const VERSION: (u32, u32) = (84, 43);
+const VERSION: (u32, u32) = (84, 35);
+const VERSIONS: u64 = 1 << VERSION.1;
 const HIDDEN: (u32, u32) = (127, 1);
 
 impl Slot {
     /// A slot that was never used.
     pub const UNUSED: Self = Self { low: 0, high: 0 };
+
+    /// Stands for a slot or a record that cannot be read any more. No record has its size of zero, and
+    /// its location of all ones keeps it dozens of flipped bits from an empty slot.
+    pub const LOST: Self =
+        Self { low: !0 << OFFSET.0 | 1, high: 1 << 63 | ((1 << (VERSION.0 - 64)) - 1) };
+
+    /// What takes the place of a slot in this bucket that is damaged beyond repair. Any key that may
+    /// sit in the bucket may have been its key.
+    pub fn lost_in(bucket: u32, buckets: u32) -> Self {
+        let tag = (u64::from(bucket) << 32).div_ceil(buckets.into());
+        Self { low: Self::LOST.low & !1 | tag.max(1), ..Self::LOST }
+    }
 
     /// A slot for a record of `length` bytes at `offset` in a batch that has no place yet.
     #[inline]
@@ -100,12 +115,38 @@ impl Slot {
     /// This slot, with the version that follows that of `previous`.
     #[inline]
     pub fn after(self, previous: Self) -> Self {
-        self.with(VERSION, previous.version() + 1)
+        self.with(VERSION, (previous.version() + 1) % VERSIONS)
+    }
+
+    /// Whether its version is later than that of `other`, which is for the same position.
+    #[inline]
+    pub fn is_after(self, other: Self) -> bool {
+        (1..VERSIONS / 2).contains(&(self.version().wrapping_sub(other.version()) % VERSIONS))
+    }
+
+    /// Whether they differ in nothing but their versions.
+    pub fn says_the_same(self, other: Self) -> bool {
+        self.with(VERSION, 0) == other.with(VERSION, 0)
+    }
+
+    /// Whether a steward could have put it in this bucket.
+    #[inline]
+    pub fn fits(self, bucket: u32, buckets: u32) -> bool {
+        match self.tag() {
+            0 => self.with(VERSION, 0) == Self::UNUSED,
+            _ if self.is_lost() => self.says_the_same(Self::lost_in(bucket, buckets)),
+            tag => buckets_of(tag, buckets).contains(&bucket),
+        }
     }
 
     #[inline]
     pub fn is_empty(self) -> bool {
         self.tag() == 0
+    }
+
+    #[inline]
+    pub fn is_lost(self) -> bool {
+        !self.is_empty() && self.field(SIZE) == 0
     }
 
     /// This slot, for a record that only the steward reads.
@@ -168,16 +209,9 @@ impl Slot {
         Self { low: bits as u64, high: (bits >> 64) as u64 }
     }
 
-    /// The slot as a table stores it.
     #[inline]
     pub fn to_bytes(self) -> [u8; SLOT_BYTES] {
         self.bits().to_le_bytes()
-    }
-
-    /// The slots in a part of a table.
-    #[inline]
-    pub fn all_in(bytes: &[u8]) -> impl Iterator<Item = Self> {
-        bytes.as_chunks().0.iter().map(|bytes| Self::from_bits(u128::from_le_bytes(*bytes)))
     }
 
     #[inline]
@@ -210,17 +244,30 @@ mod tests {
         #[test]
         fn fields_survive(
             tag in 1u32.., at in 0u32..1 << 20, base in 0u32..1 << 20, length in 24u32..2 << 20,
-            expiring: bool, segment in 0..crate::MAX_SEGMENTS, version in 0u64..1 << 42,
+            expiring: bool, segment in 0..crate::MAX_SEGMENTS, version in 0..VERSIONS - 1,
         ) {
             let slot = Slot::in_batch(tag, at * 8, length, expiring)
                 .after(Slot::UNUSED.with(VERSION, version))
                 .placed(SegmentId(segment), base * 8);
-            let slot = Slot::all_in(&slot.to_bytes()).next().unwrap();
+            let slot = crate::cell::Cell::of(slot).sound().unwrap();
             prop_assert_eq!(
                 (slot.tag(), slot.offset(), slot.is_expiring(), slot.segment().0, slot.version()),
                 (tag, (at + base) * 8, expiring, segment, version + 1)
             );
             prop_assert!((length..=length + length / 16 + 8).contains(&slot.size()));
+        }
+
+        #[test]
+        fn versions_keep_their_order_where_they_wrap(before in 1u64..4, steps in 1..8) {
+            let first = Slot::UNUSED.with(VERSION, VERSIONS - before);
+            let last = (0..steps).fold(first, |slot, _| Slot::UNUSED.after(slot));
+            prop_assert!(last.is_after(first) && !first.is_after(last) && !last.is_after(last));
+        }
+
+        #[test]
+        fn a_lost_slot_fits_its_bucket(place: u32, buckets in 1u32..=1 << 22) {
+            let slot = Slot::lost_in(place % buckets, buckets);
+            prop_assert!(slot.is_lost() && !slot.is_visible() && slot.fits(place % buckets, buckets));
         }
 
         #[test]

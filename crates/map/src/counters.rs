@@ -99,8 +99,10 @@ counters! {
     frozen_micros,
     /// Reshapes that kept a shard frozen for over 10 ms
     long_freezes,
-    /// Replicas of records that this node, as their steward, found damaged
+    /// Damaged replicas of records and batches that this node mended
     damaged_records,
+    /// Damaged replicas of slots that this node found
+    damaged_slots,
     /// Stale tables that this node brought up to date
     catch_ups,
     /// Microseconds in which the node worked or was kept from its work, socket calls aside

@@ -4,6 +4,7 @@
 mod counters;
 mod deltas;
 mod map;
+mod marks;
 mod message;
 mod pacer;
 mod proposal;
@@ -13,6 +14,7 @@ pub use bytes::Bytes;
 pub use counters::Counters;
 pub use deltas::{Deltas, Packed};
 pub use map::{Additions, Change, Delta, Globals, Map, Settings, Space};
+pub use marks::Mark;
 pub use message::{
     Advice, Grant, HotKey, PING, Reach, Renewal, Report, SUSPECT, ShardLoad, Survey, ToCoordinator,
     ToNode,

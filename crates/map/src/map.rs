@@ -1,12 +1,12 @@
 //! The map, and the deltas that carry it from one version to the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{InPlace, Member, Recovery, Segment, Server, Shard};
+use crate::{InPlace, Mark, Member, Recovery, Segment, Server, Shard};
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +94,7 @@ pub struct Additions {
     /// What a replica may lack of a tail that was decided in place while its server was out of reach, by
     /// offset. Until that is written there, the map is its second replica.
     pub owed: BTreeMap<(SegmentId, ServerId), BTreeMap<u32, Bytes>>,
+    pub marks: BTreeSet<Mark>,
 }
 
 /// One row's new content, or with `None` its removal.
@@ -112,6 +113,8 @@ pub enum Change {
     InPlace(Incarnation, Option<InPlace>),
     /// One more part that a replica is owed, or with `None` the end of all that it is owed.
     Owed(SegmentId, ServerId, Option<(u32, Bytes)>),
+    /// Sets or clears it.
+    Mark(Mark, bool),
 }
 
 /// The changes that make `version` from the version before it.
@@ -131,6 +134,8 @@ impl Map {
             Change::Fence(seat, fenced) => set(&mut self.fences, seat, Some(fenced)),
             Change::Server(id, row) => set(&mut self.servers, id, row),
             Change::Recovery(id, row) => set(&mut self.recoveries, id, row),
+            Change::Mark(mark, true) => drop(self.additions.marks.insert(mark)),
+            Change::Mark(mark, false) => drop(self.additions.marks.remove(&mark)),
             Change::LastForfeit(version) => self.additions.last_forfeit = version,
             Change::InPlace(id, row) => set(&mut self.additions.tails_in_place, id, row),
             Change::Owed(id, server, None) => drop(self.additions.owed.remove(&(id, server))),

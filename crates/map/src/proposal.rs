@@ -84,4 +84,11 @@ pub enum Proposal {
     /// A batch that the stale table on this server may need is damaged in every replica. If the
     /// epoch matches, that table is dropped.
     LogDamaged { shard: ShardId, epoch: Epoch, server: ServerId },
+    /// A record in the segment has no good replica. It is marked, if it was born in that version.
+    LostRecords { segment: SegmentId, born: MapVersion },
+    /// A slot has no good replica. The shard is marked, if the epoch matches.
+    LostSlots { shard: ShardId, epoch: Epoch },
+    /// Every slot in all tables of these shards has its check, and with `true` none is lost. Where the
+    /// epoch matches, the marks that say otherwise go.
+    Renewed { shards: Vec<(ShardId, Epoch, bool)> },
 }

@@ -1,6 +1,7 @@
 //! Raising slots of tables whose present content is not known. A slot only moves to a higher
 //! version, so changes may come in any order, any number of times, and among late swaps.
 
+use hotshard_format::cell::Cell;
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::{SLOT_BYTES, Slot};
@@ -20,8 +21,10 @@ pub struct Advance {
     pub server: ServerId,
     position: u32,
     /// What the slot was last seen to hold.
-    seen: Slot,
+    seen: Cell,
     new: Slot,
+    /// When the swap left, the table had no slots of an older pool format.
+    has_checks: bool,
 }
 
 #[derive(Default)]
@@ -32,7 +35,8 @@ pub struct Advancing {
 
 impl Advancing {
     pub fn push(&mut self, shard: ShardId, server: ServerId, position: u32, new: Slot) {
-        self.todo.push(Advance { shard, server, position, seen: Slot::UNUSED, new });
+        let seen = Cell::default();
+        self.todo.push(Advance { shard, server, position, seen, new, has_checks: false });
     }
 
     pub fn is_done(&self) -> bool {
@@ -57,10 +61,12 @@ impl Advancing {
             let Some(table) = table(&advance, &ctx.shard(advance.shard).tables) else {
                 return false;
             };
+            let advance = Advance { has_checks: ctx.map.has_checks(advance.shard), ..advance };
+            let new = Cell::of(advance.new);
             let swap = Verb::Swap {
                 offset: table.offset + u64::from(advance.position) * SLOT_BYTES as u64,
-                expected: &advance.seen.to_bytes(),
-                new: &advance.new.to_bytes(),
+                expected: advance.seen.as_bytes(),
+                new: new.as_bytes(),
             };
             let sent = ctx.pool.send(advance.server, &[swap], purpose(advance));
             self.unanswered += usize::from(sent);
@@ -71,11 +77,44 @@ impl Advancing {
     /// Takes in what a swap found, or nothing if its link broke.
     pub fn swapped(&mut self, advance: Advance, found: Option<&[u8]>) {
         self.unanswered -= 1;
-        match found.and_then(|bytes| Slot::all_in(bytes).next()) {
-            Some(found) if found == advance.seen || found == advance.new => {}
-            Some(found) if found.version() > advance.new.version() && upheld(Rule::ForwardOnly) => {
-            }
-            found => self.todo.push(Advance { seen: found.unwrap_or(advance.seen), ..advance }),
+        let Some(found) = found.and_then(|bytes| Cell::all_in(bytes).next()) else {
+            return self.todo.push(advance);
+        };
+        if found != advance.seen && advance.replaces(found) {
+            self.todo.push(Advance { seen: found, ..advance });
+        }
+    }
+}
+
+impl Advance {
+    /// A cell whose version cannot be told may be the newer one, so it stays. It goes on failing its
+    /// check, and its next reader takes the other table's.
+    fn replaces(&self, found: Cell) -> bool {
+        let slot = if self.has_checks { found.corrected() } else { Some(found.unchecked()) };
+        let is_outdone = |slot| self.new.is_after(slot) || slot == self.new;
+        found != Cell::of(self.new)
+            && slot.is_some_and(|slot| is_outdone(slot) || !upheld(Rule::ForwardOnly))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_flipped_bit_keeps_an_older_slot_or_costs_a_newer_one() {
+        let first = Slot::in_batch(7, 0, 24, false).after(Slot::UNUSED);
+        let (new, later) = (first.after(first), first.after(first.after(first)));
+        let (shard, server, position, seen) = Default::default();
+        let advance = Advance { shard, server, position, seen, new, has_checks: true };
+        let flipped = |slot, bit: usize| {
+            let mut bytes = *Cell::of(slot).as_bytes();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            Cell::all_in(&bytes).next().unwrap()
+        };
+        for bit in 0..128 {
+            let replaced = [first, new, later].map(|slot| advance.replaces(flipped(slot, bit)));
+            assert_eq!(replaced, [true, true, false], "bit {bit}");
         }
     }
 }

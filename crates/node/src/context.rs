@@ -12,6 +12,7 @@ use crate::Config;
 use crate::channel::peers::Peers;
 use crate::channel::pool::{Pool, Unreadable};
 use crate::channel::scheduler::Scheduler;
+use crate::damage::Damage;
 use crate::purpose::{Purpose, Reader};
 
 pub struct Context {
@@ -32,6 +33,7 @@ pub struct Context {
     pub map: Map,
     pub checksums: Checksums,
     pub pool: Pool<Purpose>,
+    pub damage: Damage,
     pub peers: Peers,
     /// By how many bytes the live data has grown here since the leader was last told.
     pub grown: i64,
@@ -60,6 +62,7 @@ impl Context {
             map: Map::default(),
             checksums: Checksums::new(0),
             pool: Pool::default(),
+            damage: Damage::default(),
             peers: Peers::default(),
             grown: 0,
             proposals: Vec::new(),
@@ -117,18 +120,10 @@ impl Context {
     /// Reads the record that `slot` points at, from either replica.
     #[inline]
     pub fn read_record(&mut self, slot: Slot, reader: Reader) -> Result<(), Unreadable> {
-        self.read_record_start(slot, slot.size(), reader)
-    }
-
-    /// Reads the first `length` bytes of that record.
-    #[inline]
-    pub fn read_record_start(
-        &mut self,
-        slot: Slot,
-        length: u32,
-        reader: Reader,
-    ) -> Result<(), Unreadable> {
-        let length = length.min(self.map.settings.segment_bytes.saturating_sub(slot.offset()));
+        if slot.is_lost() {
+            return Err(Unreadable::Lost);
+        }
+        let length = slot.size().min(self.map.settings.segment_bytes.saturating_sub(slot.offset()));
         self.read_span(Span { segment: slot.segment(), offset: slot.offset(), length }, reader)
     }
 

@@ -10,6 +10,7 @@ mod config;
 mod context;
 mod coordinators;
 mod copies;
+mod damage;
 mod departure;
 mod fetcher;
 mod hot_keys;

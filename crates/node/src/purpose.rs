@@ -8,7 +8,7 @@ use hotshard_format::slot::Slot;
 use crate::advance::Advance;
 use crate::channel::pool::Token;
 use crate::log_reader::Reply;
-use crate::steward::{QueueId, Swap, Waiter};
+use crate::steward::{Fetch, QueueId, Swap, Waiter};
 
 /// Each purpose comes back exactly once: with the result, or with none if the link broke.
 #[derive(Debug, Default)]
@@ -24,13 +24,10 @@ pub enum Purpose {
     Log(Reply),
     /// A lookup's two buckets, straight from a pooled shard's primary table.
     Direct(RequestId, Epoch),
-    /// Buckets for the steward's index: a page if `page`, else the two of the fingerprint's tag.
-    Buckets {
-        of: Fingerprint,
-        epoch: Epoch,
-        page: Option<u32>,
-        waiter: Waiter,
-    },
+    /// Buckets for the steward's index.
+    Buckets(Fetch),
+    /// One replica of the record that a doubtful slot points at.
+    Witness(ShardId, Slot, Address),
     /// One replica of a batch. The result is the fence word, read after the write.
     Append {
         batch: BatchNumber,
@@ -53,7 +50,7 @@ impl Purpose {
     /// The key queue that will take a step with the result.
     #[inline]
     pub fn key_queue(&self) -> Option<QueueId> {
-        let Self::Segment(_, Reader::Write(id, _) | Reader::Key(id, _)) = self else { return None };
+        let Self::Segment(_, Reader::Write(id, _)) = self else { return None };
         Some(*id)
     }
 }
@@ -71,7 +68,7 @@ impl Token for Purpose {
             Self::Segment(_, reader) => {
                 matches!(reader, Reader::Lookup(_) | Reader::LargeLookup(..))
             }
-            Self::Buckets { waiter, .. } => matches!(waiter, Waiter::Lookup(_)),
+            Self::Buckets(fetch) => matches!(fetch.waiter, Waiter::Lookup(_)),
             Self::WriteBack(swap) => swap.awaited,
             other => matches!(other, Self::Direct(..)),
         }
@@ -99,8 +96,6 @@ pub enum Reader {
     Scan(RequestId, u32),
     /// A key's queue wants the record that its writes apply to.
     Write(QueueId, Slot),
-    /// A key's queue wants only a record's head and key.
-    Key(QueueId, Slot),
     Cache(Fingerprint, Slot),
 }
 

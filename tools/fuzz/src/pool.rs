@@ -17,7 +17,6 @@ pub fn batch(bytes: &[u8]) {
     let batch_length = Stored::decode(bytes, AT, &checksums).map_or(0, |batch| batch.length);
     let record_length = Record::decode(bytes, AT, &checksums).map_or(0, |record| record.length());
     assert!(record_length.max(batch_length as usize) <= bytes.len());
-    Record::decode_key(bytes);
     assert_eq!(Fields::new(bytes).len(), Fields::new(bytes).iter().count());
 
     let Some((&[place, flip], rest)) = bytes.split_first_chunk() else { return };

@@ -9,12 +9,15 @@ use crate::support::{Local, eventually};
 
 const MEMORY: u64 = 192 << 20;
 
+pub fn link_to(local: &Local, server: usize) -> Client {
+    let address = local.cluster.process(Role::MemoryServer, server).address;
+    Client::connect(address, node(u64::MAX), None).unwrap()
+}
+
 /// A link to a memory server, and all that the server holds.
 pub fn read_region(local: &Local, server: usize) -> (Client, Vec<u8>) {
     const PIECE: u64 = 1 << 20;
-    let address = local.cluster.process(Role::MemoryServer, server).address;
-    let mut client = Client::connect(address, node(u64::MAX), None).unwrap();
-    let mut region = Vec::new();
+    let (mut client, mut region) = (link_to(local, server), Vec::new());
     for offset in (0..client.server.region_bytes).step_by(PIECE as usize) {
         region.extend(&client.call(&[Verb::Read { offset, length: PIECE as u32 }]).unwrap()[1..]);
     }
@@ -30,12 +33,97 @@ fn damage(local: &Local, server: usize, value: &str) -> bool {
     client.call(&writes).is_ok() && !writes.is_empty()
 }
 
-#[test]
-fn a_damaged_record_is_an_error_or_is_healed_and_holds_up_no_cleaning() {
-    let local = Local::with(|spec| {
+fn two_servers() -> Local {
+    Local::with(|spec| {
         (spec.nodes, spec.memory_servers) = (2, 2);
         (spec.memory, spec.segment_bytes) = (MEMORY, 4 << 20);
+    })
+}
+
+pub fn problems(local: &Local) -> String {
+    local.json("status")["problems"].to_string()
+}
+
+/// Kills the leading coordinator, and sees that the next one names the problem too.
+pub fn outlast_the_leader(local: &mut Local, problem: &str) {
+    let leader = local.json("status")["coordinator"].as_u64().unwrap();
+    local.cluster.kill(Role::Coordinator, leader as usize).unwrap();
+    eventually("another one leads", || {
+        local.cluster.status().is_ok_and(|it| it["leading"] == true && it["coordinator"] != leader)
     });
+    assert!(problems(local).contains(problem), "{}", problems(local));
+}
+
+#[test]
+fn a_put_keeps_the_ids_of_a_record_whose_flag_for_them_has_flipped() {
+    /// How far before its key a record has its flags.
+    const FLAGS: usize = 6;
+    let local = two_servers();
+    let mut redis = local.redis(0);
+    let keys = Vec::from_iter((10..50).map(|nth| format!("budget:{nth}")));
+    let spend = |redis: &mut redis::Connection, key| {
+        redis::cmd("HS.SPEND").arg((key, 100, "auction")).query::<(u8, u64)>(redis).unwrap()
+    };
+    for key in &keys {
+        let () = redis.set(key, 1000).unwrap();
+        assert_eq!(spend(&mut redis, key), (1, 900));
+    }
+    for server in 0..2 {
+        let (mut client, region) = read_region(&local, server);
+        for key in &keys[20 * server..][..20] {
+            let at = memchr::memmem::find(&region, format!("{key}900").as_bytes()).unwrap() - FLAGS;
+            client.call(&[Verb::Write { offset: at as u64, bytes: &[region[at] ^ 2] }]).unwrap();
+        }
+    }
+    for key in &keys {
+        let () = redis.set(key, 5000).unwrap();
+        assert_eq!((spend(&mut redis, key), redis.get(key)), ((1, 900), Ok(5000)));
+    }
+}
+
+#[test]
+fn reads_mend_a_record_from_its_other_replica() {
+    let local = two_servers();
+    let content = Vec::from_iter((0..40).map(|nth| (nth, format!("still whole {nth}"))));
+    let () = local.redis(0).mset(&content).unwrap();
+    let whole =
+        |server| memchr::memmem::find_iter(&read_region(&local, server).1, "still whole").count();
+    assert!(damage(&local, 0, "still whole") && whole(0) == 0);
+    for (key, value) in &content {
+        assert_eq!(local.redis(1).get(key), Ok(value.clone()));
+    }
+    // A read that happens to go to the good replica sees nothing to mend.
+    eventually("some are mended", || {
+        let _: Vec<String> = local.redis(1).mget(Vec::from_iter(0..40)).unwrap();
+        whole(0) > 0
+    });
+}
+
+#[test]
+fn a_record_with_no_good_replica_is_lost_until_that_is_accepted() {
+    const PROBLEM: &str = "1 segments hold a record with no good replica";
+    let mut local = two_servers();
+    let content = local.fill(100);
+    let () = local.redis(0).set("budget", "has no good replica").unwrap();
+    assert!((0..2).all(|server| damage(&local, server, "has no good replica")));
+    for node in 0..2 {
+        let read = local.redis(node).get::<_, Option<String>>("budget");
+        assert_eq!(read.unwrap_err().code(), Some("DATALOSS"));
+    }
+    let scan = redis::cmd("SCAN").arg((0, "COUNT", 1000)).exec(&mut local.redis(0));
+    assert_eq!(scan.unwrap_err().code(), Some("DATALOSS"));
+    eventually("it is a problem", || problems(&local).contains(PROBLEM));
+    outlast_the_leader(&mut local, PROBLEM);
+
+    assert_eq!(local.json("accept-loss")["were_lost"], 1);
+    local.assert_holds(1, &content);
+    assert_eq!(local.redis(1).incr("budget", 1), Ok(1));
+    assert!(!problems(&local).contains("no good replica"));
+}
+
+#[test]
+fn a_damaged_record_is_an_error_or_is_healed_and_holds_up_no_cleaning() {
+    let local = two_servers();
     let mut redis = local.redis(0);
     let () =
         redis.mset(&[("one", "has one good replica"), ("none", "has no good replica")]).unwrap();

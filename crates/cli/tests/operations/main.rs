@@ -16,6 +16,7 @@ mod scanning;
 mod settings;
 mod stopping;
 mod support;
+mod tables;
 mod transfer;
 mod up;
 mod upgrade;

@@ -91,7 +91,7 @@ pub(crate) struct Cleaner {
     /// Some decision waits for fresh findings.
     wants_survey: bool,
     planned: Plan,
-    /// The births of segments that hold a record with no good replica, and so cannot be emptied.
+    /// The births of segments that a round could not empty, because a live record has no good replica.
     damaged: BTreeMap<SegmentId, MapVersion>,
 }
 
@@ -141,10 +141,6 @@ impl Cleaner {
             Proposal::Draft { shard, buckets, .. } => self.clearer.asked(shard, buckets, view),
             _ => {}
         }
-    }
-
-    pub fn damaged_segments(&self) -> u64 {
-        self.damaged.len() as u64
     }
 
     pub fn live_bytes(&self) -> Option<u64> {

@@ -27,9 +27,13 @@ pub(super) struct Acceptance {
 impl Acceptance {
     pub fn poll(&mut self, view: View, feed: &Feed, out: &mut Vec<Output>) {
         if std::mem::take(&mut self.is_due) {
-            for (steward, shards) in Cleaner::lost_shards(view) {
-                let link = feed.link_of(steward, view.map);
-                out.extend(link.map(|link| Output::Send(link, ToNode::Forfeit(shards))));
+            let lost =
+                Cleaner::lost_shards(view).into_iter().map(|(id, all)| (id, ToNode::Forfeit(all)));
+            let open = Cleaner::open_and_damaged(view)
+                .into_iter()
+                .map(|(id, all)| (id, ToNode::Close(all)));
+            for (steward, message) in lost.chain(open) {
+                out.extend(feed.link_of(steward, view.map).map(|link| Output::Send(link, message)));
             }
         }
     }
@@ -46,7 +50,7 @@ impl Leader {
         if !view.state.formed() {
             return Err(Refusal::Unformed);
         }
-        let losses = self.cleaner.losses(view);
+        let losses = Cleaner::losses(view);
         let has_last_replica =
             |id: &&ServerId| !map.servers[*id].up && view.state.last_replicas(**id) > 0;
         let away = Vec::from_iter(map.servers.keys().filter(has_last_replica));
@@ -81,7 +85,7 @@ impl Leader {
         if view.awake >= self.acceptance.next_turn {
             self.acceptance = Acceptance { next_turn: view.awake + TURN, is_due: true };
             let gone = away.into_iter().map(|id| Step::ServerGone(*id));
-            gone.chain(self.cleaner.forfeit(view)).for_each(|step| self.batcher.push(step));
+            gone.chain(Cleaner::forfeit(view)).for_each(|step| self.batcher.push(step));
         }
         Ok(Progress::Pending(losses))
     }

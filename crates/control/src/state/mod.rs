@@ -5,6 +5,7 @@ mod census;
 mod deal;
 mod drained;
 mod in_place;
+mod marks;
 mod members;
 mod recovery;
 mod segments;
@@ -18,7 +19,7 @@ mod upgrade;
 use std::collections::BTreeMap;
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ShardId};
-use hotshard_map::{Change, Delta, Globals, Map, MemberState, Proposal, Segment, Shard};
+use hotshard_map::{Change, Delta, Globals, Map, Mark, MemberState, Proposal, Segment, Shard};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -223,6 +224,9 @@ impl State {
             Proposal::Recovered { evicted } => self.recovered(evicted, hints),
             Proposal::Drain => self.set_member_state(from, MemberState::Draining),
             Proposal::Depart => self.depart(from),
+            Proposal::LostRecords { segment, born } => self.lost_records(segment, born),
+            Proposal::LostSlots { shard, epoch } => self.lost_slots(from, shard, epoch),
+            Proposal::Renewed { shards } => self.renewed(from, &shards),
             Proposal::Spare { round, segment } => self.spare(round, segment),
             Proposal::Unused { evicted, attempt, segments } => {
                 self.retire_unused(from, evicted, attempt, &segments);
@@ -303,6 +307,9 @@ impl State {
         self.census.replace(Kind::Segment, old, row.as_ref().map(|row| &row.replicas));
         let stays = |server| row.iter().flat_map(|row| &row.replicas).any(|it| it.server == server);
         self.write_off(id, |server| !stays(server));
+        if row.is_none() {
+            self.set_mark(Mark::LostRecords(id), false);
+        }
         self.change(Change::Segment(id, row));
     }
 }

@@ -9,13 +9,16 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::POOL_FORMAT;
-use hotshard_format::ids::{Incarnation, MapVersion, Seat, ServerId};
+use hotshard_format::ids::{Incarnation, MapVersion, Seat, ServerId, ShardId};
 use hotshard_map::{
-    Additions, Change, Globals, Map, Member, Recovery, Segment, Server, Settings, Shard,
+    Additions, Change, Globals, Map, Mark, Member, Recovery, Segment, Server, Settings, Shard,
 };
 use serde::{Deserialize, Serialize};
 
 use super::State;
+
+/// The first pool format in which tables hold a check with each slot.
+const FIRST_WITH_CHECKS: u16 = 3;
 
 /// The map as every release's snapshot begins with it.
 #[derive(Serialize, Deserialize)]
@@ -56,6 +59,10 @@ impl State {
     }
 
     pub(super) fn upgrade(&mut self, pool_format: u16) {
+        if (self.map.settings.pool_format + 1..=pool_format).contains(&FIRST_WITH_CHECKS) {
+            let shards = (0..self.map.shards.len() as u32).map(ShardId);
+            shards.for_each(|id| self.set_mark(Mark::Unchecked(id), true));
+        }
         if self.map.settings.pool_format < pool_format {
             self.change(Change::Settings(Settings { pool_format, ..self.map.settings }));
         }

@@ -1,11 +1,8 @@
 //! Hands each result from a memory server to the part that asked for it.
 
-use hotshard_format::checksum::Address;
 use hotshard_format::ids::ServerId;
-use hotshard_format::record::Record;
 
 use super::Node;
-use crate::context::Context;
 use crate::purpose::{Purpose, Reader};
 
 /// How many results ahead of the present one memory is asked for.
@@ -64,23 +61,21 @@ impl Node {
     #[inline]
     fn result(&mut self, server: ServerId, purpose: Purpose, result: Option<&[u8]>) {
         let (ctx, life) = (&mut self.ctx, &mut self.life);
-        let mut record = |at| record(ctx, server, at, result?);
+        let mut record = |at| ctx.check_record(server, at, result);
         match purpose {
             Purpose::Heartbeat => drop(result.map(|word| ctx.pool.passes_fence(word))),
-            Purpose::Segment(at, Reader::Write(id, slot)) => match record(at) {
-                None if result.is_some() => life.steward.misread(ctx, (server, at), id, slot),
-                record => life.steward.record_read(ctx, id, slot, record),
-            },
-            Purpose::Segment(_, Reader::Key(id, slot)) => {
-                life.steward.key_read(ctx, id, slot, result)
+            Purpose::Segment(at, Reader::Write(id, slot)) => {
+                let record = record(at);
+                life.steward.record_read(ctx, id, slot, record);
             }
             Purpose::Segment(at, Reader::Cache(of, slot)) => {
                 record(at).into_iter().for_each(|record| life.steward.warmed(of, slot, record));
             }
             Purpose::Log(reply) => reply.set(result),
             Purpose::CatchUp(slot) => life.steward.stale_swapped(slot, result),
-            Purpose::Buckets { of, epoch, page, waiter } => {
-                life.steward.fetched(ctx, (of, epoch, page), waiter, server, result)
+            Purpose::Buckets(fetch) => life.steward.fetched(ctx, fetch, (server, result)),
+            Purpose::Witness(shard, slot, at) => {
+                life.steward.witness_read(ctx, (shard, slot, at), server, result)
             }
             Purpose::Append { batch, attempt } => {
                 life.steward.appended(ctx, server, (batch, attempt), result)
@@ -108,7 +103,7 @@ impl Node {
         result: Option<&[u8]>,
     ) {
         let (ctx, origin) = (&mut self.ctx, &mut self.origin);
-        let mut record = |at| record(ctx, server, at, result?);
+        let mut record = |at| ctx.check_record(server, at, result);
         match purpose {
             Purpose::Segment(at, Reader::Lookup(request)) => {
                 let record = record(at);
@@ -129,18 +124,4 @@ impl Node {
             _ => {}
         }
     }
-}
-
-#[inline]
-fn record<'a>(
-    ctx: &mut Context,
-    server: ServerId,
-    at: Address,
-    bytes: &'a [u8],
-) -> Option<Record<'a>> {
-    let record = Record::decode(bytes, at, &ctx.checksums);
-    if record.is_none() {
-        ctx.pool.avoid_replica(server, at);
-    }
-    record
 }

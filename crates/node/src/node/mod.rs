@@ -240,6 +240,9 @@ impl Node {
         ctx.peers.watch(ctx.now);
         self.sharer.age(ctx.now, steward.copy_budget());
         self.life.sweeper.poll(ctx);
+        if ctx.is_member() {
+            ctx.report_damage();
+        }
         self.life.has_met_pool |=
             ctx.is_member() && !ctx.map.shards.is_empty() && ctx.pool.is_usable(ctx.now);
     }

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use hotshard_format::BUCKET_BYTES;
+use hotshard_format::cell::Cell;
 use hotshard_format::ids::{Epoch, Incarnation, RequestId, ServerId, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
@@ -18,6 +19,7 @@ use super::shared_reads::SharedReads;
 use super::{LARGE, Locating, Origin, Running, Work, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
+use crate::damage::are_plain;
 use crate::lookups::Asked;
 use crate::purpose::{Purpose, Reader};
 use crate::{Answer, Done, Lookups};
@@ -40,34 +42,46 @@ pub fn ask(
     }
     let of = lookups.fingerprint(part, &ctx.map.settings);
     let shard = &ctx.map.shards[of.shard().index()];
-    let mut asked = Asked { version: ctx.map.version, steward: Incarnation::default() };
-    if !shard.placement.owned
-        && let Some(primary) = shard.tables.replicas.first()
-        && (ctx.peers.allows_direct_read(shard.placement.steward, ctx.now)
-            || !upheld(Rule::DirectLease))
-    {
-        let reads = buckets_of(of.tag(), shard.tables.buckets).map(|bucket| Verb::Read {
-            offset: primary.offset + u64::from(bucket) * BUCKET_BYTES,
-            length: BUCKET_BYTES as u32,
-        });
-        if !ctx.pool.send(primary.server, &reads, Purpose::Direct(request, shard.epoch)) {
-            return false;
-        }
-        *direct.entry(of.shard()).or_default() += 1;
-        ctx.counters.lookups_direct += 1;
-    } else {
-        let Some(session) = ctx.peers.responsive(shard.placement.steward, ctx.now) else {
-            return false;
-        };
-        asked.steward = shard.placement.steward;
-        if shared.joins(of, (asked.steward, session.open_number()), request) {
-            ctx.counters.lookups_shared += 1;
-        } else {
-            session.ask(request, of);
-            ctx.counters.lookups_owner += 1;
-        }
+    let primary = shard.tables.replicas.first().filter(|_| {
+        !shard.placement.owned
+            && ctx.map.has_checks(of.shard())
+            && (ctx.peers.allows_direct_read(shard.placement.steward, ctx.now)
+                || !upheld(Rule::DirectLease))
+    });
+    let Some(primary) = primary else { return ask_steward(ctx, shared, lookups, request) };
+    let reads = buckets_of(of.tag(), shard.tables.buckets).map(|bucket| Verb::Read {
+        offset: primary.offset + u64::from(bucket) * BUCKET_BYTES,
+        length: BUCKET_BYTES as u32,
+    });
+    if !ctx.pool.send(primary.server, &reads, Purpose::Direct(request, shard.epoch)) {
+        return false;
     }
+    *direct.entry(of.shard()).or_default() += 1;
+    ctx.counters.lookups_direct += 1;
+    let asked = Asked { version: ctx.map.version, steward: Incarnation::default() };
     *lookups.asked(part).expect("the key is open") = asked;
+    true
+}
+
+/// Asks the steward for an open key's slot. Returns false if it is out of reach.
+#[inline]
+fn ask_steward(
+    ctx: &mut Context,
+    shared: &mut SharedReads,
+    lookups: &mut Lookups,
+    request: RequestId,
+) -> bool {
+    let part = split(request).1;
+    let of = lookups.fingerprint(part, &ctx.map.settings);
+    let steward = ctx.shard(of.shard()).placement.steward;
+    let Some(session) = ctx.peers.responsive(steward, ctx.now) else { return false };
+    if shared.joins(of, (steward, session.open_number()), request) {
+        ctx.counters.lookups_shared += 1;
+    } else {
+        session.ask(request, of);
+        ctx.counters.lookups_owner += 1;
+    }
+    *lookups.asked(part).expect("the key is open") = Asked { version: ctx.map.version, steward };
     true
 }
 
@@ -157,8 +171,12 @@ impl Origin {
         let same = !shard.placement.owned && shard.epoch == epoch && primary == Some(server);
         let counts = same && ctx.holds_lease() || !upheld(Rule::DirectReadCheck);
         let Some(buckets) = buckets.filter(|_| counts) else { return self.retry(ctx, request) };
-        let mut slots =
-            Slot::all_in(buckets).filter(|slot| slot.tag() == of.tag() && slot.is_visible());
+        let size = shard.tables.buckets;
+        if !are_plain(buckets, buckets_of(of.tag(), size), size) {
+            return self.leave_to_steward(ctx, request);
+        }
+        let slots = Cell::all_in(buckets).map(Cell::unchecked);
+        let mut slots = slots.filter(|slot| slot.tag() == of.tag() && slot.is_visible());
         match (slots.next(), slots.next()) {
             (None, _) => self.answer(request, Answer::Absent),
             (Some(slot), None) => self.found(ctx, request, slot),
@@ -168,16 +186,25 @@ impl Origin {
         }
     }
 
-    /// Tries slots in turn, those in lost segments last.
+    /// Only the steward can tell damage in one table from a change that has not reached the other.
+    #[cold]
+    fn leave_to_steward(&mut self, ctx: &mut Context, request: RequestId) {
+        if let Some(Running { work: Work::Lookups(lookups), .. }) =
+            self.jobs.get_mut(split(request).0)
+            && !ask_steward(ctx, &mut self.shared, lookups, request)
+        {
+            self.retry(ctx, request);
+        }
+    }
+
+    /// Tries slots in turn, the lost ones last.
     pub(super) fn found_among(
         &mut self,
         ctx: &mut Context,
         request: RequestId,
         mut slots: Vec<Slot>,
     ) {
-        slots.sort_by_key(|slot| {
-            ctx.map.segment(slot.segment()).map(|row| !row.replicas.is_empty())
-        });
+        slots.sort_by_key(|slot| !slot.is_lost());
         let largest = slots.iter().map(|slot| slot.size()).max().unwrap_or_default();
         let Some(slot) = slots.pop() else { return self.answer(request, Answer::Absent) };
         if !slots.is_empty() {
@@ -204,6 +231,9 @@ impl Origin {
         };
         if lookups.asked(part).is_none() {
             return;
+        }
+        if slot.is_lost() {
+            return self.unreadable(ctx, request, Unreadable::Lost);
         }
         if !lookups.reserve(part, slot.size()) {
             if lookups.unanswered() == 0 {
@@ -232,8 +262,15 @@ impl Origin {
 
     pub(super) fn unreadable(&mut self, ctx: &mut Context, request: RequestId, why: Unreadable) {
         match why {
-            Unreadable::Lost => self.answer(request, Answer::Unavailable(Error::DataLoss)),
             Unreadable::ForNow => self.retry(ctx, request),
+            // The lost record may be another key's, so the slots that are left still count.
+            Unreadable::Lost => match self.candidates.remove(&request) {
+                Some(mut rest) if rest.iter().any(|slot| !slot.is_lost()) => {
+                    rest.push(Slot::LOST);
+                    self.found_among(ctx, request, rest);
+                }
+                _ => self.answer(request, Answer::Unavailable(Error::DataLoss)),
+            },
         }
     }
 
@@ -256,17 +293,17 @@ impl Origin {
         self.large.ended(bytes);
     }
 
-    /// Takes in the record for a slot, or none if the bytes were not that record.
+    /// Takes in the record for a slot.
     #[inline]
     pub fn record_read(
         &mut self,
         ctx: &mut Context,
         request: RequestId,
-        record: Option<Record<'_>>,
+        record: Result<Record<'_>, Unreadable>,
     ) {
         match record {
-            Some(record) => self.read(ctx, request, record),
-            None => self.retry(ctx, request),
+            Ok(record) => self.read(ctx, request, record),
+            Err(why) => self.unreadable(ctx, request, why),
         }
     }
 

@@ -43,4 +43,5 @@ pub enum Waiter {
     Load,
     Cleaner,
     Reaper,
+    Renewal,
 }

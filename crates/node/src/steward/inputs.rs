@@ -14,7 +14,8 @@ use hotshard_format::write::Write;
 use hotshard_map::Advice;
 
 use super::read::scan;
-use super::shard::{STRIDE, load, rebuild};
+use super::shard::fetch::{Fetch, Fetched};
+use super::shard::{STRIDE, rebuild};
 use super::write::work::Fresh;
 use super::{Asker, QueueId, Steward, Swap, Waiter};
 use crate::advance::Advance;
@@ -128,26 +129,17 @@ impl Steward {
         ctx: &mut Context,
         id: QueueId,
         slot: Slot,
-        record: Option<Record<'_>>,
+        record: Result<Record<'_>, Unreadable>,
     ) {
-        self.resume(ctx, id, record.map(|record| Fresh::Record(slot, Some(record))));
-    }
-
-    /// Takes in the start of such a record.
-    pub fn key_read(&mut self, ctx: &mut Context, id: QueueId, slot: Slot, bytes: Option<&[u8]>) {
-        self.resume(ctx, id, bytes.map(|bytes| Fresh::Start(slot, Record::decode_key(bytes))));
-    }
-
-    /// `server` answered a key queue's read with bytes that are not the slot's record.
-    pub fn misread(
-        &mut self,
-        ctx: &mut Context,
-        (server, at): (ServerId, Address),
-        id: QueueId,
-        slot: Slot,
-    ) {
-        let is_lost = self.cleaner.damage.misread(ctx, server, at);
-        self.resume(ctx, id, is_lost.then_some(Fresh::Record(slot, None)));
+        let fresh = match record {
+            Ok(record) => Some(Fresh::Record(slot, Some(record))),
+            Err(Unreadable::ForNow) => None,
+            Err(Unreadable::Lost) => {
+                self.cleaner.damaged.insert(slot.segment());
+                Some(Fresh::Record(slot, None))
+            }
+        };
+        self.resume(ctx, id, fresh);
     }
 
     /// Lets a key queue go on with what it has read, or has it try again later.
@@ -166,17 +158,15 @@ impl Steward {
         reads.warm(sources, of, slot, record);
     }
 
-    /// Takes in buckets of the primary table, and resumes whoever waited for them.
-    pub fn fetched(
-        &mut self,
-        ctx: &mut Context,
-        asked @ (of, _, page): (Fingerprint, Epoch, Option<u32>),
-        waiter: Waiter,
-        server: ServerId,
-        bytes: Option<&[u8]>,
-    ) {
-        let shard = self.shards.get_mut(of.shard());
-        let installed = shard.is_some_and(|shard| load::install(ctx, shard, asked, server, bytes));
+    /// Takes in buckets of a table, and resumes whoever waited for them.
+    pub fn fetched(&mut self, ctx: &mut Context, fetch: Fetch, answer: (ServerId, Option<&[u8]>)) {
+        let Fetch { of, page, waiter, .. } = fetch;
+        let fetched = match self.shards.get_mut(of.shard()) {
+            Some(shard) => shard.fetched(ctx, &mut self.writes.queues, fetch, answer),
+            None => Some(Fetched::Failed),
+        };
+        let Some(fetched) = fetched else { return };
+        let installed = fetched != Fetched::Failed;
         match waiter {
             Waiter::Lookup(asker) if installed => {
                 let (reads, sources) = self.reading();
@@ -190,12 +180,28 @@ impl Steward {
             }
             Waiter::KeyQueue => {
                 if let Some(id) = self.writes.queues.find(of) {
-                    self.resume(ctx, id, Some(Fresh::Nothing));
+                    self.resume(ctx, id, installed.then_some(Fresh::Nothing));
                 }
             }
             Waiter::Load => self.loader.page_came(),
             Waiter::Cleaner => self.cleaner.fetched(ctx, &mut self.shards, of.shard(), page),
             Waiter::Reaper => self.reaper.fetched(&mut self.shards, of.shard(), page),
+            Waiter::Renewal => {
+                self.renewer.fetched(ctx, self.shards.get_mut(of.shard()), page, fetched);
+            }
+        }
+    }
+
+    /// Takes in what `server` has where a doubtful slot points.
+    pub fn witness_read(
+        &mut self,
+        ctx: &Context,
+        asked @ (shard, ..): (ShardId, Slot, Address),
+        server: ServerId,
+        bytes: Option<&[u8]>,
+    ) {
+        if let Some((shard, bytes)) = self.shards.get_mut(shard).zip(bytes) {
+            shard.witnesses.heard(ctx, asked, server, bytes);
         }
     }
 
@@ -215,7 +221,7 @@ impl Steward {
 
     /// Takes in what a swap found.
     #[inline]
-    pub fn swapped(&mut self, ctx: &Context, swap: Swap, found: Option<&[u8]>) {
+    pub fn swapped(&mut self, ctx: &mut Context, swap: Swap, found: Option<&[u8]>) {
         if self.write_back.swapped(ctx, &mut self.log, swap, found) && swap.awaited {
             self.writes.in_primary(swap.of);
         }

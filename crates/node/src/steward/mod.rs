@@ -27,8 +27,10 @@ use self::log::write_back::WriteBack;
 use self::read::scan::Scans;
 use self::read::{Reads, Sources};
 use self::shard::Shards;
+pub use self::shard::fetch::Fetch;
 use self::shard::load::Loader;
 use self::shard::rebuild::Rebuilder;
+use self::shard::renew::Renewer;
 use self::shard::reshape::Reshaper;
 use self::spare::{Reading, Spare};
 use self::upkeep::clean::Cleaner;
@@ -55,6 +57,7 @@ pub struct Steward {
     write_back: WriteBack,
     loader: Loader,
     rebuilder: Rebuilder,
+    renewer: Renewer,
     reshaper: Reshaper,
     cleaner: Cleaner,
     reaper: Reaper,
@@ -162,6 +165,7 @@ impl Steward {
         self.log.poll(ctx, self.has_shards());
         self.review(ctx);
         self.loader.poll(ctx, &mut self.shards);
+        self.renewer.poll(ctx, &mut self.shards);
         self.rebuilder.poll(ctx, &mut self.shards, &mut self.loader.bulk, &mut self.reshaper);
         self.reshaper.poll(ctx, &mut self.shards, self.log.finished);
         if self.evict.due(ctx.now, EVICT) {
@@ -183,18 +187,20 @@ impl Steward {
     }
 
     /// Goes over all shards: which to keep in memory, which to rebuild, and what that leaves.
-    fn review(&mut self, ctx: &Context) {
+    fn review(&mut self, ctx: &mut Context) {
         let period = REVIEW.max(Duration::from_micros(20) * self.shards.ids.len() as u32);
         if !self.review.due(ctx.now, period) {
             return;
         }
         let kept = self.loader.begin_review(ctx, &mut self.shards);
         self.rebuilder.begin_review();
+        self.renewer.begin_review();
         let (mut planned, mut used) =
             (kept, Usage { timers: self.writes.timers.bytes(), ..Usage::default() });
         self.shards.for_each(|shard| {
             planned += self.rebuilder.review(ctx, shard, planned);
             self.loader.review(shard, self.log.finished);
+            self.renewer.review(ctx, shard, &mut self.writes.queues);
             used.add(shard);
         });
         self.rebuilder.end_review(ctx.now);

@@ -181,22 +181,33 @@ impl Origin {
         });
         match reads {
             Ok(()) => self.finish_page(ctx, request),
-            Err(Unreadable::ForNow) => self.retry(ctx, request),
-            Err(Unreadable::Lost) => self.finish(job, |work| failed(ctx, work, Error::DataLoss)),
+            Err(why) => self.page_unreadable(ctx, request, why),
         }
     }
 
-    /// Takes in one record of a page, or none if the bytes were not that record.
+    fn page_unreadable(&mut self, ctx: &mut Context, request: RequestId, why: Unreadable) {
+        match why {
+            Unreadable::ForNow => self.retry(ctx, request),
+            Unreadable::Lost => {
+                self.finish(split(request).0, |work| failed(ctx, work, Error::DataLoss));
+            }
+        }
+    }
+
+    /// Takes in one record of a page.
     pub fn scanned(
         &mut self,
         ctx: &mut Context,
         request: RequestId,
         attempt: u32,
-        record: Option<Record<'_>>,
+        record: Result<Record<'_>, Unreadable>,
     ) {
         let scanning = self.scanning(split(request).0).filter(|one| one.attempt == attempt);
         let Some(Scanning { stage: Stage::Reading(reading), .. }) = scanning else { return };
-        let Some(record) = record else { return self.retry(ctx, request) };
+        let record = match record {
+            Ok(record) => record,
+            Err(why) => return self.page_unreadable(ctx, request, why),
+        };
         if record.has_expired(ctx.wall) {
             reading.doubted.push(record.key.to_vec());
         } else {

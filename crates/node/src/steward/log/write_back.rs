@@ -1,9 +1,11 @@
 //! Carries committed changes into the tables, by compare-and-swap and in the order of commit.
 //!
 //! Each swap expects what the one before it left. One that arrives late, after a recovery or a new
-//! steward has moved the slot on, finds something else and does nothing.
+//! steward has moved the slot on, finds something else and does nothing. One that finds damage, or a
+//! slot of an older pool format, is sent again to replace that.
 
 use hotshard_format::Fingerprint;
+use hotshard_format::cell::Cell;
 use hotshard_format::ids::{BatchNumber, MapVersion, ServerId, ShardId};
 use hotshard_format::slot::{SLOT_BYTES, Slot};
 use hotshard_map::Extent;
@@ -26,7 +28,7 @@ pub struct Swap {
     /// The birth of the tables.
     pub born: MapVersion,
     pub offset: u64,
-    pub old: Slot,
+    pub old: Cell,
     pub new: Slot,
     /// The key queue waits for it.
     pub awaited: bool,
@@ -47,6 +49,7 @@ impl WriteBack {
         let tables = &ctx.shard(of.shard()).tables;
         let (born, replicas) = (tables.born, tables.replicas.clone());
         let Logged { batch, position, old, new, awaits_primary, .. } = *logged;
+        let old = Cell::of(old);
         let swap = |Extent { server, offset }, awaited| {
             let offset = offset + u64::from(position) * SLOT_BYTES as u64;
             Swap { of, batch, server, born, offset, old, new, awaited }
@@ -62,11 +65,9 @@ impl WriteBack {
 
     #[inline]
     fn send(&mut self, ctx: &mut Context, swap: Swap) {
-        let verb = Verb::Swap {
-            offset: swap.offset,
-            expected: &swap.old.to_bytes(),
-            new: &swap.new.to_bytes(),
-        };
+        let new = Cell::of(swap.new);
+        let verb =
+            Verb::Swap { offset: swap.offset, expected: swap.old.as_bytes(), new: new.as_bytes() };
         if !ctx.pool.send(swap.server, &[verb], Purpose::WriteBack(swap)) {
             self.unsent.push(swap);
         }
@@ -76,21 +77,38 @@ impl WriteBack {
     #[inline]
     pub fn swapped(
         &mut self,
-        ctx: &Context,
+        ctx: &mut Context,
         log: &mut Log,
         swap: Swap,
         found: Option<&[u8]>,
     ) -> bool {
-        let Some(found) = found.and_then(|bytes| Slot::all_in(bytes).next()) else {
+        let Some(found) = found.and_then(|bytes| Cell::all_in(bytes).next()) else {
             self.unsent.push(swap);
             return false;
         };
-        assert!(
-            found == swap.old || found.version() >= swap.new.version() || !ctx.holds_lease(),
-            "a table lacks a change that was written back: {swap:?} found {found:?}"
-        );
-        log.swapped(swap.batch);
-        true
+        let has_it = found == swap.old || self.follow_up(ctx, swap, found);
+        if has_it {
+            log.swapped(swap.batch);
+        }
+        has_it
+    }
+
+    /// Sends a swap again that has found something else, unless the table has its change, which it says.
+    #[cold]
+    fn follow_up(&mut self, ctx: &mut Context, swap: Swap, found: Cell) -> bool {
+        let has_checks = ctx.map.has_checks(swap.of.shard());
+        let slot = if has_checks { found.corrected() } else { found.sound() };
+        if slot.is_some_and(|slot| !swap.new.is_after(slot)) {
+            return true;
+        }
+        ctx.note_damaged_slots(swap.of.shard(), u64::from(has_checks && ctx.holds_lease()));
+        // While the lease holds, what cannot be read is no successor's change.
+        let old = if slot.is_some() || ctx.holds_lease() { found } else { swap.old };
+        match is_current(ctx, &swap) {
+            true => self.send(ctx, Swap { old, ..swap }),
+            false => self.unsent.push(swap),
+        }
+        false
     }
 
     /// Sends the swaps that had to wait, unless their tables are stale or have left the map. A key
@@ -105,13 +123,12 @@ impl WriteBack {
         swaps.append(&mut self.unsent);
         swaps.sort_by_key(|swap| swap.batch);
         for swap in swaps {
-            let tables = &ctx.shard(swap.of.shard()).tables;
-            let mapped = tables.born == swap.born;
-            if mapped && tables.replicas.iter().any(|replica| replica.server == swap.server) {
+            if is_current(ctx, &swap) {
                 self.send(ctx, swap);
                 continue;
             }
-            if mapped && tables.stale_on(swap.server).is_some() {
+            let tables = &ctx.shard(swap.of.shard()).tables;
+            if tables.born == swap.born && tables.stale_on(swap.server).is_some() {
                 self.missed.add(log, swap);
             }
             log.swapped(swap.batch);
@@ -142,4 +159,10 @@ impl WriteBack {
     pub(super) fn missed(&self) -> impl Iterator<Item = &Swap> {
         self.missed.owed()
     }
+}
+
+/// Whether the swap's table is in the map, and not stale.
+fn is_current(ctx: &Context, swap: &Swap) -> bool {
+    let tables = &ctx.shard(swap.of.shard()).tables;
+    tables.born == swap.born && tables.replicas.iter().any(|replica| replica.server == swap.server)
 }

@@ -149,7 +149,7 @@ impl Reads {
             let fetched = shard.fetch_buckets(ctx, of, Waiter::Lookup(asker));
             return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
         };
-        found.retain(|(_, slot)| slot.is_visible());
+        found.retain(|(_, slot)| slot.is_visible() || slot.is_lost());
         let reply = match found[..] {
             [] => Message::Absent(asker.request),
             [(_, slot)] => {

@@ -97,6 +97,9 @@ pub fn scan(
         let fetched = shard.fetch_page(ctx, first / PAGE_BUCKETS, waiter);
         return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
     }
+    if shard.index.lost_in(first..end).next().is_some() {
+        return asker.turn_away(ctx, Unreadable::Lost);
+    }
     let next = (end < buckets).then(|| cursor.at(end, buckets));
     ctx.peers.send(asker.peer, &Message::Page { request, whole: first == 0, keys, slots, next });
 }
@@ -108,7 +111,9 @@ pub fn survey(ctx: &mut Context, (shards, log): (&Shards, &Log), asker: Asker, a
     }
     let is_empty = |&id: &ShardId| {
         let settled = shards.get(id).filter(|shard| !shard.has_exposed_changes());
-        settled.is_some_and(|shard| shard.index.tally.of_table() == Some(0))
+        settled.is_some_and(|shard| {
+            shard.index.tally.of_table() == Some(0) && !shard.index.has_lost_slots()
+        })
     };
     let empty = asked.map(ShardId).filter(is_empty).collect();
     ctx.peers.send(asker.peer, &Message::Empty(asker.request, empty));

@@ -4,7 +4,10 @@
 //! is not here has no write outstanding, so the primary table is the truth. An owner loads all pages
 //! and keeps them; other stewards fetch buckets as writes need them, and soon drop them.
 
+use std::collections::BTreeSet;
+
 use hotshard_format::BUCKET_BYTES;
+use hotshard_format::cell::Cell;
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::slot::{BUCKET_SLOTS, Slot, buckets_of};
 use hotshard_wire::prefetch::{prefetch, prefetch_span, prefetch_whole};
@@ -35,9 +38,10 @@ struct Bucket {
 }
 
 impl Bucket {
+    /// The cells have been [checked](super::fetch).
     fn decode(bytes: &[u8]) -> Self {
         let mut bucket = Self::default();
-        Slot::all_in(bytes).enumerate().for_each(|(at, slot)| bucket.set(at, slot));
+        Cell::all_in(bytes).enumerate().for_each(|(at, cell)| bucket.set(at, cell.unchecked()));
         bucket
     }
 
@@ -106,6 +110,8 @@ type Page = Resident<Box<[Bucket]>>;
 #[repr(C)]
 pub struct Index {
     pages: Vec<Option<Page>>,
+    /// The positions of the lost slots that have been seen, whether or not their buckets are still here.
+    lost: BTreeSet<u32>,
     buckets: u32,
     /// The number of buckets in `pages`, and of the keys in them.
     paged: u32,
@@ -123,7 +129,8 @@ impl Index {
     pub fn new(buckets: u32) -> Self {
         let pages = (0..buckets.div_ceil(PAGE_BUCKETS)).map(|_| None).collect();
         let tally = Tally::new(buckets.div_ceil(PAGE_BUCKETS));
-        Self { buckets, pages, loose: FxHashMap::default(), paged: 0, keys: 0, tally }
+        let (loose, lost) = Default::default();
+        Self { buckets, pages, lost, loose, paged: 0, keys: 0, tally }
     }
 
     pub fn buckets(&self) -> u32 {
@@ -149,6 +156,29 @@ impl Index {
 
     pub fn has_page(&self, page: u32) -> bool {
         self.pages[page as usize].is_some()
+    }
+
+    pub fn has_bucket(&self, at: u32) -> bool {
+        self.bucket(at).is_some()
+    }
+
+    /// The positions of the lost slots that have been seen in these buckets.
+    pub fn lost_in(&self, buckets: std::ops::Range<u32>) -> impl Iterator<Item = u32> {
+        self.lost.range(buckets.start * SLOTS..buckets.end * SLOTS).copied()
+    }
+
+    pub fn has_lost_slots(&self) -> bool {
+        !self.lost.is_empty()
+    }
+
+    /// Takes note of whether the slot that has come to this position is lost.
+    #[inline]
+    pub fn note_loss(&mut self, position: u32, slot: Slot) {
+        if slot.is_lost() {
+            self.lost.insert(position);
+        } else if self.has_lost_slots() {
+            self.lost.remove(&position);
+        }
     }
 
     /// The buckets that a page holds.
@@ -214,7 +244,7 @@ impl Index {
         Some(Search { tag, buckets })
     }
 
-    /// The slots with this tag, if its buckets are here.
+    /// The slots with this tag, and then the lost ones that may have had it, if its buckets are here.
     #[inline]
     pub fn find(&self, tag: u32) -> Option<Candidates> {
         let numbers = buckets_of(tag, self.buckets);
@@ -226,7 +256,18 @@ impl Index {
             let (which, at) = ((bit / SLOTS) as usize % 2, bit % SLOTS);
             found.push((numbers[which] * SLOTS + at, buckets[which].get(at as usize)));
         }
+        if self.has_lost_slots() {
+            self.add_lost(tag, &mut found);
+        }
         Some(found)
+    }
+
+    #[cold]
+    fn add_lost(&self, tag: u32, found: &mut Candidates) {
+        for (number, bucket) in self.pair(tag).into_iter().flatten() {
+            let all = (0..SLOTS).map(|at| (number * SLOTS + at, bucket.get(at as usize)));
+            found.extend(all.filter(|(_, slot)| slot.is_lost() && slot.tag() != tag));
+        }
     }
 
     /// An empty slot in the emptier of the tag's buckets that is not `reserved`, and whether it is
@@ -252,6 +293,7 @@ impl Index {
         let (bucket, at) = (self.bucket_mut(position / SLOTS).0, (position % SLOTS) as usize);
         let old = bucket.get(at);
         bucket.set(at, slot);
+        self.note_loss(position, slot);
         self.tally.follow(page_of(position), old.is_visible(), slot.is_visible());
         if self.has_page(position / SLOTS / PAGE_BUCKETS) {
             self.keys = self.keys + u32::from(!slot.is_empty()) - u32::from(!old.is_empty());
@@ -407,7 +449,7 @@ mod tests {
                     (None, None) => continue,
                 };
                 index.set(position, slot);
-                table[position as usize * 16..][..16].copy_from_slice(&slot.to_bytes());
+                table[position as usize * 16..][..16].copy_from_slice(Cell::of(slot).as_bytes());
                 prop_assert!(index.tally.of_table().is_none_or(|keys| keys as usize == twin.len()));
             }
             for page in 0..index.pages() {

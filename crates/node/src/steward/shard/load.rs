@@ -1,9 +1,7 @@
 //! Which indexes are kept in memory, and loading them in the background. No lookup waits for a
 //! load: one whose buckets are not here yet fetches just those.
 
-use hotshard_format::ids::{BatchNumber, Epoch, ServerId, ShardId};
-use hotshard_format::slot::buckets_of;
-use hotshard_format::{BUCKET_BYTES, Fingerprint};
+use hotshard_format::ids::{BatchNumber, ShardId};
 
 use super::index::PAGE_BYTES;
 use super::{ShardState, Shards};
@@ -104,30 +102,4 @@ impl Loader {
             self.bulk.spend(ctx.last_pool_round, bytes, bulk_rate(ctx));
         }
     }
-}
-
-/// Takes in fetched buckets, or none if the link broke, and says whether they were of use.
-///
-/// They are current if they come from the primary table of this epoch: write-backs travel on the
-/// same link, and a bucket leaves memory only after its write-backs are answered.
-pub fn install(
-    ctx: &Context,
-    shard: &mut ShardState,
-    (of, epoch, page): (Fingerprint, Epoch, Option<u32>),
-    server: ServerId,
-    bytes: Option<&[u8]>,
-) -> bool {
-    let primary = ctx.shard(shard.id).tables.replicas.first().map(|replica| replica.server);
-    let bytes = bytes.filter(|_| shard.epoch == epoch && primary == Some(server));
-    match (bytes, page) {
-        (Some(bytes), Some(page)) => shard.index.install_page(page, bytes),
-        (Some(bytes), None) => {
-            let both = buckets_of(of.tag(), shard.index.buckets()).into_iter();
-            for (at, bytes) in both.zip(bytes.chunks(BUCKET_BYTES as usize)) {
-                shard.index.install_bucket(at, bytes);
-            }
-        }
-        (None, _) => shard.loading.cursor = 0,
-    }
-    bytes.is_some()
 }

@@ -1,9 +1,12 @@
 //! What a steward keeps for one of its shards.
 
+pub mod fetch;
 mod growth;
 pub mod index;
+mod judge;
 pub mod load;
 pub mod rebuild;
+pub mod renew;
 pub mod reshape;
 mod set;
 mod size;
@@ -13,25 +16,22 @@ pub mod walk;
 
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::slot::{Slot, buckets_of};
-use hotshard_format::{BUCKET_BYTES, Fingerprint};
-use hotshard_map::{Shard, ShardLoad};
-use hotshard_wire::verb::Verb;
+use hotshard_format::slot::Slot;
+use hotshard_map::{Mark, Shard, ShardLoad};
 use rustc_hash::FxHashSet;
 
 use self::index::Index;
+use self::judge::Witnesses;
 use self::rebuild::Rebuild;
+use self::renew::Renewal;
 pub use self::set::{Ahead, Shards};
 use self::size::Sparseness;
 use self::stage::Stage;
-use super::Waiter;
 use super::read::cache::Cache;
 use super::upkeep::clean::Cleaning;
 use super::write::ids::Histories;
 use super::write::work::Logged;
-use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::purpose::Purpose;
 
 /// The number of requests whose cache misses overlap.
 pub const STRIDE: usize = 32;
@@ -62,6 +62,8 @@ pub struct ShardState {
     loading: Loading,
     fill: Fill,
     pub cleaning: Cleaning,
+    pub witnesses: Witnesses,
+    pub renewal: Renewal,
     /// A record may have an expiry time and no timer.
     pub lacks_timers: bool,
 }
@@ -117,6 +119,8 @@ impl ShardState {
             cache: Cache::default(),
             histories: Histories::default(),
             cleaning: Cleaning::default(),
+            witnesses: Witnesses::default(),
+            renewal: Renewal::default(),
             exposed: 0,
             in_upkeep: 0,
             lacks_timers: true,
@@ -146,7 +150,7 @@ impl ShardState {
 
     #[inline]
     pub fn grants_copies(&self) -> bool {
-        self.stage.is_serving() && !self.loading.forfeit
+        self.stage.is_serving() && !self.loading.forfeit && !self.renewal.forfeits
     }
 
     #[inline]
@@ -164,9 +168,10 @@ impl ShardState {
         self.index.bytes() + self.rebuild.as_ref().map_or(0, |rebuild| rebuild.bytes())
     }
 
-    /// Takes what is not in memory for empty, if the tables of this epoch are lost.
+    /// Takes what is not in memory for empty, if the tables of this epoch are lost. Lost slots are deleted.
     pub fn forfeit(&mut self, ctx: &Context, epoch: Epoch) {
         self.loading.forfeit |= self.epoch == epoch && ctx.shard(self.id).tables.are_lost();
+        self.renewal.forfeits |= self.epoch == epoch && ctx.map.is_marked(Mark::LostSlots(self.id));
     }
 
     /// An empty slot for a new record with this tag, and its position.
@@ -220,43 +225,5 @@ impl ShardState {
         assert_eq!(self.in_upkeep as usize, in_upkeep);
         assert_eq!(self.cache.bytes, self.cache.recount());
         assert_eq!(self.histories.bytes(), self.histories.recount());
-    }
-
-    /// Reads the two buckets of a tag from the primary table.
-    pub fn fetch_buckets(
-        &self,
-        ctx: &mut Context,
-        of: Fingerprint,
-        waiter: Waiter,
-    ) -> Result<(), Unreadable> {
-        let ranges = buckets_of(of.tag(), self.index.buckets()).map(|bucket| bucket..bucket + 1);
-        self.fetch(ctx, ranges, Purpose::Buckets { of, epoch: self.epoch, page: None, waiter })
-    }
-
-    pub fn fetch_page(
-        &self,
-        ctx: &mut Context,
-        page: u32,
-        waiter: Waiter,
-    ) -> Result<(), Unreadable> {
-        let of = Fingerprint::new(self.id, 0);
-        let purpose = Purpose::Buckets { of, epoch: self.epoch, page: Some(page), waiter };
-        self.fetch(ctx, [self.index.page_range(page)], purpose)
-    }
-
-    fn fetch<const N: usize>(
-        &self,
-        ctx: &mut Context,
-        ranges: [std::ops::Range<u32>; N],
-        purpose: Purpose,
-    ) -> Result<(), Unreadable> {
-        let tables = &ctx.shard(self.id).tables;
-        let missing = if tables.are_lost() { Unreadable::Lost } else { Unreadable::ForNow };
-        let primary = *tables.replicas.first().ok_or(missing)?;
-        let reads = ranges.map(|range| Verb::Read {
-            offset: primary.offset + u64::from(range.start) * BUCKET_BYTES,
-            length: range.len() as u32 * BUCKET_BYTES as u32,
-        });
-        ctx.pool.send(primary.server, &reads, purpose).then_some(()).ok_or(Unreadable::ForNow)
     }
 }

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use hotshard_format::BUCKET_BYTES;
+use hotshard_format::cell::Cell;
 use hotshard_format::ids::{MapVersion, ShardId};
 use hotshard_format::peer::Cursor;
 use hotshard_format::slot::{BUCKET_SLOTS, Slot};
@@ -57,7 +58,7 @@ struct Image {
     /// Buckets that changed after their page was sent.
     dirty: BTreeSet<u32>,
     in_flight: u32,
-    /// A key found no slot, so this draft is too small.
+    /// A key found no slot, so this draft is too small. Or a lost slot has no place in it.
     overflowed: bool,
     /// The size stays, and so must each slot's place: a scan notices only a change of size.
     keeps_places: bool,
@@ -102,8 +103,8 @@ impl Image {
     ) -> Option<u64> {
         self.draft.replicas.iter().all(|replica| ctx.pool.is_ready(replica.server)).then_some(())?;
         let start = u64::from(buckets.start) * BUCKET_BYTES;
-        let slots: Vec<_> =
-            buckets.flat_map(|bucket| self.index.slots(bucket)).map(Slot::to_bytes).collect();
+        let slots = buckets.flat_map(|bucket| self.index.slots(bucket));
+        let slots = Vec::from_iter(slots.map(|slot| *Cell::of(slot).as_bytes()));
         for replica in &self.draft.replicas {
             let write = Verb::Write { offset: replica.offset + start, bytes: slots.as_flattened() };
             let purpose = Purpose::Draft { shard, born: self.draft.born };
@@ -219,7 +220,9 @@ fn is_due(ctx: &Context, shard: &ShardState) -> bool {
         || row.tables.replicas.iter().any(|replica| ctx.pool.is_ready(replica.server));
     let grows = shard.fill.crowded && shard.index.buckets() < Cursor::BUCKETS;
     let shrinks = shard.fill.sparse.wanted.is_some() && ctx.map.globals.space.has_room();
-    (grows || shrinks || lacks_a_replica(ctx, shard) || row.draft.is_some())
+    // Nobody knows where a lost slot would belong in a table of another size.
+    let resizes = (grows || shrinks) && !shard.index.has_lost_slots();
+    (resizes || lacks_a_replica(ctx, shard) || row.draft.is_some())
         && readable
         && ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() >= 2
 }
@@ -319,6 +322,7 @@ impl Rebuilder {
         rebuild.image.take_if(|image| draft.as_ref() != Some(&image.draft));
         let Some(draft) = draft else {
             let buckets = match shard.index.buckets() {
+                buckets if shard.index.has_lost_slots() => buckets,
                 buckets if shard.fill.crowded || keys > buckets * ROOMY => size::larger(buckets),
                 buckets => shard.fill.sparse.wanted.unwrap_or(buckets),
             };
@@ -330,7 +334,8 @@ impl Rebuilder {
         let image = rebuild.image.get_or_insert_with(|| {
             let (index, dirty) = (Index::new(draft.buckets), BTreeSet::new());
             let (made, copied, sent, in_flight) = Default::default();
-            let (overflowed, keeps_places) = (false, draft.buckets == shard.index.buckets());
+            let keeps_places = draft.buckets == shard.index.buckets();
+            let overflowed = !keeps_places && shard.index.has_lost_slots();
             assert!(
                 keeps_places || Cursor::tells_apart(shard.index.buckets(), draft.buckets),
                 "a table changes its size only in a way that scans notice"

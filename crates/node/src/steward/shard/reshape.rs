@@ -129,6 +129,7 @@ impl Reshaper {
             self.retired.add(std::mem::replace(&mut shard.index, index));
             (shard.born, shard.loading.cursor, shard.loading.forfeit) = (row.tables.born, 0, false);
             (shard.fill.crowded, shard.fill.full, shard.fill.sparse) = Default::default();
+            shard.renewal.begin_again();
         }
     }
 

@@ -20,7 +20,6 @@ use crate::steward::log::segments::is_whole;
 use crate::steward::shard::ShardState;
 use crate::steward::shard::Shards;
 use crate::steward::shard::walk::{Next, Walk, has_come};
-use crate::steward::upkeep::damage::Damage;
 use crate::steward::upkeep::effort::{Aim, Effort, Pages};
 use crate::steward::write::key_queue::KeyQueues;
 
@@ -66,7 +65,9 @@ impl Cleaning {
 pub struct Cleaner {
     round: Option<MapVersion>,
     victims: Vec<bool>,
-    pub damage: Damage,
+    /// Segments in which a record has been found with no good replica, during this round. They leave
+    /// it, so that the rest can be freed.
+    pub damaged: BTreeSet<SegmentId>,
     /// Shards to walk, the present one last.
     queue: Vec<ShardId>,
     fetches: u32,
@@ -255,7 +256,7 @@ impl Cleaner {
         (self.surveyed, self.records) = (self.live.clone(), 0);
         self.found.clear();
         self.unreported.clear();
-        self.damage.segments.clear();
+        self.damaged.clear();
         self.review.reset();
     }
 
@@ -291,7 +292,7 @@ impl Cleaner {
     /// Says whether a damaged victim has just left the round.
     fn forget_spared(&mut self, ctx: &Context) -> bool {
         let mut spared = false;
-        for &segment in self.damage.segments.iter().filter(|&&segment| !is_victim(ctx, segment)) {
+        for &segment in self.damaged.iter().filter(|&&segment| !is_victim(ctx, segment)) {
             spared |= self.victims.get_mut(segment.index()).is_some_and(std::mem::take);
         }
         spared
@@ -308,7 +309,7 @@ impl Cleaner {
 
     /// Reports clean shards, and asks for damaged victims to leave the round.
     fn report(&mut self, ctx: &mut Context, round: MapVersion) {
-        for &segment in &self.damage.segments {
+        for &segment in &self.damaged {
             if is_victim(ctx, segment) {
                 ctx.proposals.push(Proposal::Spare { round, segment });
             }

@@ -1,7 +1,6 @@
 //! The work that frees space in the pool, which no request waits for.
 
 pub mod clean;
-mod damage;
 mod effort;
 pub mod reap;
 pub mod timers;

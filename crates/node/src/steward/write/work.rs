@@ -57,15 +57,12 @@ pub enum Fresh<'a> {
     Nothing,
     /// A slot's record, or `None` if it is lost.
     Record(Slot, Option<Record<'a>>),
-    /// Its key and expiry, or `None` if its start showed that all of it must be read.
-    Start(Slot, Option<Record<'a>>),
 }
 
 /// The same, copied for a key queue that had to wait.
 #[derive(Default)]
 pub struct Kept {
     records: Vec<(Slot, Option<OwnedRecord>)>,
-    start: Option<(Slot, Option<OwnedRecord>)>,
 }
 
 impl Kept {
@@ -73,7 +70,6 @@ impl Kept {
         match fresh {
             Fresh::Nothing => {}
             Fresh::Record(slot, record) => self.records.push((slot, record.map(Into::into))),
-            Fresh::Start(slot, record) => self.start = Some((slot, record.map(Into::into))),
         }
     }
 }
@@ -88,23 +84,12 @@ impl<'a> Readings<'a> {
     pub fn record(self, slot: Slot) -> Option<Option<Record<'a>>> {
         match self.0 {
             Fresh::Record(read, record) if read == slot => Some(record),
-            _ => find(&self.1?.records, slot),
+            _ => {
+                let (_, record) = self.1?.records.iter().find(|(read, _)| *read == slot)?;
+                Some(record.as_ref().map(OwnedRecord::get))
+            }
         }
     }
-
-    /// What [`Fresh::Start`] has said of it.
-    #[inline]
-    pub fn start(self, slot: Slot) -> Option<Option<Record<'a>>> {
-        match self.0 {
-            Fresh::Start(read, record) if read == slot => Some(record),
-            _ => find(self.1?.start.as_slice(), slot),
-        }
-    }
-}
-
-fn find(kept: &[(Slot, Option<OwnedRecord>)], slot: Slot) -> Option<Option<Record<'_>>> {
-    let (_, record) = kept.iter().find(|(read, _)| *read == slot)?;
-    Some(record.as_ref().map(OwnedRecord::get))
 }
 
 /// What a key queue's next step is for.

@@ -2,6 +2,7 @@
 
 use hotshard_format::batch::{MOST_FRAMING, MOST_REPLY};
 use hotshard_format::record::{Record, Role};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::Until;
 use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Outcome, Write};
@@ -65,7 +66,10 @@ impl WriteStep<'_> {
         let is_own = |record: Record<'_>| record.key == &key[..] && record.role != Role::Chunk;
         let own = known.find(|(.., record)| record.is_some_and(is_own));
         let (mut state, place) = match own {
-            Some((position, slot, Some(record))) => {
+            Some((position, slot, Some(mut record))) => {
+                if !upheld(Rule::PutKeepsIds) && is_blind(&self.queue.writes()[0].write) {
+                    record.ids = &[];
+                }
                 (State::of(record, forgetting_time(self.ctx)), Some((position, slot)))
             }
             _ => (State::default(), self.shard.vacancy(self.id.of.tag())),

@@ -10,7 +10,7 @@ use hotshard_format::ids::BatchNumber;
 use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
-use hotshard_map::{Settings, Space};
+use hotshard_map::Settings;
 
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
@@ -23,7 +23,6 @@ use crate::steward::shard::ShardState;
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::clean::footprint;
 use crate::steward::upkeep::timers::Timers;
-use crate::steward::write::apply::is_blind;
 use crate::steward::write::ids::Ids;
 use crate::steward::write::key_queue::KeyQueue;
 use crate::steward::write::queue_table::QueueId;
@@ -95,18 +94,11 @@ impl WriteStep<'_> {
         if !self.log.admits(most_bytes) {
             return Err(Pause::Stalled);
         }
-        if let (Task::Write, &[(position, slot)]) = (task, &found[..])
-            && let Some(Record { key, expires, .. }) = self.check_key_only(slot, readings)?
-        {
-            self.wait_for_window()?;
-            let record = Record { key, expires, ..Record::default() };
-            return self.combine([(position, slot, Some(record))].into_iter());
-        }
         self.read_records(&found, readings)?;
         self.wait_for_window()?;
         let cached = self.shard.cache.get(self.id.of.tag()).map(|cached| cached.record.clone());
         let known = found.iter().map(|&(position, slot)| {
-            let record = readings.record(slot);
+            let record = readings.record(slot).or(slot.is_lost().then_some(None));
             (position, slot, record.unwrap_or_else(|| cached.as_ref().map(OwnedRecord::get)))
         });
         match task {
@@ -122,34 +114,8 @@ impl WriteStep<'_> {
         if self.log.is_crowded(self.ctx) { Err(Pause::Crowded) } else { Ok(()) }
     }
 
-    /// A put that is sure to replace the value needs only to know that the slot is its key's.
-    ///
-    /// The checksum goes unread, which is sound here: the lease has held since before the read, so
-    /// the slot was this steward's and its segment was not reused.
-    fn check_key_only<'r>(
-        &mut self,
-        slot: Slot,
-        readings: Readings<'r>,
-    ) -> Result<Option<Record<'r>>, Pause> {
-        let Some(first) = self.queue.writes().front().filter(|first| is_blind(&first.write)) else {
-            return Ok(None);
-        };
-        let length = Record { key: &first.key, ..Record::default() }.length() as u32;
-        if self.ctx.map.globals.space != Space::Ample
-            || !slot.is_visible()
-            || slot.size() <= length
-            || self.shard.cache.get(self.id.of.tag()).is_some()
-        {
-            return Ok(None);
-        }
-        if let Some(start) = readings.start(slot) {
-            return Ok(start.filter(|start| start.key == &first.key[..]));
-        }
-        let read = self.ctx.read_record_start(slot, length, Reader::Key(self.id, slot));
-        read.map_or(Ok(None), |()| Err(Pause::Reading))
-    }
-
     /// Makes sure that each slot's record is read, cached or lost. A tag is never taken for the key.
+    /// Even a put needs the whole record, since only its checksum vouches for its key and its ids.
     #[inline]
     fn read_records(&mut self, found: &Candidates, readings: Readings<'_>) -> Result<(), Pause> {
         for &(_, slot) in found {

@@ -21,7 +21,9 @@ fn unasked() -> Applied {
 impl WriteStep<'_> {
     /// The most that upkeep adds to the log, or `None` if there is nothing to relocate or expire.
     pub(super) fn plan_upkeep(&mut self, found: &Candidates) -> Option<usize> {
-        if !found.iter().any(|&(_, slot)| slot.is_expiring() || self.is_in_victim(slot)) {
+        let is_due =
+            |slot: Slot| slot.is_expiring() || self.is_in_victim(slot) || self.is_forfeit(slot);
+        if !found.iter().any(|&(_, slot)| is_due(slot)) {
             self.queue.end_upkeep(self.shard);
             return None;
         }
@@ -29,7 +31,13 @@ impl WriteStep<'_> {
     }
 
     fn is_in_victim(&self, slot: Slot) -> bool {
-        self.ctx.map.segment(slot.segment()).is_some_and(|row| row.state.is_victim())
+        !slot.is_lost()
+            && self.ctx.map.segment(slot.segment()).is_some_and(|row| row.state.is_victim())
+    }
+
+    /// Whether it is a lost slot that is to be deleted. Many key queues see one, and only its own tag's may.
+    fn is_forfeit(&self, slot: Slot) -> bool {
+        slot.is_lost() && slot.tag() == self.id.of.tag() && self.shard.renewal.may_delete
     }
 
     /// Logs the first relocation or expiry that is due. Either drops the ids whose time has come.
@@ -41,7 +49,7 @@ impl WriteStep<'_> {
         let is_alone = known.len() == 1;
         for (position, slot, record) in known {
             let expired = record.is_some_and(|record| record.has_expired(self.ctx.wall));
-            if !expired && !self.is_in_victim(slot) {
+            if !expired && !self.is_in_victim(slot) && !self.is_forfeit(slot) {
                 if let Some(at) = record.and_then(|record| record.expires) {
                     self.timers.set(at, self.id.of, self.ctx.config.memory_budget);
                 }
@@ -49,7 +57,7 @@ impl WriteStep<'_> {
             }
             let Some(record) = record else {
                 let row = self.ctx.map.segment(slot.segment());
-                if row.is_some_and(|row| row.state == SegmentState::Forfeit) {
+                if slot.is_lost() || row.is_some_and(|row| row.state == SegmentState::Forfeit) {
                     self.ctx.counters.forfeits += 1;
                     self.log(position, slot, None, Change::Value(None), unasked());
                     return Ok(());

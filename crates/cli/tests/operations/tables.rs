@@ -1,0 +1,169 @@
+//! Slots whose bytes change in a memory server's RAM.
+
+use hotshard_cluster::{Role, Signal, Spec};
+use hotshard_format::slot::SLOT_BYTES;
+use hotshard_wire::region::FIRST_EXTENT;
+use hotshard_wire::verb::Verb;
+use redis::Commands;
+
+use crate::damage::{link_to, outlast_the_leader, problems};
+use crate::support::{Content, Local, PATIENCE, eventually};
+
+/// More than the one table takes.
+const TABLE_BYTES: u32 = 1 << 20;
+
+/// One shard, whose tables lie at the start of both servers.
+pub fn one_shard(spec: &mut Spec) {
+    (spec.nodes, spec.memory_servers, spec.shards) = (2, 2, 1);
+    spec.expected_keys = Some(2000);
+}
+
+fn cluster(policy: &str) -> Local {
+    Local::with(|spec| {
+        one_shard(spec);
+        spec.add_flags(Role::Coordinator, ["--policy", policy]);
+    })
+}
+
+pub fn table(local: &Local, server: usize) -> Vec<u128> {
+    let read = Verb::Read { offset: FIRST_EXTENT, length: TABLE_BYTES };
+    let mut link = link_to(local, server);
+    let reply = link.call(&[read]).unwrap();
+    reply[1..].as_chunks().0.iter().copied().map(u128::from_le_bytes).collect()
+}
+
+/// The table and the positions of its keys, once both servers have them all.
+pub fn table_at_rest(local: &Local, keys: usize) -> (Vec<u128>, Vec<usize>) {
+    let (mut cells, mut used) = Default::default();
+    eventually("the tables are alike", || {
+        cells = table(local, 0);
+        used = Vec::from_iter((0..cells.len()).filter(|&at| cells[at] as u32 != 0));
+        used.len() == keys && cells == table(local, 1)
+    });
+    (cells, used)
+}
+
+/// Flips the given bits at each position.
+pub fn flip(local: &Local, server: usize, flips: impl IntoIterator<Item = (usize, u128)>) {
+    let (cells, mut link) = (table(local, server), link_to(local, server));
+    for (position, bits) in flips {
+        let offset = FIRST_EXTENT + (position * SLOT_BYTES) as u64;
+        link.call(&[Verb::Write { offset, bytes: &(cells[position] ^ bits).to_le_bytes() }])
+            .unwrap();
+    }
+}
+
+/// Flips each bit in one used slot, and in one unused slot of a bucket that a key has.
+pub fn flip_every_bit(local: &Local, server: usize, cells: &[u128], used: &[usize]) {
+    let mut unused = Vec::from_iter(used.iter().map(|at| at | 15).filter(|&at| cells[at] == 0));
+    unused.dedup();
+    for positions in [used, &unused] {
+        flip(local, server, positions.iter().copied().zip((0..128).map(|bit| 1 << bit)));
+    }
+}
+
+/// Leaves no index in any node's memory.
+fn restart_nodes(local: &mut Local) {
+    (0..2).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
+    (0..2).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
+    eventually("the shard has a steward", || {
+        local.cluster.status().is_ok_and(|it| it["evictions"] == 2 && it["shards_recovering"] == 0)
+    });
+    eventually("both nodes answer", || (0..2).all(|node| answers(local, node)));
+}
+
+fn answers(local: &Local, node: usize) -> bool {
+    let client = redis::Client::open(format!("redis://{}", local.redis_address(node))).unwrap();
+    let read = client.get_connection().and_then(|mut it| it.get::<_, Option<Vec<u8>>>("key:0"));
+    read.is_ok() || read.is_err_and(|error| error.code() == Some("DATALOSS"))
+}
+
+fn assert_serves(local: &Local, content: &Content) {
+    (0..2).for_each(|node| local.assert_holds(node, content));
+    let scanned = local.redis(0).scan::<Vec<u8>>().unwrap().map(Result::unwrap).collect::<Vec<_>>();
+    assert_eq!(content.keys().collect::<std::collections::BTreeSet<_>>(), scanned.iter().collect());
+}
+
+#[test]
+fn no_flipped_bit_in_either_table_changes_an_answer_or_stops_a_put() {
+    for (policy, server) in [("static", 0), ("static", 1), ("pooled", 0), ("pooled", 1)] {
+        let mut local = cluster(policy);
+        let mut content = local.fill(500);
+        let (cells, used) = table_at_rest(&local, content.len());
+        flip_every_bit(&local, server, &cells, &used);
+        assert_serves(&local, &content);
+        restart_nodes(&mut local);
+        assert_serves(&local, &content);
+
+        // The steward has the buckets in memory now, so it is the swaps that meet these.
+        let flips = used
+            .iter()
+            .copied()
+            .skip(128)
+            .zip((0..256).map(|nth| (1 + nth / 128 * 2) << (nth % 127)));
+        flip(&local, server, flips);
+        content.values_mut().for_each(|value| value.push(b'+'));
+        let () = local.redis(0).mset(&Vec::from_iter(&content)).unwrap();
+        assert_serves(&local, &content);
+        eventually("the keys' slots are mended", || {
+            let [one, other] = [0, 1].map(|server| table(&local, server));
+            used.iter().all(|&at| one[at] == other[at])
+        });
+        assert_eq!(local.json("status")["evictions"], 2);
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_put_right_in_the_only_table_within_reach() {
+    let mut local = cluster("static");
+    let content = local.fill(500);
+    let (cells, used) = table_at_rest(&local, content.len());
+    flip_every_bit(&local, 0, &cells, &used);
+    // The shard goes to the other node by a hand-over, which needs no second server.
+    let is_steward = |node: &&serde_json::Value| node["shards_owned"] == 1;
+    let status = local.json("status");
+    let steward = status["node_list"].as_array().unwrap().iter().find(is_steward).unwrap();
+    let steward = (0..2)
+        .find(|&node| {
+            steward["address"] == local.cluster.process(Role::Node, node).address.to_string()
+        })
+        .unwrap();
+    local.cluster.kill(Role::MemoryServer, 1).unwrap();
+    eventually("it is down", || local.cluster.status().unwrap()["memory_servers"] == 1);
+    local.cluster.signal(Role::Node, steward, Signal::TERM).unwrap();
+    assert!(local.cluster.wait_exit(Role::Node, steward, PATIENCE).is_some());
+    eventually("the other node answers", || answers(&local, 1 - steward));
+    local.assert_holds(1 - steward, &content);
+    eventually("the table is mended", || table(&local, 0) == cells);
+}
+
+#[test]
+fn a_slot_that_is_ruined_in_both_tables_is_lost_until_that_is_accepted() {
+    for policy in ["static", "pooled"] {
+        let mut local = cluster(policy);
+        let () = local.redis(0).set("ruined", 1000).unwrap();
+        let position = table_at_rest(&local, 1).1[0];
+        let content = local.fill(500);
+        table_at_rest(&local, 1 + content.len());
+        (0..2).for_each(|server| flip(&local, server, [(position, 0b11)]));
+        restart_nodes(&mut local);
+
+        let is_lost = |local: &Local, line: &[&str]| {
+            let reply = redis::cmd(line[0]).arg(&line[1..]).exec(&mut local.redis(1));
+            assert_eq!(reply.unwrap_err().code(), Some("DATALOSS"), "{line:?}");
+        };
+        is_lost(&local, &["GET", "ruined"]);
+        is_lost(&local, &["INCR", "ruined"]);
+        is_lost(&local, &["DBSIZE"]);
+        let others: Vec<Vec<u8>> = local.redis(0).mget(Vec::from_iter(content.keys())).unwrap();
+        assert!(others.iter().eq(content.values()));
+        eventually("it is a problem", || problems(&local).contains("1 shards have a slot"));
+        outlast_the_leader(&mut local, "1 shards have a slot");
+        is_lost(&local, &["GET", "ruined"]);
+
+        assert_eq!(local.json("accept-loss")["were_lost"], 1);
+        assert_serves(&local, &content);
+        assert_eq!(local.redis(1).incr("ruined", 1), Ok(1));
+        assert!(!problems(&local).contains("slot"));
+    }
+}

@@ -1,0 +1,145 @@
+//! A slot as a table holds it: with eight bits that check the other 120.
+//!
+//! They make it a word of an extended Hamming code. So up to three flipped bits are noticed, and so
+//! is any change within one byte, and one flipped bit can be put right. Zeros are a word of the code,
+//! so a table needs no writing before its first use. Pool formats 1 and 2 left the eight bits zero.
+
+use crate::slot::{SLOT_BYTES, Slot};
+
+/// The place of the check's lowest bit.
+const CHECK_AT: u32 = 119;
+const CHECK: u128 = 0xFF << CHECK_AT;
+
+/// What flipping each bit does to the syndrome: each of the 128 bytes with an odd number of ones.
+///
+/// The first 127 bits are a cyclic code, whose generator is x + 1 times the primitive x^7 + x + 1.
+/// That factor itself is the one such byte that is no power of x.
+const COLUMNS: [u8; 128] = {
+    const PRIMITIVE: u16 = 0x83;
+    let (mut columns, mut power, mut exponent) = ([PRIMITIVE as u8; 128], 1u16, 0);
+    while exponent < 127 {
+        columns[(CHECK_AT as usize + exponent) % 127] = power as u8;
+        power = (power << 1) ^ ((power >> 7) * (PRIMITIVE << 1 ^ PRIMITIVE));
+        exponent += 1;
+    }
+    columns
+};
+
+/// The syndrome of each value of each byte.
+static SYNDROMES: [[u8; 256]; SLOT_BYTES] = {
+    let (mut all, mut next) = ([[0; 256]; SLOT_BYTES], 0);
+    while next < SLOT_BYTES * 256 {
+        let (byte, value) = (next / 256, next % 256);
+        if value > 0 {
+            let lowest = COLUMNS[8 * byte + value.trailing_zeros() as usize];
+            all[byte][value] = all[byte][value & (value - 1)] ^ lowest;
+        }
+        next += 1;
+    }
+    all
+};
+
+/// The 16 bytes at one position of a table, whatever has happened to them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cell([u8; SLOT_BYTES]);
+
+impl Cell {
+    #[inline]
+    pub fn of(slot: Slot) -> Self {
+        let bare = Self::from_bits(slot.bits() & !CHECK);
+        Self::from_bits(bare.bits() | u128::from(bare.syndrome()) << CHECK_AT)
+    }
+
+    /// The cells in a part of a table.
+    #[inline]
+    pub fn all_in(bytes: &[u8]) -> impl Iterator<Item = Self> {
+        bytes.as_chunks().0.iter().copied().map(Self)
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8; SLOT_BYTES] {
+        &self.0
+    }
+
+    /// Its slot, if it passes its check.
+    #[inline]
+    pub fn sound(self) -> Option<Slot> {
+        (self.syndrome() == 0).then(|| self.unchecked())
+    }
+
+    /// Its slot, if at most one bit has flipped. Three or more flipped bits may give another slot.
+    pub fn corrected(self) -> Option<Slot> {
+        self.sound().or_else(|| {
+            let syndrome = self.syndrome();
+            let flipped = COLUMNS.iter().position(|&column| column == syndrome)?;
+            Some(Self::from_bits(self.bits() ^ 1 << flipped).unchecked())
+        })
+    }
+
+    /// What it says, for a reader who has checked it or who cannot.
+    #[inline]
+    pub fn unchecked(self) -> Slot {
+        Slot::from_bits(self.bits() & !CHECK)
+    }
+
+    /// Whether it looks as an older pool format would have written it. So does one in 256 of this format's.
+    #[inline]
+    pub fn is_bare(self) -> bool {
+        self.bits() & CHECK == 0
+    }
+
+    #[inline]
+    fn syndrome(self) -> u8 {
+        let parts = self.0.iter().zip(&SYNDROMES);
+        parts.fold(0, |syndrome, (&byte, table)| syndrome ^ table[usize::from(byte)])
+    }
+
+    #[inline]
+    fn bits(self) -> u128 {
+        u128::from_le_bytes(self.0)
+    }
+
+    #[inline]
+    fn from_bits(bits: u128) -> Self {
+        Self(bits.to_le_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn any_three_flipped_bits_and_any_change_of_one_byte_are_noticed() {
+        // The code is linear, so what holds for the cell of zeros holds for all.
+        assert_eq!(Cell::of(Slot::UNUSED).bits(), 0);
+        for (a, b, c) in (0..1 << 21).map(|all| (all >> 14, all >> 7 & 127, all & 127)) {
+            assert_eq!(Cell::from_bits(1 << a | 1 << b | 1 << c).sound(), None);
+        }
+        for (byte, change) in (0..16).flat_map(|byte| (1..256).map(move |change| (byte, change))) {
+            assert_eq!(Cell::from_bits(change << (8 * byte)).sound(), None);
+        }
+    }
+
+    #[test]
+    fn the_check_is_that_of_pool_format_3() {
+        let slot = Slot::from_bits(0x8000_0000_0150_0000_4000_0A03_1234_5678);
+        assert_eq!(Cell::of(slot).bits(), slot.bits() | 0x0A << 119);
+    }
+
+    proptest! {
+        #[test]
+        fn one_flipped_bit_is_put_right_and_two_are_not_guessed_at(bits: u128, other in 1..128) {
+            let slot = Slot::from_bits(bits & !CHECK);
+            let cell = Cell::of(slot);
+            prop_assert_eq!(cell.sound(), Some(slot));
+            for bit in 0..128 {
+                let once = cell.bits() ^ 1 << bit;
+                prop_assert_eq!(Cell::from_bits(once).corrected(), Some(slot));
+                prop_assert_eq!(Cell::from_bits(once ^ 1u128 << ((bit + other) % 128)).corrected(), None);
+            }
+        }
+    }
+}

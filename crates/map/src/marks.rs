@@ -1,0 +1,40 @@
+//! What is known to be amiss inside tables and segments.
+
+use hotshard_format::ids::{SegmentId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::Map;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Mark {
+    /// The shard's tables may have slots of an older pool format, which have no check. Only its
+    /// steward reads them, and it compares both.
+    Unchecked(ShardId),
+    /// A slot is damaged beyond repair in all of the shard's tables.
+    LostSlots(ShardId),
+    /// A record in the segment has no good replica.
+    LostRecords(SegmentId),
+}
+
+impl Map {
+    #[inline]
+    pub fn is_marked(&self, mark: Mark) -> bool {
+        self.additions.marks.contains(&mark)
+    }
+
+    /// Whether each slot in the shard's tables was written with its check.
+    #[inline]
+    pub fn has_checks(&self, shard: ShardId) -> bool {
+        !self.is_marked(Mark::Unchecked(shard))
+    }
+
+    pub fn shards_with_lost_slots(&self) -> impl Iterator<Item = ShardId> {
+        let from = self.additions.marks.range(Mark::LostSlots(ShardId(0))..);
+        from.map_while(|mark| if let Mark::LostSlots(id) = *mark { Some(id) } else { None })
+    }
+
+    pub fn segments_with_lost_records(&self) -> impl Iterator<Item = SegmentId> {
+        let from = self.additions.marks.range(Mark::LostRecords(SegmentId(0))..);
+        from.map_while(|mark| if let Mark::LostRecords(id) = *mark { Some(id) } else { None })
+    }
+}

@@ -1,0 +1,139 @@
+//! Decides what a position holds, when the tables' cells for it fail their checks or differ.
+//!
+//! A cell that passes is believed. If none does, each gives the slot that it was if only one bit has
+//! flipped, and such a slot is believed once its record has borne it out. If nothing is left and no
+//! table can still be asked, the slot is lost.
+
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use hotshard_format::Fingerprint;
+use hotshard_format::cell::Cell;
+use hotshard_format::checksum::Address;
+use hotshard_format::ids::{ServerId, ShardId};
+use hotshard_format::record::{Record, Role};
+use hotshard_format::slot::Slot;
+use hotshard_wire::verb::Verb;
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::pace::Every;
+use crate::purpose::Purpose;
+
+/// A record that has not been heard of is read again this often.
+const ASK_AGAIN: Duration = Duration::from_millis(100);
+/// The most records that are remembered for a shard. It is several times what a page can need.
+const REMEMBERED: usize = 1 << 14;
+
+/// One position, with its cell in each table that was read.
+#[derive(Clone, Copy)]
+pub struct Case<'a> {
+    pub shard: ShardId,
+    pub bucket: u32,
+    pub buckets: u32,
+    pub cells: &'a [Cell],
+    /// The shard has no other table, not even a stale one.
+    pub are_all: bool,
+}
+
+#[derive(Default)]
+struct Testimony {
+    bears_out: bool,
+    /// The servers whose replicas do not.
+    against: Vec<ServerId>,
+    asking: Every,
+}
+
+/// What records have said of doubtful slots, by the slots' bits.
+#[derive(Default)]
+pub struct Witnesses(FxHashMap<u128, Testimony>);
+
+impl Witnesses {
+    /// The slot, or nothing if that cannot be told yet.
+    pub fn judge(&mut self, ctx: &mut Context, case: Case<'_>) -> Option<Slot> {
+        let Case { shard, bucket, buckets, cells, are_all } = case;
+        let has_checks = ctx.map.has_checks(shard);
+        let fits = |slot: &Slot| slot.fits(bucket, buckets);
+        // An older format's cell may pass by chance, also when it is damaged.
+        let with_checks = || cells.iter().filter(|cell| has_checks || !cell.is_bare());
+        if let Some(slot) = newest(with_checks().filter_map(|cell| cell.sound()).filter(fits)) {
+            return Some(slot);
+        }
+        let said = || cells.iter().map(|cell| cell.unchecked()).filter(|_| !has_checks);
+        if cells.iter().any(|cell| cell.is_bare())
+            && let Some(slot) = said().next().filter(|&first| said().all(|other| other == first))
+            && fits(&slot)
+        {
+            return Some(slot);
+        }
+        let doubtful = said().chain(with_checks().filter_map(|cell| cell.corrected())).filter(fits);
+        let heard = doubtful.map(|slot| (slot, self.ask(ctx, shard, slot)));
+        let heard = ArrayVec::<_, 4>::from_iter(heard);
+        if heard.iter().any(|(_, is_true)| is_true.is_none()) {
+            return None;
+        }
+        let likely = || heard.iter().filter(|(_, is_true)| *is_true == Some(true)).map(|it| it.0);
+        // A flipped bit can lead to an older record of the same key, and that is no less sound.
+        let is_rivalled = |slot: &Slot| {
+            likely().any(|other| !other.says_the_same(*slot) && !slot.is_after(other))
+        };
+        let lost = || Slot::lost_in(bucket, buckets).after(cells[0].unchecked());
+        newest(likely()).filter(|slot| !is_rivalled(slot)).or_else(|| are_all.then(lost))
+    }
+
+    /// Whether the slot's record bears it out, once that is known.
+    fn ask(&mut self, ctx: &mut Context, shard: ShardId, slot: Slot) -> Option<bool> {
+        // Damage to another slot would have to flip dozens of bits to give one of these.
+        if slot.is_empty() || slot.is_lost() {
+            return Some(true);
+        }
+        let Some((at, length)) = ctx.known_record(slot, ctx.map.version).filter(|it| it.1 > 0)
+        else {
+            return Some(false);
+        };
+        if self.0.len() >= REMEMBERED {
+            self.0.clear();
+        }
+        let testimony = self.0.entry(slot.bits()).or_default();
+        let mut unheard = ctx.map.segment(at.segment)?.replicas.clone();
+        unheard.retain(|replica| !testimony.against.contains(&replica.server));
+        if testimony.bears_out || unheard.is_empty() {
+            return Some(testimony.bears_out);
+        }
+        if testimony.asking.due(ctx.now, ASK_AGAIN) {
+            for replica in unheard.iter().filter(|it| !ctx.map.owes(at.segment, it.server)) {
+                let read = Verb::Read { offset: replica.offset + u64::from(at.offset), length };
+                let _ = ctx.pool.send(replica.server, &[read], Purpose::Witness(shard, slot, at));
+            }
+        }
+        None
+    }
+
+    /// Takes in what `server` has where a doubtful slot points.
+    pub fn heard(
+        &mut self,
+        ctx: &Context,
+        (shard, slot, at): (ShardId, Slot, Address),
+        server: ServerId,
+        bytes: &[u8],
+    ) {
+        let Some(testimony) = self.0.get_mut(&slot.bits()) else { return };
+        let record = Record::decode(bytes, at, &ctx.checksums);
+        if record.is_some_and(|record| is_slot_of(ctx, (shard, slot), record)) {
+            testimony.bears_out = true;
+        } else if ctx.replica_offset(server, at).is_some() && !testimony.against.contains(&server) {
+            testimony.against.push(server);
+        }
+    }
+}
+
+fn newest(slots: impl Iterator<Item = Slot>) -> Option<Slot> {
+    slots.reduce(|one, other| if other.is_after(one) { other } else { one })
+}
+
+/// Whether a steward would have made this slot, but for its version, for the record that it points at.
+fn is_slot_of(ctx: &Context, (shard, slot): (ShardId, Slot), record: Record<'_>) -> bool {
+    let of = Fingerprint::of(record.key, ctx.map.settings.seed, ctx.map.settings.shards);
+    let own = record.slot(of.tag(), 0).placed(slot.segment(), slot.offset());
+    own.says_the_same(slot) && (of.shard() == shard || record.role == Role::Chunk)
+}

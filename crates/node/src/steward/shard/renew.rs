@@ -1,0 +1,136 @@
+//! Clears the marks that the map has on a shard's tables, by going over all their pages.
+//!
+//! Tables of an older pool format get their checks, in place and while writes go on, so that needs
+//! no free space. Lost slots are reported, and deleted once an operator has accepted the loss.
+
+use hotshard_format::ids::{Epoch, ShardId};
+use hotshard_format::slot::{BUCKET_SLOTS, Slot};
+use hotshard_map::{Mark, Proposal};
+
+use super::fetch::Fetched;
+use super::{ShardState, Shards};
+use crate::context::Context;
+use crate::pace::{Every, Pace};
+use crate::steward::Waiter;
+use crate::steward::read::cache::Cache;
+use crate::steward::write::key_queue::KeyQueues;
+
+/// The most pages that are being read, each of another shard.
+const IN_FLIGHT: u32 = 4;
+/// The most cells that are rewritten in a second. A page's reads count as this many.
+const CELLS_PER_SECOND: u64 = 400_000;
+const CELLS_FOR_PAGE: u64 = 64;
+
+/// One shard's progress.
+#[derive(Default)]
+pub struct Renewal {
+    /// In the pages before this, every table has been seen to hold only sound cells.
+    page: u32,
+    is_reading: bool,
+    /// An operator has accepted that the lost slots' keys are gone.
+    pub forfeits: bool,
+    /// No value of those keys is cached or copied any more.
+    pub may_delete: bool,
+    proposing: Every,
+}
+
+impl Renewal {
+    /// For other tables.
+    pub fn begin_again(&mut self) {
+        *self = Self::default();
+    }
+}
+
+#[derive(Default)]
+pub struct Renewer {
+    /// The shards that have pages left, the next one last.
+    queue: Vec<ShardId>,
+    in_flight: u32,
+    pace: Pace,
+    /// The shards whose marks can go, with whether they have no lost slot.
+    renewed: Vec<(ShardId, Epoch, bool)>,
+}
+
+impl Renewer {
+    pub fn begin_review(&mut self) {
+        self.queue.clear();
+    }
+
+    pub fn review(&mut self, ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues) {
+        let (id, epoch, has_lost) = (shard.id, shard.epoch, shard.index.has_lost_slots());
+        if !ctx.map.is_marked(Mark::LostSlots(id)) {
+            (shard.renewal.forfeits, shard.renewal.may_delete) = (false, false);
+            if has_lost {
+                if shard.renewal.proposing.proposal_due(ctx.now) {
+                    ctx.proposals.push(Proposal::LostSlots { shard: id, epoch });
+                }
+                return;
+            }
+        }
+        if ctx.map.has_checks(id) && !shard.renewal.forfeits {
+            shard.renewal.page = 0;
+        } else if shard.renewal.page < shard.index.pages() {
+            self.queue.extend((!shard.renewal.is_reading).then_some(id));
+        } else if shard.renewal.forfeits && has_lost {
+            delete_lost(ctx, shard, queues);
+        } else if shard.renewal.proposing.proposal_due(ctx.now) {
+            self.renewed.push((id, epoch, !has_lost));
+        }
+    }
+
+    pub fn poll(&mut self, ctx: &mut Context, shards: &mut Shards) {
+        if !self.renewed.is_empty() {
+            ctx.proposals.push(Proposal::Renewed { shards: std::mem::take(&mut self.renewed) });
+        }
+        while self.in_flight < IN_FLIGHT && !self.queue.is_empty() {
+            if self.pace.free_at() > ctx.now {
+                return ctx.wake_at(self.pace.free_at());
+            }
+            if let Some(shard) = self.queue.pop().and_then(|id| shards.get_mut(id))
+                && (!shard.renewal.is_reading && shard.renewal.page < shard.index.pages())
+                && can_finish(ctx, shard.id)
+                && shard.fetch_page(ctx, shard.renewal.page, Waiter::Renewal).is_ok()
+            {
+                shard.renewal.is_reading = true;
+                self.in_flight += 1;
+            }
+        }
+    }
+
+    /// A page with flaws is read again, behind the swaps that mend them.
+    pub fn fetched(
+        &mut self,
+        ctx: &Context,
+        shard: Option<&mut ShardState>,
+        page: Option<u32>,
+        fetched: Fetched,
+    ) {
+        self.in_flight -= 1;
+        let Some(shard) = shard else { return };
+        shard.renewal.is_reading = false;
+        let Fetched::Installed { flaws } = fetched else { return };
+        let is_done = flaws == 0 && page == Some(shard.renewal.page) && can_finish(ctx, shard.id);
+        shard.renewal.page += u32::from(is_done);
+        self.pace.spend(ctx.last_pool_round, CELLS_FOR_PAGE + u64::from(flaws), CELLS_PER_SECOND);
+        self.queue.push(shard.id);
+    }
+}
+
+/// A stale table has to get its checks too, so it must first catch up or be replaced.
+fn can_finish(ctx: &Context, id: ShardId) -> bool {
+    ctx.map.has_checks(id) || ctx.shard(id).tables.stale.is_empty()
+}
+
+fn delete_lost(ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues) {
+    // A cached value would outlive its slot.
+    if !shard.renewal.may_delete && shard.cache.recall_all(ctx, shard.id) {
+        (shard.cache, shard.renewal.may_delete) = (Cache::default(), true);
+    }
+    if shard.renewal.may_delete {
+        shard.histories.forget_losses();
+        let buckets = shard.index.buckets();
+        for position in Vec::from_iter(shard.index.lost_in(0..buckets)) {
+            queues.ask_upkeep(shard, Slot::lost_in(position / BUCKET_SLOTS as u32, buckets).tag());
+        }
+    }
+}
