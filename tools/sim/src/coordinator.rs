@@ -36,7 +36,7 @@ impl World {
         let seed = Seed { id: c as u64, voters: COORDINATORS as u8, random };
         let disk_is_lost = self.dice.percent(20);
         let (applied, state) =
-            if disk_is_lost { Default::default() } else { self.raft.stored[c].clone() };
+            if disk_is_lost { self.raft.oldest.clone() } else { self.raft.stored[c].clone() };
         let control = Control::new(seed, config, state, self.clock(Host::Coordinator(c)));
         let process = self.dice.any();
         self.coordinators[c] =

@@ -90,7 +90,7 @@ impl World {
     }
 
     /// The number of the server that has a replica, and the offset there, if that process still runs.
-    fn place_of(&self, replica: &Extent) -> Option<(usize, u64)> {
+    pub(crate) fn place_of(&self, replica: &Extent) -> Option<(usize, u64)> {
         let incarnation = self.map().servers[&replica.server].incarnation;
         let has_it =
             |s: &usize| self.servers[*s].as_ref().is_some_and(|it| it.incarnation == incarnation);

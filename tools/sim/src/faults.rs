@@ -136,6 +136,7 @@ impl World {
             (Fault::Flood(span), _) => self.flood(span),
             (Fault::Bulk, Host::Node(n)) => self.workload.bulk_nodes.push(n),
             (Fault::Litter, _) => self.faults.litters = true,
+            (Fault::Upgrade { damaged }, _) => self.upgrade(damaged),
             _ if !self.is_up(host) => {}
             (Fault::Rush { span, gap, batch, write_percent }, Host::Node(node)) => {
                 let until = self.trouble(Trouble::Overload, span);
@@ -159,6 +160,9 @@ impl World {
             (Fault::Reshape { moved, owned }, Host::Node(n)) => self.advise(n, moved, owned),
             (Fault::Damage, Host::Server(s)) => self.damage(s),
             (Fault::DamageLogs { harm, both }, Host::Server(s)) => self.damage_logs(s, harm, both),
+            (Fault::DamageTables { flips, one_in }, Host::Server(s)) => {
+                self.damage_tables(s, flips, one_in)
+            }
             (Fault::Leave, Host::Node(n)) => self.leave(n),
             (Fault::Drain, Host::Node(n)) => self.drain_node(n),
             (Fault::Drain, Host::Server(s)) => self.begin_server_drain(s),

@@ -33,6 +33,7 @@ mod scenes;
 mod search;
 mod server;
 mod swarm;
+mod table_damage;
 mod trace;
 mod translate;
 mod workload;
@@ -42,7 +43,7 @@ pub use cuts::Cuts;
 pub use dice::{MICRO, MILLI, Nanos, SECOND};
 pub use host::{Host, Hosts};
 pub use plan::{
-    Cue, Datagrams, Fault, Harm, Load, Part, Plan, Scene, Setup, Start, Way, Which, Who,
+    Cue, Datagrams, Fault, Flips, Harm, Load, Part, Plan, Scene, Setup, Start, Way, Which, Who,
 };
 pub use report::{Check, Failure, Report, Tally};
 pub use run::run;

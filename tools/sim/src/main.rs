@@ -23,6 +23,9 @@ struct Args {
     /// Also damage the logs in one memory server, or for some seeds in all, and litter new segments
     #[arg(long)]
     damage: bool,
+    /// Also flip bits in the tables, and for some seeds upgrade from tables that have no checks
+    #[arg(long)]
+    damage_tables: bool,
     /// How many seeds to run at once [default: one for each core]
     #[arg(short = 'j', long)]
     threads: Option<NonZeroUsize>,
@@ -49,6 +52,7 @@ fn main() -> ExitCode {
         search(seeds, threads.map_or(1, usize::from), args.most_failures.get(), |seed| {
             let plan = Plan::random(seed);
             let plan = if args.damage { plan.with_damaged_logs() } else { plan };
+            let plan = if args.damage_tables { plan.with_damaged_tables() } else { plan };
             let plan = if args.shrink { shrink(plan) } else { plan };
             if args.trace || args.shrink {
                 println!("{:?}\n{:?}\n{:?}", Theme::of(seed), plan.setup, plan.load);

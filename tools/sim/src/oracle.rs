@@ -140,6 +140,10 @@ impl World {
             && !self.faults.excuses.data_lost
         {
             Some("a table is stale".into())
+        } else if map.all_shards().any(|(id, _)| !map.has_checks(id))
+            && !self.faults.excuses.data_lost
+        {
+            Some("a table lacks its checks".into())
         } else {
             None
         }

@@ -195,6 +195,17 @@ pub enum Which {
     Any,
 }
 
+/// What happens to a slot that is damaged. None is damaged again before it is mended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flips {
+    /// One bit, on any server, even where no other replica is left.
+    One,
+    /// Up to three bits or one byte, on the one server that [`Fault::Damage`] befalls.
+    Several,
+    /// One bit or two in every replica, which excuses every error but no wrong answer.
+    Ruin,
+}
+
 /// Something that befalls one host. Each ends by itself.
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
@@ -245,6 +256,16 @@ pub enum Fault {
     },
     /// From now on, each new segment is full of old bytes, such as values that look like heads.
     Litter,
+    /// Bits flip in about one in this many slots of a memory server's tables, stale ones included.
+    DamageTables {
+        flips: Flips,
+        one_in: u32,
+    },
+    /// All nodes and coordinators are restarted over the pool and the state of an older release. If
+    /// that is `damaged`, no memory server may fail until its tables have their checks.
+    Upgrade {
+        damaged: bool,
+    },
     /// A coordinator applies nothing.
     Lag(Nanos),
     /// A coordinator's proposals are lost, or committed late.

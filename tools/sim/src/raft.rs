@@ -24,6 +24,8 @@ pub struct Raft {
     election: Option<Nanos>,
     /// Each coordinator's last snapshot, with the length of the log that it covers.
     pub stored: [(usize, State); COORDINATORS],
+    /// What one that has lost its disk starts from.
+    pub oldest: (usize, State),
     pub lags_until: [Nanos; COORDINATORS],
     pub loses_proposals_until: [Nanos; COORDINATORS],
     /// Until then, a deposed leader is not told.
@@ -33,6 +35,13 @@ pub struct Raft {
 impl Raft {
     pub fn committed(&self) -> usize {
         self.log.len()
+    }
+
+    /// Has all coordinators, which are stopped, start from this state.
+    pub fn restore(&mut self, state: State) {
+        self.oldest = (self.committed(), state.clone());
+        self.stored.fill(self.oldest.clone());
+        (self.state, self.pending, self.strays) = (state, Vec::new(), Vec::new());
     }
 }
 

@@ -1,7 +1,9 @@
 //! Tallies the states that a run must be seen to reach, as the map and the planner show them.
 
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId};
-use hotshard_map::{Advice, Change, Delta, Map, MemberState, Recovery, SegmentState, Shard, Space};
+use hotshard_map::{
+    Advice, Change, Delta, Map, Mark, MemberState, Recovery, SegmentState, Shard, Space,
+};
 
 use crate::world::World;
 
@@ -58,6 +60,11 @@ impl World {
                 Change::Server(id, Some(_)) => {
                     paths.extend(server_paths(*id, &self.map_before, map))
                 }
+                Change::Mark(mark, is_set) => paths.push(match mark {
+                    Mark::Unchecked(_) => ("tables given their checks", !is_set),
+                    Mark::LostSlots(_) => ("lost slots", *is_set),
+                    Mark::LostRecords(_) => ("lost records", *is_set),
+                }),
                 Change::Globals(globals) => paths.extend([
                     ("full pools", globals.space == Space::Full),
                     ("crowded pools", globals.space == Space::Crowded),

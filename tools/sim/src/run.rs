@@ -189,10 +189,16 @@ impl World {
 
     /// Unless a fault has changed a server's bytes, a node that reports damage is mistaken.
     fn check_no_damage(&self) -> Phase {
-        if self.faults.damaged.is_some() || !self.tally.counts.contains_key("damaged_records") {
+        let has = |name| self.tally.counts.contains_key(name);
+        let of_records =
+            self.faults.damaged.is_none() && (has("damaged_records") || has("lost records"));
+        let of_slots = !has("slots damaged") && !has("upgrades") && has("damaged_slots");
+        let of_losses =
+            !self.faults.excuses.data_lost && (has("lost records") || has("lost slots"));
+        if !(of_records || of_slots || of_losses) {
             return Ok(());
         }
-        let detail = "a node took a record for damaged".into();
+        let detail = "a node took a record or a slot for damaged".into();
         Err(Failure { check: Check::Invariant, at: self.now(), detail })
     }
 

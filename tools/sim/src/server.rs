@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_control::Probed;
-use hotshard_map::{Extent, SegmentState};
+use hotshard_map::SegmentState;
 use hotshard_memory_server::{Place, Region};
 use hotshard_wire::region::CLAIM;
 use hotshard_wire::verb::Verb;
@@ -107,16 +107,14 @@ impl World {
 
     pub(crate) fn damage(&mut self, s: usize) {
         let s = *self.faults.damaged.get_or_insert(s);
-        let (Some(server), map) = (&mut self.servers[s], self.raft.state.map()) else { return };
-        let is_here =
-            |replica: &&Extent| map.servers[&replica.server].incarnation == server.incarnation;
-        let sealed = map.all_segments().filter(|(_, row)| row.state == SegmentState::Sealed);
-        let replicas =
-            Vec::from_iter(sealed.filter_map(|(_, row)| row.replicas.iter().find(is_here)));
-        for replica in replicas {
+        let sealed = self.map().all_segments().filter(|(_, row)| row.state == SegmentState::Sealed);
+        let places = sealed
+            .map(|(_, row)| Vec::from_iter(row.replicas.iter().filter_map(|it| self.place_of(it))));
+        let here = places.filter(|both| both.len() == 2).flatten().filter(|place| place.0 == s);
+        for (_, base) in Vec::from_iter(here) {
+            let server = self.servers[s].as_mut().expect("it has the replica");
             for _ in 0..self.setup.segment_bytes / BYTES_FOR_FLIP {
-                let offset =
-                    replica.offset + self.dice.below(self.setup.segment_bytes as usize) as u64;
+                let offset = base + self.dice.below(self.setup.segment_bytes as usize) as u64;
                 server.flip(offset, &mut self.dice);
             }
         }

@@ -8,4 +8,5 @@ mod sabotage;
 mod script;
 mod seeds;
 mod space;
+mod tables;
 mod untidy;

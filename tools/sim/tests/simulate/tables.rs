@@ -1,0 +1,73 @@
+//! Bits flip in the tables, and every answer is checked.
+
+use hotshard_control::Policy;
+use hotshard_sim::*;
+
+use crate::script::{assert_passes, assert_reaches, at, crash, cut, on, plan, server};
+
+fn flips(flips: Flips, one_in: u32) -> Fault {
+    Fault::DamageTables { flips, one_in }
+}
+
+/// Many keys that are seldom written, scans, and any placement.
+fn quiet(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    plan.setup.policy = [Policy::Static, Policy::Pooled][seed as usize % 2];
+    (plan.setup.servers, plan.setup.first_buckets) = (2, 32);
+    (plan.load.keys, plan.load.write_percent, plan.load.scan_every) = (200, 20, Some(50));
+    plan
+}
+
+#[test]
+fn the_first_seeds_pass_with_damaged_tables() {
+    let tally = assert_passes(8 * Theme::TURNS.len() as u64, |seed| {
+        Plan::random(seed).with_damaged_tables()
+    });
+    for path in
+        ["damaged_slots", "lost slots", "servers lost", "catch_ups", "tables given their checks"]
+    {
+        assert!(tally.counts.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+#[test]
+fn damage_in_one_table_gives_no_error_through_moves() {
+    assert_reaches(&["damaged_slots", "reshapes", "whole scans"], 12, |seed| {
+        let reshape = Fault::Reshape { moved: Some(true), owned: None };
+        let acts = [(0, Who::AnyServer, flips(Flips::Several, 3)), (MILLI, Who::Owner, reshape)];
+        Plan {
+            scenes: Vec::from_iter((1..6).map(|nth| at(300 * nth, Who::Owner, &acts))),
+            ..quiet(seed)
+        }
+    });
+}
+
+#[test]
+fn a_replay_raises_damaged_slots() {
+    assert_reaches(&["slots damaged", "tails with records"], 20, |seed| {
+        let both = [0, 1].map(|s| (0, server(s), flips(Flips::One, 1)));
+        let acts = [&[(0, Who::Subject, crash(100))][..], &both].concat();
+        Plan { scenes: vec![on(100, Cue::Swap, &acts)], ..quiet(seed) }
+    });
+}
+
+#[test]
+fn a_damaged_stale_table_catches_up_and_outlives_the_other() {
+    assert_reaches(&["slots damaged", "catch_ups", "servers lost"], 12, |seed| {
+        let acts = [
+            (0, server(0), cut(Hosts::ALL, Way::In, 1200)),
+            (1100 * MILLI, server(0), flips(Flips::One, 1)),
+            (1100 * MILLI, server(1), crash(500)),
+            (1100 * MILLI, Who::Owner, crash(100)),
+        ];
+        Plan { scenes: vec![on(100, Cue::Swap, &acts)], ..quiet(seed) }
+    });
+}
+
+#[test]
+fn damaged_tables_of_an_older_format_get_their_checks() {
+    assert_reaches(&["unchecked slots damaged", "tables given their checks"], 20, |seed| {
+        let acts = [(0, Who::Subject, Fault::Upgrade { damaged: true })];
+        Plan { scenes: vec![at(500, Who::Owner, &acts)], ..quiet(seed) }
+    });
+}
