@@ -10,12 +10,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, fs, thread};
 
 use hotshard_cluster::{COORDINATORS, Cluster, Role, Signal, Spec};
+use hotshard_format::cell::Cell;
+use hotshard_format::slot::Slot;
 use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
 
 use crate::damage::read_region;
 use crate::support::{Content, Local, PATIENCE, PROGRAM, eventually, fails, succeeds};
+use crate::tables::{flip_every_bit, one_shard, table, table_at_rest};
 
 const NODES: usize = 3;
 const SERVERS: usize = 3;
@@ -41,12 +44,17 @@ fn spend(local: &Local) -> (u8, u64) {
 
 /// A cluster of the old release, whose processes start from a link that [`install`] changes.
 fn released_cluster(policy: &str) -> Local {
+    released_cluster_with(policy, |_| {})
+}
+
+fn released_cluster_with(policy: &str, change: impl FnOnce(&mut Spec)) -> Local {
     let dir = tempfile::tempdir().unwrap();
     let program = dir.path().join("hotshard");
     symlink(old_release(), &program).unwrap();
     let released_servers = is_first_release();
     let mut spec = Spec { shards: 64, released_servers, ..Spec::new(program, dir.path()) };
     spec.add_flags(Role::Coordinator, ["--policy", policy]);
+    change(&mut spec);
     Local { cluster: Cluster::start(spec).unwrap_or_else(|error| panic!("{error}")), dir }
 }
 
@@ -286,4 +294,32 @@ fn ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss() {
     });
     assert_eq!(local.redis(1).mget(&["counter", "deleted", "key:1"]), Ok([Some(IDS), None, None]));
     assert_eq!(local.redis(1).hget("profile", "likes"), Ok("cars".to_owned()));
+}
+
+#[test]
+#[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
+fn slots_get_their_checks_although_bits_have_flipped_in_one_table() {
+    for (policy, server) in [("planner", 0), ("pooled", 0), ("pooled", 1)] {
+        let mut local = released_cluster_with(policy, |spec| {
+            one_shard(spec);
+            spec.nodes = NODES;
+        });
+        let content = local.fill(500);
+        let (cells, used) = table_at_rest(&local, content.len());
+        everything_but_the_pool()
+            .for_each(|(role, index)| local.cluster.kill(role, index).unwrap());
+        flip_every_bit(&local, server, &cells, &used);
+        upgrade(&mut local);
+        local.assert_holds(1, &content);
+        // A recovery may have given a key another record, so only unused slots are sure to stay as they were.
+        let is_sound = |(&before, now): (&u128, u128)| {
+            Cell::of(Slot::from_bits(now)).as_bytes() == &now.to_le_bytes()
+                && (before != 0 || now == 0)
+        };
+        eventually("both tables are mended and have their checks", || {
+            let [one, other] = [0, 1].map(|server| table(&local, server));
+            one == other && cells.iter().zip(one).all(is_sound)
+        });
+        local.assert_holds(0, &content);
+    }
 }
