@@ -6,7 +6,7 @@ use hotshard_map::{Counters, ROUND_SHARE};
 
 use crate::clock::Awake;
 use crate::leader::View;
-use crate::pool::Supply;
+use crate::pool::{REPAIR_SHARE, Supply};
 
 /// Rounds are sized to begin when the headroom would last clients this long.
 const LEAD_SECONDS: f64 = 1.0;
@@ -86,7 +86,7 @@ impl Marks {
         let room = ((free.min(reserve) - deep) / 2.0).max(if free > deep { 1.0 } else { 0.25 });
         let [budget, repair_budget] =
             [MOVED_SHARE, REPAIRED_SHARE].map(|share| (headroom.min(most) * share).max(room));
-        let floor = reserve + (capacity / 24.0).max(1.0);
+        let floor = reserve + (capacity / REPAIR_SHARE as f64).max(1.0);
         let batch = (lead * ROUND_SHARE).min((headroom * CATCH_UP).max(reserve - deep)).max(1.0);
         let low = reserve + lead * EARLY;
         Self { free: supply.soon_free as f64, floor, low, batch, budget, repair_budget }

@@ -91,6 +91,8 @@ pub(crate) struct Cleaner {
     /// Some decision waits for fresh findings.
     wants_survey: bool,
     planned: Plan,
+    /// How many replicas the draining servers have left, and since when.
+    draining: (u64, Awake),
     /// The births of segments that a round could not empty, because a live record has no good replica.
     damaged: BTreeMap<SegmentId, MapVersion>,
 }
@@ -110,6 +112,7 @@ impl Cleaner {
             shortage: None,
             wants_survey: false,
             planned: Plan::default(),
+            draining: Default::default(),
             damaged: BTreeMap::new(),
         }
     }
@@ -175,6 +178,7 @@ impl Cleaner {
             steps.extend(self.begin(supply, view, totals, servers));
         }
         steps.extend(self.balance.favour(view));
+        steps.extend(self.call_off_drain(view));
         let (from, to) = (view.map.globals.space, self.space(supply, view, servers));
         if from != to {
             if to == Space::Full {
@@ -197,8 +201,8 @@ impl Cleaner {
             }
         }
         if let Some(findings) = self.gathering.take_if(|found| found.complete(&view.state)) {
+            self.growth.round_surveyed(findings.live_bytes);
             (self.findings, self.wants_survey) = (Some((view.awake, findings)), false);
-            self.growth.round_surveyed();
         }
         let are_old = self.findings.as_ref().is_none_or(|(at, found)| {
             let opened = view.state.tally.segments_opened - found.opened;

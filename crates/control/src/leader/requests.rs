@@ -5,7 +5,6 @@ use hotshard_map::{MemberState, Proposal};
 
 use super::{Leader, MAX_ADDRESS, View};
 use crate::command::Step;
-use crate::pool::usable;
 use crate::{Progress, Refusal, Request};
 
 type Answer = Result<Progress, Refusal>;
@@ -59,7 +58,6 @@ impl Leader {
             };
         };
         let revision = view.state.roster.revision;
-        let others = view.map.servers.iter().filter(|(id, row)| **id != server && usable(row));
         if !row.draining {
             // Until the cluster has formed, no server holds anything.
             match if view.state.formed() {
@@ -73,10 +71,6 @@ impl Leader {
                 Some(false) => return Err(Refusal::NoRoom),
                 None => {}
             }
-        } else if row.up && view.state.formed() && others.count() < 2 {
-            // Another server has failed since the drain began, and writes need this one.
-            self.batcher.push(Step::DrainServer { server, draining: false, revision });
-            return Err(Refusal::NoRoom);
         }
         Ok(Progress::Pending(view.state.census.count(|_, homes| homes.include(server))))
     }

@@ -1,9 +1,15 @@
 //! How many more segments the pool can give, and how many of them are held back.
 
+use std::cmp::Reverse;
+
 use hotshard_format::ids::ServerId;
-use hotshard_map::Map;
+use hotshard_map::{LEAST_SPARES, Map, Tables};
+use hotshard_wire::region::FIRST_EXTENT;
 
 use super::Pool;
+
+/// Repair leaves one part in this many of the pool free above the reserve.
+pub(crate) const REPAIR_SHARE: u64 = 24;
 
 /// All counts are of segments with two replicas, on servers that are up and not draining.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,12 +55,42 @@ fn reserves(capacity: u64, map: &Map) -> (u64, u64) {
 }
 
 impl Pool {
-    /// The segments above the reserve that the other usable servers would hold, beside all tables and
-    /// the gaps that are too short for one. It is negative if they could not even hold those and the reserve.
-    pub fn room_without(&self, lost: ServerId, map: &Map) -> i64 {
-        let others = self.usable(map).filter(|(id, ..)| *id != lost).map(|(.., size)| size);
+    /// The segments for records that the other usable servers would have, beside the gaps that are too
+    /// short for a table and what repair keeps free. It is negative if not even the tables would fit.
+    pub fn room_without(&self, lost: ServerId, map: &Map, stewards: u64) -> i64 {
+        if let homeless @ 1.. = self.homeless_bytes(lost, map) {
+            return -(homeless.div_ceil(map.settings.segment_bytes.into()) as i64);
+        }
+        let others = self.usable(map).filter(|(id, ..)| *id != lost);
+        let others = Vec::from_iter(others.map(|(.., size)| size));
         let gaps = self.table_blocks(map) / map.shards.len().max(1) as u64 / 2;
-        self.room_on(others, map) - gaps as i64
+        let room = self.room_on(others.iter().copied(), map, stewards);
+        let blocks = others.iter().map(|size| size / u64::from(map.settings.segment_bytes).max(1));
+        let for_repair = pairs(blocks).saturating_sub(self.table_blocks(map)) / REPAIR_SHARE;
+        // Segments do fit in the gaps, so the two allowances overlap.
+        let beside_gaps = self.room_on(others.into_iter(), map, 0) - gaps as i64;
+        beside_gaps.min(room - (for_repair as i64).min(room.max(0) / 2))
+    }
+
+    /// The bytes of this server's tables for which no other has the room, even with no segment in the way.
+    fn homeless_bytes(&self, lost: ServerId, map: &Map) -> u64 {
+        // Many tables are small ones, and those fit if their bytes do.
+        if map.shards.len() > 32 * map.servers.len() {
+            return 0;
+        }
+        let others = self.usable(map).filter(|(id, ..)| *id != lost);
+        let mut free = Vec::from_iter(
+            others.map(|(id, it, size)| (size.saturating_sub(FIRST_EXTENT + it.table_bytes), id)),
+        );
+        let is_on = |tables: &Tables, id| tables.all_replicas().any(|it| it.server == id);
+        let mut tables = Vec::from_iter(map.shards.iter().map(|row| &row.tables));
+        tables.retain(|tables| is_on(tables, lost));
+        tables.sort_by_key(|tables| Reverse(tables.bytes()));
+        let homeless = tables.into_iter().filter(|tables| {
+            let fit = free.iter_mut().filter(|it| it.0 >= tables.bytes() && !is_on(tables, it.1));
+            fit.max().map(|(left, _)| *left -= tables.bytes()).is_none()
+        });
+        homeless.map(Tables::bytes).sum()
     }
 
     /// The segments that would be free if this server had so many bytes fewer.
@@ -70,25 +106,27 @@ impl Pool {
         bytes.div_ceil(2 * u64::from(map.settings.segment_bytes).max(1))
     }
 
-    /// The segments above the reserve that all servers hold beside the tables, unless they are draining.
-    /// One that is down will be back, or be replaced.
-    pub fn room_with_all(&self, map: &Map) -> i64 {
-        self.room_on(
-            map.servers.values().filter(|row| !row.draining).map(|row| row.region_bytes),
-            map,
-        )
+    /// The segments for records that all servers have, unless they are draining. One that is down will be
+    /// back, or be replaced.
+    pub fn room_with_all(&self, map: &Map, stewards: u64) -> i64 {
+        let regions = map.servers.values().filter(|row| !row.draining).map(|row| row.region_bytes);
+        self.room_on(regions, map, stewards)
     }
 
-    fn room_on(&self, regions: impl Iterator<Item = u64>, map: &Map) -> i64 {
+    /// What these regions leave for records beside the tables, the reserve and the stewards' open segments.
+    fn room_on(&self, regions: impl Iterator<Item = u64>, map: &Map, stewards: u64) -> i64 {
         let block = u64::from(map.settings.segment_bytes).max(1);
         let all = pairs(regions.map(|size| size / block));
         let tables = self.table_blocks(map);
-        all as i64 - (tables + reserves(all.saturating_sub(tables), map).1) as i64
+        let room = all as i64 - (tables + reserves(all.saturating_sub(tables), map).1) as i64;
+        // In a pool with hardly more, stewards do with fewer, and the records lie in those.
+        room - (LEAST_SPARES as i64 * stewards as i64).min(room.max(0) * 2 / 3)
     }
 
     /// The usable server whose loss would take the most room.
     pub fn largest(&self, map: &Map) -> Option<ServerId> {
-        self.usable(map).max_by_key(|(.., size)| *size).map(|(id, ..)| id)
+        let loss = |&(id, _, size): &(ServerId, _, u64)| (self.homeless_bytes(id, map), size);
+        self.usable(map).max_by_key(loss).map(|(id, ..)| id)
     }
 
     pub fn supply(&self, map: &Map) -> Supply {

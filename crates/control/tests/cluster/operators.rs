@@ -224,3 +224,67 @@ fn nodes_that_come_and_go_while_no_steward_runs_leave_it_a_seat() {
     cluster.nodes[0].running = true;
     cluster.within(ms(5000), |c| c.status().healthy && c.status().nodes == 41);
 }
+
+#[test]
+fn a_drain_that_nobody_waits_for_ends_when_writes_come_to_need_the_server() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.load(40);
+    let is_draining = |c: &mut Cluster| c.map().servers[&ServerId(1)].draining;
+    cluster
+        .within(ms(2000), |c| ask(c, Request::DrainServer(ServerId(1))).is_ok() && is_draining(c));
+    cluster.world.servers[1].answers = false;
+    cluster.within(ms(2000), |c| !is_draining(c));
+    cluster.world.records.put_rate = 50.0;
+    cluster.within(ms(2000), |c| c.world.records.puts > 20);
+}
+
+/// A pool that holds as much as `status` says it could without one server.
+fn at_the_limit(servers: usize) -> Cluster {
+    let shape = Shape { servers, segments_per_server: 64, ..Shape::default() };
+    let is_within = |segments| {
+        let mut cluster = Cluster::formed(&shape);
+        cluster.load(segments);
+        // The model's nodes do not say how their data grows, so only the next survey shows it all.
+        cluster.world.records.put_rate = 1.0;
+        cluster.run(ms(32_000));
+        (cluster.status().room_after_loss_bytes >= Some(0)).then_some(cluster)
+    };
+    (1..=22 * (servers as u64 - 1)).rev().find_map(is_within).expect("something fits")
+}
+
+#[test]
+fn a_drain_that_status_has_the_room_for_ends() {
+    let mut cluster = at_the_limit(4);
+    complete(&mut cluster, Request::DrainServer(ServerId(1)), 20_000);
+}
+
+#[test]
+fn puts_go_on_after_a_loss_that_status_has_the_room_for() {
+    let mut cluster = at_the_limit(3);
+    cluster.world.records.put_rate = 50.0;
+    cluster.world.servers[0].answers = false;
+    cluster.run(ms(30_000));
+    assert_eq!((cluster.world.records.refused, cluster.status().under_replicated), (0, 0));
+}
+
+/// Three servers have the bytes for four tables, and the places for only three.
+#[test]
+fn tables_that_cannot_be_placed_without_a_server_are_warned_of_and_refuse_its_drain() {
+    let shape = Shape { servers: 4, segments_per_server: 400, shards: 2, ..Shape::default() };
+    let region = Cluster::new(&shape).world.servers[0].region_bytes;
+    let buckets = (region / hotshard_format::BUCKET_BYTES * 51 / 100) as u32;
+    let mut cluster = Cluster::formed(&Shape { buckets, ..shape });
+    assert!(cluster.status().room_after_loss_bytes.is_some_and(|room| room < 0));
+    assert_eq!(ask(&mut cluster, Request::DrainServer(ServerId(1))), Err(Refusal::NoRoom));
+}
+
+#[test]
+fn a_drain_is_called_off_when_another_servers_loss_leaves_it_no_room() {
+    let mut cluster = at_the_limit(4);
+    let is_draining = |c: &mut Cluster| c.map().servers[&ServerId(1)].draining;
+    cluster
+        .within(ms(2000), |c| ask(c, Request::DrainServer(ServerId(1))).is_ok() && is_draining(c));
+    cluster.world.servers[1].answers = false;
+    cluster.within(ms(10_000), |c| !is_draining(c));
+    assert_eq!(ask(&mut cluster, Request::DrainServer(ServerId(1))), Err(Refusal::NoRoom));
+}
