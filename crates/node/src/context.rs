@@ -35,7 +35,7 @@ pub struct Context {
     pub pool: Pool<Purpose>,
     pub damage: Damage,
     pub peers: Peers,
-    /// By how many bytes the live data has grown here since the leader was last told.
+    /// By how many bytes the live data has grown here in this life.
     pub grown: i64,
     pub proposals: Vec<Proposal>,
     pub surveys: Vec<Survey>,

@@ -1,7 +1,8 @@
-//! Leaving the cluster without costing any client an error.
+//! Leaving the cluster without costing any client an error, or for a moment, to begin a new life.
 
 use std::time::Duration;
 
+use hotshard_format::ids::Incarnation;
 use hotshard_format::time::{Moment, REQUEST_LIMIT};
 use hotshard_map::{Member, MemberState, Proposal};
 
@@ -27,6 +28,8 @@ pub enum Stage {
 #[derive(Default)]
 pub struct Departure {
     pub stage: Stage,
+    /// The life that has given its lease up so that its log is recovered, if any has.
+    given_up: Option<Incarnation>,
     repeat: Every,
 }
 
@@ -35,12 +38,25 @@ impl Departure {
         self.stage <= Stage::Draining
     }
 
+    /// Whether this life uses no lease any more.
+    pub fn has_given_up(&self, me: Incarnation) -> bool {
+        self.stage >= Stage::Departing || self.given_up == Some(me)
+    }
+
+    /// Ends this life, though not the node. A steward cannot take back a change that it has logged, and
+    /// cannot commit it on one server. A recovery can decide it.
+    pub fn start_over(&mut self, ctx: &Context) {
+        if self.given_up.replace(ctx.me) != Some(ctx.me) {
+            tracing::warn!("writes cannot reach a second memory server; rejoining to settle them");
+        }
+    }
+
     pub fn poll(&mut self, ctx: &mut Context, has_shards: bool, is_idle: bool) {
         let state = ctx.map.members.get(&ctx.me).map(|member| member.state);
         let has_heir = || ctx.map.members.values().any(Member::takes_shards);
         self.stage = match (self.stage, state) {
             (Stage::Staying, Some(MemberState::Draining)) => Stage::Draining,
-            (Stage::Staying, _) => return,
+            (Stage::Staying, _) => Stage::Staying,
             (_, None) => Stage::Left,
             (Stage::Draining, Some(MemberState::Draining)) if !has_shards || !has_heir() => {
                 Stage::Closing(ctx.now + LINGER)
@@ -48,12 +64,13 @@ impl Departure {
             (Stage::Closing(until), _) if is_idle || ctx.now >= until => Stage::Departing,
             (stage, _) => stage,
         };
-        if self.stage == Stage::Departing {
+        let departs = self.stage != Stage::Left && self.has_given_up(ctx.me);
+        if departs {
             ctx.lease = Moment::default();
         }
         let proposal = match (self.stage, state) {
             (Stage::Draining, Some(MemberState::Active)) => Proposal::Drain,
-            (Stage::Departing, _) if ctx.now >= ctx.peers.leases_given() => Proposal::Depart,
+            _ if departs && ctx.now >= ctx.peers.leases_given() => Proposal::Depart,
             _ => return,
         };
         if self.repeat.proposal_due(ctx.now) {

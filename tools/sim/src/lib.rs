@@ -29,6 +29,7 @@ mod reach;
 mod repeats;
 mod report;
 mod run;
+mod scarcity;
 mod scenes;
 mod search;
 mod server;

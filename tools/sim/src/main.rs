@@ -26,6 +26,9 @@ struct Args {
     /// Also flip bits in the tables, and for some seeds upgrade from tables that have no checks
     #[arg(long)]
     damage_tables: bool,
+    /// Draw small and full pools, two servers, long tails and large tables
+    #[arg(long, conflicts_with = "theme")]
+    scarce: bool,
     /// How many seeds to run at once [default: one for each core]
     #[arg(short = 'j', long)]
     threads: Option<NonZeroUsize>,
@@ -50,7 +53,7 @@ fn main() -> ExitCode {
     let (seeds, start) = ((args.first..=u64::MAX).filter(wanted).take(args.count), Instant::now());
     let findings =
         search(seeds, threads.map_or(1, usize::from), args.most_failures.get(), |seed| {
-            let plan = Plan::random(seed);
+            let plan = if args.scarce { Plan::scarce(seed) } else { Plan::random(seed) };
             let plan = if args.damage { plan.with_damaged_logs() } else { plan };
             let plan = if args.damage_tables { plan.with_damaged_tables() } else { plan };
             let plan = if args.shrink { shrink(plan) } else { plan };

@@ -57,6 +57,17 @@ impl World {
                     ("segments freed", true),
                     ("segments freed past lost tables", map.shards.iter().any(is_lost)),
                 ]),
+                Change::InPlace(_, Some(_)) => paths.push(("tails decided in place", true)),
+                Change::Owed(_, _, Some(_)) => paths.push(("bytes owed to a replica", true)),
+                Change::Owed(id, server, None) => {
+                    let mut replicas = map.segment(*id).into_iter().flat_map(|row| &row.replicas);
+                    let is_paid = replicas.clone().any(|replica| replica.server == *server);
+                    paths.push(("owed bytes written", is_paid));
+                    paths.push((
+                        "owed bytes written to the last replica",
+                        is_paid && replicas.nth(1).is_none(),
+                    ));
+                }
                 Change::Server(id, Some(_)) => {
                     paths.extend(server_paths(*id, &self.map_before, map))
                 }
@@ -111,14 +122,17 @@ fn shard_paths(old: &Shard, row: &Shard, map: &Map) -> [Path; 7] {
     ]
 }
 
-fn recovery_paths(id: Incarnation, old: Option<&Recovery>, row: &Recovery, map: &Map) -> [Path; 5] {
+fn recovery_paths(id: Incarnation, old: Option<&Recovery>, row: &Recovery, map: &Map) -> [Path; 6] {
     let held = |state| map.all_segments().filter(move |(_, segment)| segment.state == state);
     let decided = row.tail.as_ref().filter(|_| old.is_some_and(|old| old.tail.is_none()));
     let tail_is_lost =
         held(SegmentState::Pinned(id)).any(|(_, segment)| segment.replicas.is_empty());
+    let is_replayed = row.done && row.tail.as_ref().is_some_and(|tail| !tail.records.is_empty());
+    let servers_up = map.servers.values().filter(|server| server.up).count();
     let under_way = map.recoveries.values().filter(|row| !row.done).count();
     [
         ("recoveries", row.done),
+        ("tails replayed with one server", is_replayed && servers_up == 1),
         ("tails with records", decided.is_some_and(|tail| !tail.records.is_empty())),
         ("recoveries past a lost tail", row.done && tail_is_lost),
         (

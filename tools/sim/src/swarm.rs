@@ -257,7 +257,7 @@ fn load(theme: Theme, setup: &Setup, dice: &mut Dice) -> Load {
 }
 
 /// Enough for open segments, recoveries and the reserve, and little more, so that the pool wraps.
-fn region_bytes(setup: &Setup, load: &Load, slack: u64) -> u64 {
+pub fn region_bytes(setup: &Setup, load: &Load, slack: u64) -> u64 {
     let segment = u64::from(setup.segment_bytes);
     let live = if load.overfull { 0 } else { load.keys as u64 * (load.most_value_bytes / 2 + 64) };
     let tables = u64::from(setup.shards * setup.first_buckets) * BUCKET_BYTES;

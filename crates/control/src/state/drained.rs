@@ -25,7 +25,8 @@ impl State {
     }
 
     pub(super) fn depart(&mut self, id: Incarnation) {
-        if !self.is_of_older_release() {
+        let leaves = self.map.members[&id].state == hotshard_map::MemberState::Draining;
+        if leaves && !self.is_of_older_release() {
             remember(&mut self.additions.drained.nodes, id);
         }
         self.remove_member(id);

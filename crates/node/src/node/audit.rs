@@ -3,7 +3,6 @@
 use hotshard_format::time::Moment;
 
 use super::Node;
-use crate::departure::Stage;
 
 impl Node {
     /// Counts anew what the node keeps counts of, and compares its parts with the map.
@@ -27,7 +26,7 @@ impl Node {
         assert_eq!(ctx.peers.len(), ctx.map.members.len(), "each member has a session");
         assert_eq!(ctx.pool.len(), ctx.map.servers.len(), "each server has a link");
         assert!(
-            ctx.peers.leases_given() <= ctx.lease || self.departure.stage >= Stage::Departing,
+            ctx.peers.leases_given() <= ctx.lease || self.departure.has_given_up(ctx.me),
             "no pair lease outlasts the node's own"
         );
         for (id, row) in ctx.map.all_shards() {

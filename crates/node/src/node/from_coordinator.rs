@@ -13,7 +13,6 @@ use crate::Trouble;
 use crate::channel::peers::Peers;
 use crate::channel::pool::Pool;
 use crate::channel::session::Peer;
-use crate::departure::Stage;
 
 /// The rows that a new version of the map may have changed.
 #[derive(Default)]
@@ -44,7 +43,7 @@ impl Node {
             ToNode::Grant(grant) => {
                 self.met_other_cluster &= grant.lease_from.is_none();
                 let lease = self.coordinators.granted(which, grant, self.ctx.now);
-                if self.departure.stage < Stage::Departing {
+                if !self.departure.has_given_up(self.ctx.me) {
                     self.ctx.lease = lease;
                 }
                 // A node that is cut from most coordinators still reads, and its clock may drift.

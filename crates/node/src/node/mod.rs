@@ -43,6 +43,7 @@ struct Life {
     sweeper: Sweeper,
     /// The barrier version that the leader was last told.
     told_settled: MapVersion,
+    told_grown: i64,
     reports: bool,
     /// The cluster has formed, and the first links to its pool are open.
     has_met_pool: bool,
@@ -227,6 +228,9 @@ impl Node {
 
     fn tick(&mut self) {
         let (ctx, steward) = (&mut self.ctx, &self.life.steward);
+        if steward.is_stranded(ctx) {
+            self.departure.start_over(ctx);
+        }
         self.departure.poll(ctx, steward.has_shards(), steward.is_idle() && self.origin.is_idle());
         if std::mem::replace(&mut ctx.counters.lookups_local, self.sharer.hits())
             != self.sharer.hits()
@@ -275,7 +279,7 @@ impl Node {
             self.origin_purpose(Default::default(), purpose, None);
         }
         let ctx = &mut self.ctx;
-        (ctx.pool, ctx.peers, ctx.me, ctx.lease) = Default::default();
+        (ctx.pool, ctx.peers, ctx.me, ctx.lease, ctx.grown) = Default::default();
         ctx.proposals.clear();
         ctx.surveys.clear();
         ctx.counters.rejoins += u64::from(self.departure.stage == Stage::Staying);

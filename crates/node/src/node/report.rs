@@ -67,8 +67,10 @@ impl Node {
             self.life.told_settled = renewal.settled;
             self.coordinators.hurry_renewal();
         }
-        if ctx.grown.unsigned_abs() >= ctx.map.settings.segment_bytes.into() {
-            self.coordinators.tell_leader(&ToCoordinator::Grown(std::mem::take(&mut ctx.grown)));
+        let grown = ctx.grown - self.life.told_grown;
+        if grown.unsigned_abs() >= ctx.map.settings.segment_bytes.into() {
+            self.coordinators.tell_leader(&ToCoordinator::Grown(grown));
+            self.life.told_grown = ctx.grown;
         }
         for survey in ctx.surveys.drain(..) {
             self.coordinators.tell_leader(&ToCoordinator::Survey(ctx.me, survey));

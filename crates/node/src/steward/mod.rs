@@ -162,7 +162,7 @@ impl Steward {
         self.serve(ctx);
         self.scans.poll(ctx, (&self.shards, &self.log));
         self.log.append(ctx);
-        self.log.poll(ctx, self.has_shards());
+        self.log.poll(ctx, self.shards.ids.len());
         self.review(ctx);
         self.loader.poll(ctx, &mut self.shards);
         self.renewer.poll(ctx, &mut self.shards);

@@ -2,7 +2,9 @@
 
 use hotshard_sim::*;
 
-use crate::script::{SEGMENT, assert_passes, assert_reaches, at, crash, cut, plan};
+use crate::script::{
+    SEGMENT, assert_passes, assert_reaches, at, crash, cut, on, overfull, plan, server,
+};
 
 /// The table's rebuild is so slow that it stays stale while clients write the pool over.
 /// Only about every other run seals a kept segment, so it takes many for some to be sure to.
@@ -52,4 +54,70 @@ fn a_node_that_is_left_out_keeps_no_segments_from_the_cleaner() {
     });
     assert!(tally.counts["segments freed"] > 8 * 150, "{:?}", tally.counts);
     assert_eq!(tally.counts.get("logs held back"), None);
+}
+
+/// One of two servers is cut off for 4 s, just as a steward appends.
+fn one_server_left(seed: u64, then: &[(Nanos, Who, Fault)]) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.servers, plan.setup.shards) = (2, 3);
+    let away = (0, server(0), cut(Hosts::ALL, Way::Both, 4000));
+    plan.scenes = vec![on(300, Cue::Write, &[&[away], then].concat())];
+    plan
+}
+
+#[test]
+fn a_dead_node_is_recovered_from_the_last_server() {
+    assert_reaches(&["tails replayed with one server", "owed bytes written"], 6, |seed| {
+        one_server_left(seed, &[(5 * MILLI, Who::Subject, crash(100))])
+    });
+}
+
+/// The writes were read while only the server that then dies had them.
+#[test]
+fn what_was_recovered_from_the_last_server_outlives_it() {
+    let paths = ["tails replayed with one server", "owed bytes written to the last replica"];
+    assert_reaches(&paths, 6, |seed| {
+        let dies = (5 * MILLI, Who::Subject, crash(100));
+        one_server_left(seed, &[dies, (3 * SECOND, server(1), crash(10))])
+    });
+}
+
+#[test]
+fn writes_that_reach_only_the_last_server_are_settled_without_a_second() {
+    assert_reaches(&["tails replayed with one server"], 6, |seed| one_server_left(seed, &[]));
+}
+
+/// The stewards delete while a server's loss has left nothing that a copy may take.
+#[test]
+fn a_dead_node_is_recovered_in_a_pool_with_no_room_for_a_copy() {
+    assert_reaches(&["tails decided in place", "full pools"], 6, |seed| {
+        let mut plan = overfull(seed);
+        (plan.load.delete_percent, plan.load.span) = (10, 3 * SECOND);
+        let away = [(0, server(0), cut(Hosts::ALL, Way::Both, 3000))];
+        let dies = [(0, Who::Subject, crash(100))];
+        plan.scenes = vec![at(1000, Who::AnyNode, &away), on(2000, Cue::Write, &dies)];
+        plan
+    });
+}
+
+/// Each append breaks the node's links, and so closes its segments.
+#[test]
+fn appends_that_keep_failing_leave_no_segments_behind() {
+    let tally = assert_passes(6, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.region_bytes, plan.load.span) = (40 * SEGMENT, 4 * SECOND);
+        let links = Fault::Break { others: Hosts::SERVERS, far_end: false, lag: 0 };
+        let once = |nth: u64| on(300 + 10 * nth, Cue::Write, &[(0, Who::Subject, links)]);
+        plan.scenes = (0..200).map(once).collect();
+        plan
+    });
+    assert_eq!(tally.counts.get("logs held back"), None);
+}
+
+#[test]
+fn the_first_seeds_with_scarce_room_pass() {
+    let tally = assert_passes(150, Plan::scarce);
+    for path in ["tails decided in place", "owed bytes written", "full pools", "ids_repeated"] {
+        assert!(tally.counts.contains_key(path), "no seed reached {path:?}");
+    }
 }

@@ -6,6 +6,7 @@
 //! replies too, or those are in a later batch.
 
 mod catch_up;
+mod growth;
 mod missed;
 pub mod segments;
 pub mod streams;
@@ -21,7 +22,7 @@ use hotshard_format::batch::{Batch, Builder, Entry, Marks, Update};
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, ServerId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::Moment;
+use hotshard_format::time::{Moment, REQUEST_LIMIT};
 use hotshard_map::Map;
 use hotshard_wire::verb::Verb;
 
@@ -30,7 +31,8 @@ use crate::context::Context;
 use crate::pace::{Every, Pace};
 use crate::purpose::Purpose;
 use crate::steward::QueueId;
-use crate::steward::log::segments::{Segments, capacity};
+use crate::steward::log::growth::Growth;
+use crate::steward::log::segments::{Segments, capacity, is_usable};
 use crate::steward::log::streams::{Stream, Streams};
 use crate::steward::log::trim::NextTrim;
 use crate::steward::log::write_back::WriteBack;
@@ -101,6 +103,7 @@ pub struct Log {
     logged: u64,
     trimming: Every,
     hedging: Pace,
+    growth: Growth,
     pub segments: Segments,
 }
 
@@ -308,6 +311,15 @@ impl Log {
         })
     }
 
+    /// Whether reads wait for a change that cannot be committed, since only one server is usable, and a
+    /// recovery would find all that it needs to decide it.
+    pub fn is_stranded(&self, ctx: &Context) -> bool {
+        let is_overdue = |closed: &Closed| ctx.now >= closed.limit.min(closed.at + REQUEST_LIMIT);
+        ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() < 2
+            && self.closed.iter().any(|it| !it.queues.is_empty() && is_overdue(it))
+            && self.segments.are_readable(ctx)
+    }
+
     pub fn owes_swap(&mut self, number: BatchNumber) {
         self.get(number).expect("a batch with an unpublished change is not finished").swaps += 1;
     }
@@ -362,7 +374,11 @@ impl Log {
     }
 
     /// Moves the marks, and looks after the segments.
-    pub fn poll(&mut self, ctx: &mut Context, has_shards: bool) {
+    pub fn poll(&mut self, ctx: &mut Context, shards: usize) {
+        if let Some(until) = self.growth.pause(&ctx.map, shards, ctx.grown, ctx.now) {
+            self.credit = 0;
+            ctx.wake_at(until);
+        }
         while self.finished < self.committed
             && let Some(closed) =
                 self.closed.pop_front_if(|first| first.is_in_tables() && first.missed == 0)
@@ -378,7 +394,7 @@ impl Log {
             let attempts = attempts.filter_map(|closed| closed.address);
             self.segments.seal(ctx, self.trim, |id| attempts.clone().any(|at| at.segment == id));
         }
-        self.segments.replenish(ctx, has_shards);
+        self.segments.replenish(ctx, shards > 0);
     }
 }
 

@@ -146,6 +146,11 @@ impl Segments {
         }
     }
 
+    /// Whether each has a replica on a server that answers.
+    pub fn are_readable(&self, ctx: &Context) -> bool {
+        self.open.iter().all(|open| open.replicas.iter().any(|it| ctx.pool.is_healthy(it.server)))
+    }
+
     pub fn are_too_many(&self) -> bool {
         self.open.len() >= UNSEALED && self.open.iter().filter(|it| it.closed).count() >= UNSEALED
     }
@@ -232,6 +237,16 @@ impl Segments {
 }
 
 impl Steward {
+    /// Whether its shards would be better served after a recovery. That is not so if only its memory
+    /// has the index of one.
+    pub fn is_stranded(&self, ctx: &Context) -> bool {
+        let has_table = |&id| {
+            let tables = &ctx.shard(id).tables;
+            tables.replicas.iter().any(|replica| ctx.pool.is_healthy(replica.server))
+        };
+        self.log.is_stranded(ctx) && self.shards.ids.iter().all(has_table)
+    }
+
     /// Closes those of these segments that are open here, by their births.
     pub fn close_segments(&mut self, unwanted: &[(SegmentId, MapVersion)]) {
         let segments = &mut self.log.segments;
