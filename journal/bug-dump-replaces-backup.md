@@ -15,7 +15,7 @@ A whole dump was taken to supersede any earlier one. That holds only if nothing 
 ## The fix
 
 A dump's head now has its [era](bug-dump-across-loss.md). If the file that is about to be replaced has another era, or none because an older release wrote it, it gets a second
-name, `FILE.kept-N`, first. That also covers a dump of a new, empty cluster. `dump` says so, and `load FILE` mentions the newest kept file, since an operator who follows the
+name, `FILE.kept-N`, first. That also covers a dump of a new, empty cluster. `dump` says so, and `load FILE` names the kept files, since an operator who follows the
 restore by rote would otherwise load the empty one and see success.
 
 ## What lost

@@ -17,6 +17,8 @@ The address went into the log before anything had answered there, and nothing to
 
 The leader probes a wanted address from its own memory, and forgets it 500 ms after the last request. The address enters the log in the same command as the server that answered there.
 
+A tester of this fix added a server within those last 500 ms, after the command had said that it failed. The command now waits that time out, and looks at `status` for its verdict.
+
 ## What lost
 
 Taking the address out again when the command fails would not cover a command that is killed.

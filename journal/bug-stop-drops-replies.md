@@ -18,10 +18,13 @@ send. A shutdown also dropped every connection after 3 s. `QUIT` and protocol er
 `crates/redis/src/delivery.rs` asks the kernel what it has yet to deliver. A connection closes when its client does, or when nothing is left and the client has been silent for 500 ms, or
 when nothing has moved for 10 s. A shutdown has no other limit.
 
+A tester of this fix found that a slow reader then kept the node from handing over its shards, for longer than systemd waits. The hand-over now begins once the commands' own time is up, and only
+the process's exit waits for the reader.
+
 ## The test
 
 `stopping::a_shutdown_delivers_the_reply_of_every_write_that_applied` in `crates/redis/src/tests`, which fails without the fix.
 
 ## The cost
 
-A node's stop waits for a slow reader for as long as it reads, and 10 s for a stuck one where it waited 3. A second signal still stops it at once. One `ioctl` every 100 ms for each connection that is behind.
+A node's exit waits for a slow reader for as long as it reads, and 10 s for a stuck one where it waited 3. A second signal still stops it at once. One `ioctl` every 100 ms for each connection that is behind.

@@ -32,9 +32,14 @@ pub enum Verdict {
 }
 
 impl Backlog {
+    /// Whether a socket with this many bytes may have held more back.
+    pub fn may_go_on_behind(bytes: usize) -> bool {
+        bytes > FEW_BYTES
+    }
+
     /// `unread` bytes are in the socket, as the node wakes from `pause`.
     pub fn new(earlier: Option<Self>, pause: Duration, unread: usize, now: Instant) -> Self {
-        let silence = if unread <= FEW_BYTES { Duration::ZERO } else { QUIET };
+        let silence = if Self::may_go_on_behind(unread) { QUIET } else { Duration::ZERO };
         let new = Self { pause, woke: now, unread, silence, idle_since: None };
         match earlier {
             Some(old) if old.pause > LONGEST_WAIT => Self {

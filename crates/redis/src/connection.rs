@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use hotshard_client::{Done, Job};
 
 use crate::backend::Backend;
+use crate::backlog::Backlog;
 use crate::budget::{Budget, Share};
 use crate::census::Census;
 use crate::commands::{Context, Facts, Server, Session};
@@ -75,6 +76,8 @@ pub struct Connection {
     /// When it last was authenticated, or else opened.
     trusted_at: Instant,
     read_at: Instant,
+    /// The turn in which it last read, and how much.
+    last_read: (Instant, usize),
     delivery: Delivery,
 }
 
@@ -105,6 +108,7 @@ impl Connection {
             waiting: Waiting::default(),
             trusted_at: now,
             read_at: now,
+            last_read: (now, 0),
             delivery: Delivery::new(now),
         }
     }
@@ -138,8 +142,11 @@ impl Connection {
     pub fn woke(&mut self, pause: Duration, now: Instant) {
         let unread = self.stream.unread();
         self.readable |= unread > 0;
-        if !self.is_idle() {
-            self.waiting.woke(pause, unread, now);
+        // If the pause came in the middle of a turn, that turn may have emptied a full socket since.
+        let (at, bytes) = self.last_read;
+        let drained = if now - at <= pause && Backlog::may_go_on_behind(bytes) { bytes } else { 0 };
+        if !self.is_idle() || drained > 0 {
+            self.waiting.woke(pause, unread + drained, now);
         }
     }
 
@@ -359,6 +366,7 @@ impl Connection {
                 stats.bytes_in += count as u64;
                 self.readable = count == asked || self.hung_up || !self.stream.short_read_empties();
                 (self.starved, self.read_at) = (false, now);
+                self.last_read = (now, count);
                 self.waiting.read(count);
                 self.delivery.heard(now);
             }

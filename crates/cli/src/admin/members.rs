@@ -1,11 +1,17 @@
 //! `hotshard add`, `remove` and `replace`: changes to the set of memory servers and coordinators.
 
-use anyhow::{Context, Result, anyhow};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
 use hotshard_coordinator::admin::Error;
 use serde_json::json;
 
 use super::Target;
 use crate::output::Output;
+
+/// Well over the time for which a leader acts on a request to add a server.
+const LAST_REQUEST: Duration = Duration::from_millis(1500);
 
 #[derive(clap::Args)]
 pub struct Add {
@@ -21,11 +27,19 @@ impl Add {
     pub fn run(self) -> Result<()> {
         let access = self.target.access()?;
         let address = access.address(&self.address);
-        access.client().add_server(&address).map_err(|error| {
-            let is_silent = matches!(error, Error::TimedOut(_));
-            let hint = if is_silent { "; does a memory server listen there?" } else { "" };
-            anyhow!("cannot add {address}: {error}{hint}")
-        })?;
+        let client = access.client();
+        match client.add_server(&address) {
+            Err(error @ Error::TimedOut(_)) => {
+                // The last request may still take effect, and the verdict must be final.
+                thread::sleep(LAST_REQUEST);
+                let servers = client.status().map(|it| it.status.server_list).unwrap_or_default();
+                ensure!(
+                    servers.iter().any(|server| server.address == address && !server.draining),
+                    "cannot add {address}: {error}; does a memory server listen there?"
+                );
+            }
+            added => added.with_context(|| format!("cannot add {address}"))?,
+        }
         self.output.report(&json!({"added": address}), format!("{address} is in the pool."))
     }
 }

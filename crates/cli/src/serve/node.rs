@@ -2,12 +2,15 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::ArgAction;
-use hotshard_client::{Config, Metrics, REMEMBER_IDS_FOR, Store, Tuning};
+use hotshard_client::{
+    Config, LEAST_WRITE_TIME, Metrics, REMEMBER_IDS_FOR, REQUEST_LIMIT, Store, Tuning,
+};
 use hotshard_coordinator::admin::Request;
 use hotshard_metrics::{Samples, Subject};
 use hotshard_redis::{Password, Server, Stats, Tls};
@@ -147,8 +150,13 @@ pub fn run(args: Args) -> Result<()> {
     let failed = store.has_failed() || !redis_runs();
     // Commands that have started get their answers while the node is still a member.
     let port = std::mem::replace(&mut *redis.lock(), Port { server: None, stopping: true });
-    drop(port);
-    log_stop(leave(&process, &store, &args.coordinators));
+    thread::scope(|scope| {
+        // A client that is slow to read those answers must not hold up the hand-over.
+        let (closed, is_closed) = mpsc::channel::<()>();
+        scope.spawn(move || drop((port, closed)));
+        _ = is_closed.recv_timeout(REQUEST_LIMIT + LEAST_WRITE_TIME);
+        log_stop(leave(&process, &store, &args.coordinators));
+    });
     ensure!(!failed, "the node stopped on an internal error");
     Ok(())
 }

@@ -173,9 +173,10 @@ fn load(args: &Args) -> Result<Summary> {
     let name = args.file.display();
     let mut source = Source::open(args, "loading").with_context(|| name.to_string())?;
     let stop = Stop::on_signal()?;
-    if let Some((_, kept)) = kept_beside(&args.file).last() {
-        let earlier = || format!("{} is an earlier dump,", kept.display());
-        source.notes.add(earlier, "which may have keys that were lost before this one was made");
+    let kept = Vec::from_iter(kept_beside(&args.file).iter().map(|it| it.1.display().to_string()));
+    if !kept.is_empty() {
+        let earlier = || format!("earlier dumps are kept as {},", kept.join(", "));
+        source.notes.add(earlier, "and may have keys that were lost before this one was made");
     }
     let guests = args.membership.join()?;
     let outset = Outset::note(&args.membership)?;

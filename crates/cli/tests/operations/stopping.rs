@@ -1,10 +1,12 @@
-//! A memory server that is told to stop takes no needed replica with it.
+//! A process that is told to stop hands its work over, and takes no needed replica with it.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use hotshard_cluster::{Role, Signal};
+use redis::Commands;
 use rustix::process::{Pid, kill_process};
 
 use crate::support::{Local, PATIENCE, Running, eventually, hotshard, succeeds};
@@ -153,4 +155,18 @@ fn a_server_that_was_removed_while_away_stops_when_it_is_back() {
     local.cluster.signal(SERVER, 0, Signal::CONT).unwrap();
     local.cluster.signal(SERVER, 0, Signal::TERM).unwrap();
     assert_ends(&mut local, 0);
+}
+
+#[test]
+fn a_client_that_reads_slowly_does_not_hold_up_a_nodes_hand_over() {
+    let local = Local::start();
+    let () = local.redis(0).set("large", vec![0; 1 << 20]).unwrap();
+    let mut client = std::net::TcpStream::connect(local.redis_address(0)).unwrap();
+    client.write_all("GET large\r\n".repeat(100).as_bytes()).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    local.cluster.signal(Role::Node, 0, Signal::TERM).unwrap();
+    eventually("it has left", || {
+        client.read_exact(&mut [0; 16 << 10]).unwrap();
+        local.json("status")["nodes"] == 2
+    });
 }
