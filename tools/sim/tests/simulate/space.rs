@@ -107,7 +107,10 @@ fn appends_that_keep_failing_leave_no_segments_behind() {
         let mut plan = plan(seed);
         (plan.setup.region_bytes, plan.load.span) = (40 * SEGMENT, 4 * SECOND);
         let links = Fault::Break { others: Hosts::SERVERS, far_end: false, lag: 0 };
-        let once = |nth: u64| on(300 + 10 * nth, Cue::Write, &[(0, Who::Subject, links)]);
+        let once = |skip| Scene {
+            start: Start::On { cue: Cue::Write, skip },
+            ..at(300, Who::Subject, &[(0, Who::Subject, links)])
+        };
         plan.scenes = (0..200).map(once).collect();
         plan
     });
