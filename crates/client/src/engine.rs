@@ -4,6 +4,7 @@ use std::io;
 use std::net::TcpListener;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
@@ -184,6 +185,10 @@ impl Engine {
 
     fn publish_status(&mut self, now: Moment) {
         if self.status_is_stale && now >= self.next_status {
+            // Every lookup reads this word, so it is written only once.
+            if self.shared.cluster.load(Relaxed) == 0 {
+                self.shared.cluster.store(self.node.map().settings.cluster, Relaxed);
+            }
             self.shared.publish(self.node.status());
             self.next_status = now + STATUS_GAP;
             self.status_is_stale = false;

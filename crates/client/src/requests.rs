@@ -102,7 +102,7 @@ impl Store {
     }
 
     /// [`get_many`](Self::get_many) for a batch that the caller filled, so that its memory can be
-    /// used again. Keys that already have an answer keep it.
+    /// used again. Keys that this cluster has answered keep their answers, and all others are tried again.
     pub fn look_up(&self, mut lookups: Lookups, within: Duration) -> Pending<Lookups> {
         let now = clock::now();
         if self.shared().answer_locally(&mut lookups, now) {

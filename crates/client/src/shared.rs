@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
@@ -26,6 +26,8 @@ type Placements = (u64, Vec<Placement>);
 
 pub(crate) struct Shared {
     pub copies: Arc<Copies>,
+    /// The id of the node's cluster, or zero before it has one. It never changes after that.
+    pub cluster: AtomicU64,
     /// Set, under the queue's lock, once the engine has ended.
     stopped: AtomicBool,
     waker: Arc<mio::Waker>,
@@ -78,6 +80,7 @@ impl Shared {
     pub fn new(copies: Arc<Copies>, waker: Arc<mio::Waker>, status: Status) -> Self {
         Self {
             copies,
+            cluster: AtomicU64::new(0),
             stopped: AtomicBool::new(false),
             waker,
             queue: Apart(sync::Mutex::default()),
@@ -93,9 +96,10 @@ impl Shared {
         self.stopped.load(Ordering::Relaxed)
     }
 
-    /// Answers what local copies can, and returns whether that was everything.
+    /// Begins an attempt at a batch. Answers what local copies can, and returns whether that was everything.
     #[inline]
     pub fn answer_locally(&self, lookups: &mut Lookups, now: Now) -> bool {
+        lookups.begin(self.cluster.load(Ordering::Relaxed));
         if !self.is_stopped() {
             self.copies.answer(lookups, now);
         }

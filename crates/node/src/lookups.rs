@@ -43,6 +43,9 @@ pub struct Lookups {
     reserved: Vec<u32>,
     /// A fetcher has had it, so the keys that are still open need the node itself.
     pub(crate) was_fetched: bool,
+    was_begun: bool,
+    /// The cluster that its fingerprints and answers belong to.
+    cluster: u64,
 }
 
 /// The bytes that a batch may still take in, and the bytes of records that it may still ask for.
@@ -127,7 +130,34 @@ impl Lookups {
         self.large.clear();
         self.items.clear();
         self.reserved.clear();
+        self.was_begun = false;
         (self.open, self.claimed, self.allowance, self.was_fetched) = (0, 0, None, false);
+    }
+
+    /// Readies the batch for a node of this cluster, or with zero for one that has yet to find its
+    /// own. Of an earlier attempt, only the same cluster's final answers are kept.
+    #[doc(hidden)]
+    #[inline]
+    pub fn begin(&mut self, cluster: u64) {
+        let earlier = std::mem::replace(&mut self.cluster, cluster);
+        if std::mem::replace(&mut self.was_begun, true) {
+            self.reopen(earlier == cluster && cluster != 0);
+        }
+    }
+
+    #[cold]
+    fn reopen(&mut self, keeps_answers: bool) {
+        for item in &mut self.items {
+            let is_final = !matches!(
+                item.state,
+                State::Open(_) | State::PutOff(_) | State::Failed(Error::TryAgain)
+            );
+            if !(is_final && keeps_answers) {
+                (item.fingerprint, item.state) = (Fingerprint(0), State::Open(Asked::default()));
+            }
+        }
+        self.open = (0..self.len()).filter(|index| self.is_open(*index)).count();
+        self.was_fetched = false;
     }
 
     /// Bounds the bytes of the values that the batch takes in from now on. A key whose value does
@@ -346,6 +376,7 @@ impl Lookups {
     #[inline]
     pub(crate) fn fingerprint(&mut self, index: usize, settings: &Settings) -> Fingerprint {
         if self.items[index].fingerprint == Fingerprint(0) {
+            self.cluster = settings.cluster;
             self.items[index].fingerprint =
                 Fingerprint::of(self.key(index), settings.seed, settings.shards);
         }
@@ -386,6 +417,46 @@ mod tests {
         lookups.allow(10);
         assert!([6, 8, 8, 3].into_iter().all(|bytes| lookups.reserve(0, bytes)));
         assert!(lookups.reserve(1, 2) && !lookups.reserve(2, 1));
+    }
+
+    /// The keys end up with a value, absent, refused, put off and still awaited.
+    fn after_an_attempt(settings: &Settings) -> Lookups {
+        let mut lookups = Lookups::new();
+        (0..5).for_each(|key| lookups.push(&[key]).unwrap());
+        lookups.allow(4);
+        lookups.begin(0);
+        (0..5).for_each(|index| _ = lookups.fingerprint(index, settings));
+        let value = Answer::Value { value: b"four", expires: None };
+        let answers = [value, Answer::Absent, Answer::Unavailable(Error::TryAgain), value];
+        answers.into_iter().enumerate().for_each(|(index, answer)| lookups.set(index, answer));
+        lookups.asked(4).unwrap().steward = Incarnation(9);
+        lookups.was_fetched = true;
+        lookups
+    }
+
+    #[test]
+    fn another_attempt_keeps_only_final_answers() {
+        let mut lookups =
+            after_an_attempt(&Settings { cluster: 1, shards: 64, ..Settings::default() });
+        lookups.begin(1);
+        assert_eq!([0, 1, 2, 3, 4].map(|at| lookups.is_open(at)), [false, false, true, true, true]);
+        assert_eq!((lookups.unanswered(), lookups.was_fetched), (3, false));
+        assert_eq!({ lookups.asked(4).unwrap().steward }, Incarnation(0));
+    }
+
+    #[test]
+    fn nothing_from_one_cluster_is_used_in_another() {
+        let old = Settings { cluster: 1, seed: 1, shards: 64, ..Settings::default() };
+        let new = Settings { cluster: 2, seed: 2, shards: 16, ..old };
+        for known in [0, new.cluster] {
+            let mut lookups = after_an_attempt(&old);
+            lookups.begin(known);
+            assert_eq!(lookups.unanswered(), 5);
+            for key in 0..5 {
+                let expected = Fingerprint::of(&[key], new.seed, new.shards);
+                assert_eq!(lookups.fingerprint(key.into(), &new), expected);
+            }
+        }
     }
 
     #[test]

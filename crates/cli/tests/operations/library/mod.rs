@@ -1,5 +1,6 @@
 //! What a bidder does through the library, while the cluster around it changes.
 
+mod batches;
 mod hashes;
 mod ids;
 

@@ -1,0 +1,41 @@
+//! A batch that is used again.
+
+use std::time::Duration;
+
+use hotshard_client::{Answer, Lookups, Store};
+
+use crate::support::{Local, eventually};
+
+const KEYS: usize = 200;
+
+fn fill(store: &Store, value: &str) {
+    for key in 0..KEYS {
+        eventually("the key is stored", || store.put(key.to_string(), value).wait().is_ok());
+    }
+}
+
+fn complete(store: &Store, mut batch: Lookups) -> Lookups {
+    eventually("every key is answered", || {
+        batch = store.look_up(std::mem::take(&mut batch), Duration::from_secs(2)).wait().unwrap();
+        !batch.answers().any(|answer| matches!(answer, Answer::Unavailable(_)))
+    });
+    batch
+}
+
+#[test]
+fn a_batch_is_tried_again_and_takes_nothing_to_another_cluster() {
+    let clusters = [Local::start(), Local::start()];
+    let [first, second] = clusters.each_ref().map(Local::embed);
+    fill(&first, "first");
+    fill(&second, "second");
+    let mut batch = Lookups::new();
+    (0..KEYS).for_each(|key| batch.push(key.to_string().as_bytes()).unwrap());
+    batch.allow(0);
+    batch = first.look_up(batch, Duration::from_secs(2)).wait().unwrap();
+    batch.allow(usize::MAX);
+    for (store, value) in [(&first, "first"), (&second, "second")] {
+        batch = complete(store, batch);
+        let expected = Answer::Value { value: value.as_bytes(), expires: None };
+        assert!(batch.answers().all(|answer| answer == expected), "{value}");
+    }
+}
