@@ -206,13 +206,21 @@ impl Jobs {
 
     /// Delivers the finished jobs, with one lock and at most one wake-up for each mailbox.
     pub fn hand_back(&mut self) {
+        assert!(self.deliver_all(), "a caller's `wake` panicked");
+    }
+
+    /// Returns whether every `wake` returned.
+    fn deliver_all(&mut self) -> bool {
+        let mut woken = true;
         self.finished.sort_unstable_by_key(|(job, _)| Arc::as_ptr(&job.mailbox));
         while let Some((last, _)) = self.finished.last() {
             let mailbox = last.mailbox.clone();
             let others = |(job, _): &(Running, Done)| !Arc::ptr_eq(&job.mailbox, &mailbox);
             let first = self.finished.partition_point(others);
-            mailbox.deliver(self.finished.drain(first..).map(|(job, done)| (job.token, done)));
+            woken &=
+                mailbox.deliver(self.finished.drain(first..).map(|(job, done)| (job.token, done)));
         }
+        woken
     }
 
     /// Ends every job, because the node is gone. A write that the node had may still be logged, so
@@ -227,7 +235,7 @@ impl Jobs {
                 kind => self.finished.push((job, kind.failure(Error::Unknown))),
             }
         }
-        self.hand_back();
+        self.deliver_all();
         if !writes.is_empty() {
             writes.sort_unstable_by_key(|job| job.deadline);
             thread::spawn(|| writes.into_iter().for_each(Running::end_at_deadline));

@@ -1,5 +1,6 @@
 //! Where the engine leaves results for one caller.
 
+use std::panic;
 use std::sync::atomic::Ordering;
 use std::task::Waker;
 
@@ -22,16 +23,15 @@ struct Contents {
 }
 
 impl Mailbox {
-    /// Adds results, and wakes the caller if it asked for that.
-    pub fn deliver(&self, results: impl IntoIterator<Item = (u64, Done)>) {
+    /// Adds results, and wakes the caller if it asked for that. Returns false if its `wake` panicked,
+    /// which must not keep other callers from their results.
+    pub fn deliver(&self, results: impl IntoIterator<Item = (u64, Done)>) -> bool {
         let mut contents = self.contents.lock();
         contents.results.extend(results);
         self.filled.store(true, Ordering::Relaxed);
         let waker = contents.waker.take();
         drop(contents);
-        if let Some(waker) = waker {
-            waker.wake();
-        }
+        waker.is_none_or(|waker| panic::catch_unwind(|| waker.wake()).is_ok())
     }
 
     #[inline]

@@ -173,6 +173,28 @@ fn a_panic_on_the_nodes_thread_fails_every_request() {
 }
 
 #[test]
+fn wakes_that_panic_while_the_node_stops_leave_no_caller_waiting() {
+    let (store, _coordinator) = lonely();
+    let write = || Job::Write { key: vec![], write: Write::Increment(1) };
+    let submit = |mut pipeline: hotshard_client::Pipeline, job, within| {
+        assert!(pipeline.arm());
+        pipeline.submit(0, job, within);
+        pipeline.flush();
+        pipeline
+    };
+    let culprit = || store.pipeline(|| panic!("expected by this test"));
+    let _culprits = [lookups(1), write()].map(|job| submit(culprit(), job, LONG));
+    let (sender, woken) = mpsc::channel();
+    let _others = [lookups(1), write()].map(|job| {
+        let sender = sender.clone();
+        submit(store.pipeline(move || sender.send(()).unwrap()), job, LONG)
+    });
+    let _first = submit(culprit(), lookups(1), Duration::ZERO);
+    (0..2).for_each(|_| woken.recv_timeout(LONG).unwrap());
+    assert!(store.wait_left(LONG) && store.has_failed());
+}
+
+#[test]
 fn dropping_the_last_handle_ends_requests() {
     let (store, _coordinator) = lonely();
     let get = store.get("k");
