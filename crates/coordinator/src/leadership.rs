@@ -1,8 +1,10 @@
 //! Follows Raft's progress: decides when this coordinator may campaign, tells the desk when it has
 //! caught up and when it leads, and hands leadership over.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use hotshard_link::clock;
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
@@ -11,20 +13,24 @@ use crate::desk::Event;
 use crate::peer::Peer;
 use crate::raft::{Metrics, Raft};
 use crate::shared::Shared;
-use crate::{Error, Phase, restart};
+use crate::{Error, Phase, era, restart};
 
 const REVIEW: Duration = Duration::from_millis(50);
 /// A leader that no majority has answered for this long stops acting as one.
 const QUORUM_SILENCE: Duration = Duration::from_millis(500);
+/// Raft remembers a leader until there is another. After this long, it no longer counts as one.
+const LEADER_SILENCE: Duration = Duration::from_secs(1);
 /// A drained coordinator campaigns after all if it has heard of no leader for this long.
 const DRAINED_PATIENCE: Duration = Duration::from_secs(3);
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
+/// How long a drain waits to hear from the others.
+const FRESH_ANSWERS: Duration = Duration::from_millis(900);
 
 /// Runs until Raft or the desk fails.
 pub async fn supervise(shared: &Shared, raft: &Raft) -> Error {
     let mut metrics = raft.metrics();
     let mut calm_until = shared.log.calm_until();
-    let mut campaigning = false;
+    let (mut campaigning, mut caught_up) = (false, false);
     let mut led_at = None;
     loop {
         let latest = metrics.borrow_watched().clone();
@@ -38,7 +44,7 @@ pub async fn supervise(shared: &Shared, raft: &Raft) -> Error {
             campaigning = !campaigning;
             raft.runtime_config().elect(campaigning);
         }
-        for event in update_health(shared, &latest) {
+        for event in update_health(shared, &latest, leaderless_for, &mut caught_up) {
             if shared.desk.send(event).await.is_err() {
                 return Error::Desk;
             }
@@ -64,20 +70,30 @@ fn may_campaign(shared: &Shared, leaderless_for: Duration) -> bool {
 
 /// Returns what the desk has to be told. The state machine has sent it every applied entry by now,
 /// on the same queue, so the desk acts on these with the state that they describe.
-fn update_health(shared: &Shared, metrics: &Metrics) -> Vec<Event> {
-    let caught_up = metrics.last_applied.is_some() && shared.reaches_floor(metrics.last_applied);
+fn update_health(
+    shared: &Shared,
+    metrics: &Metrics,
+    leaderless_for: Duration,
+    caught_up: &mut bool,
+) -> Vec<Event> {
+    let at_floor = metrics.last_applied.is_some() && shared.reaches_floor(metrics.last_applied);
     let leading = metrics.state.is_leader()
         && metrics.last_applied.is_some_and(|last| *last.leader_id == metrics.current_term)
         && (shared.roster.voters() == 1
             || metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < QUORUM_SILENCE));
     let log_entries = shared.log.entry_count();
+    let (doubt, taking_over) =
+        (era::doubt(shared, clock::now().moment), shared.era.is_taking_over());
 
     let mut events = Vec::new();
     let readings = &mut *shared.monitor.edit();
+    readings.doubt = doubt;
     let health = &mut readings.health;
-    if caught_up && health.phase != Phase::Serving {
-        health.phase = Phase::Serving;
+    if at_floor && !std::mem::replace(caught_up, true) {
         events.push(Event::CaughtUp);
+    }
+    if *caught_up && !taking_over {
+        health.phase = Phase::Serving;
     }
     // Another coordinator may have led between two looks, so a new term is a new leadership.
     let same_leadership = leading && health.leading && health.term == metrics.current_term;
@@ -89,7 +105,10 @@ fn update_health(shared: &Shared, metrics: &Metrics) -> Vec<Event> {
         events.push(Event::Leading(true));
     }
     health.leading = leading;
-    health.leader = metrics.current_leader;
+    health.leader = metrics.current_leader.filter(|_| leading || leaderless_for < LEADER_SILENCE);
+    if *caught_up && health.leader.is_some() {
+        shared.vouched.store(false, Relaxed);
+    }
     health.term = metrics.current_term;
     health.applied = metrics.last_applied.map_or(0, |last| last.index);
     health.log_entries = log_entries;
@@ -103,6 +122,30 @@ pub fn successors(shared: &Shared) -> Vec<Peer> {
         peer.present().is_some_and(|it| it.health.phase == Phase::Serving && !it.health.drained)
     });
     others
+}
+
+/// Takes this coordinator out of the count if the rest are a majority, and says whether they are.
+///
+/// It shows as drained before it asks, and believes only answers to what it asks afterwards. So of two
+/// drains at once, at least one sees the other.
+pub async fn stand_down(shared: &Shared) -> bool {
+    let (roster, _alone) = (&shared.roster, shared.draining.lock().await);
+    let was_drained = std::mem::replace(&mut shared.monitor.edit().health.drained, true);
+    let began = Some(clock::now().moment);
+    roster.others().iter().for_each(|peer| roster.nudge(peer.id).notify_one());
+    let is_fresh = |peer: &&Peer| peer.asked > began;
+    let enough =
+        || successors(shared).iter().filter(is_fresh).count() > (roster.voters() / 2).into();
+    let mut changes = roster.changes();
+    let answers = async {
+        while !enough() && !roster.others().iter().all(|peer| is_fresh(&peer)) {
+            changes.changed().await.ok();
+        }
+    };
+    timeout(FRESH_ANSWERS, answers).await.ok();
+    let spare = enough();
+    shared.monitor.edit().health.drained = spare || was_drained;
+    spare
 }
 
 /// Stops seeking leadership, and gives it to the successor with the longest log. Returns whether

@@ -9,8 +9,10 @@ pub mod admin;
 mod config;
 mod connection;
 mod desk;
+mod era;
 mod error;
 mod leadership;
+mod lineup;
 mod listener;
 mod monitor;
 mod peer;
@@ -21,6 +23,7 @@ mod shared;
 mod store;
 
 pub use config::Config;
+pub use era::Doubt;
 pub use error::Error;
 pub use hotshard_control::{Config as ClusterConfig, Policy, Status};
 pub use monitor::{Counters, Health, Monitor, Phase};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
-use crate::Status;
+use crate::{Doubt, Status};
 
 /// How far a coordinator has come since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub enum Phase {
 pub struct Health {
     pub phase: Phase,
     pub leading: bool,
-    /// The coordinator that it takes for the leader.
+    /// The coordinator that it takes for the leader, if it has heard of that one lately.
     pub leader: Option<u64>,
     /// It is about to be stopped, and leads only if no other will.
     pub drained: bool,
@@ -62,11 +62,17 @@ pub(crate) struct Readings {
     pub health: Health,
     pub counters: Counters,
     pub status: Arc<Status>,
+    pub doubt: Option<Doubt>,
 }
 
 impl Monitor {
     pub fn health(&self) -> Health {
         self.0.lock().health
+    }
+
+    /// Why it serves no node, though it may have caught up.
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.0.lock().doubt
     }
 
     pub fn counters(&self) -> Counters {

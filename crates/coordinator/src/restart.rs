@@ -22,8 +22,9 @@ use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Phase;
-use crate::peer::{Account, Peer, Roster};
-use crate::raft::{LogId, Vote};
+use crate::lineup::Arrivals;
+use crate::peer::{self, Account, Peer, Roster};
+use crate::raft::{LogId, Vote, first_entry};
 use crate::shared::Shared;
 
 /// The id of no coordinator.
@@ -35,15 +36,30 @@ const VOUCHED_WAIT: Duration = Duration::from_secs(1);
 const CONFIRMATION: Duration = Duration::from_millis(700);
 const REMINDER: Duration = Duration::from_secs(10);
 
+pub const MAJORITY_ADVICE: &str = "a majority of the coordinators may still be running, or may have \
+    known more than the rest; bring one back, or if they are gone for good, restart the one that is \
+    furthest along with --vouch";
+
 /// Waits for the others' answers, and stores what follows from them. Raft may start afterwards.
 pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
     let complete = wait_for_answers(shared, vouched).await;
     let (term, mut floor) = newest(shared);
+    let (cluster, accounts) = accounts(shared);
+    let newcomers = Arrivals::of(&accounts, shared.roster.voters()).newcomers;
+    let newcomer = newcomers.contains(&shared.roster.id);
+    if newcomer && newcomers.len() > usize::from(shared.roster.voters() / 2) {
+        shared.era.take_over();
+    }
     if !complete {
         floor = floor.max(shared.log.notes().floor);
     }
     *shared.floor.lock() = floor;
-    shared.log.note(|notes| notes.floor = floor).await?;
+    shared
+        .log
+        .note(|notes| {
+            (notes.floor, notes.cluster, notes.lineup.newcomer) = (floor, cluster, newcomer)
+        })
+        .await?;
     if shared.log.vote().is_none_or(|vote| vote.leader_id.term < term) {
         shared.log.clone().save_vote(&Vote::new(term, NOBODY)).await?;
     }
@@ -54,11 +70,11 @@ pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
 async fn wait_for_answers(shared: &Shared, vouched: bool) -> bool {
     let mut changes = shared.roster.changes();
     let mut next = Instant::now() + VOUCHED_WAIT;
-    while !has_answers(shared) {
+    while !has_answers(shared) || would_usurp(shared) {
         tokio::select! {
             _ = changes.changed() => {}
             () = sleep_until(next) => {
-                let missing = missing_answers(shared).join("; ");
+                let missing = obstacles(shared).join("; ");
                 if vouched {
                     tracing::warn!(?missing, "starting on the operator's word for the folder");
                     return false;
@@ -109,9 +125,19 @@ fn suffice(own: u64, all: &[Peer], absent: u64) -> bool {
     })
 }
 
+fn would_usurp(shared: &Shared) -> bool {
+    Arrivals::of(&accounts(shared).1, shared.roster.voters()).usurp
+}
+
+/// What a coordinator that is still asking waits for.
+pub fn obstacles(shared: &Shared) -> Vec<String> {
+    let word = || format!("the operator's word: {MAJORITY_ADVICE}");
+    missing_answers(shared).into_iter().chain(would_usurp(shared).then(word)).collect()
+}
+
 /// Says, for each coordinator whose answer cannot be used yet, why not. An answer is of use only
 /// if it agrees on which process is each coordinator, since then no earlier one can still act.
-pub fn missing_answers(shared: &Shared) -> Vec<String> {
+fn missing_answers(shared: &Shared) -> Vec<String> {
     let runs = shared.roster.runs();
     let lacking = |peer: &Peer| {
         let why = match (&peer.account, &peer.trouble) {
@@ -125,11 +151,36 @@ pub fn missing_answers(shared: &Shared) -> Vec<String> {
     shared.roster.others().iter().filter_map(lacking).collect()
 }
 
-/// The newest term and the newest log that anyone has reported or this folder holds.
+/// This coordinator's cluster, and the latest account of each that does not belong to another, its own
+/// included. An empty folder is admitted by any cluster, and takes the one that most answers name.
+fn accounts(shared: &Shared) -> (u64, Vec<(u64, Account)>) {
+    let (own, others) = (peer::own_account(shared), shared.roster.others());
+    let mut all: Vec<_> = others.into_iter().filter_map(|it| Some((it.id, it.account?))).collect();
+    let named = || all.iter().map(|(_, account)| account.cluster).filter(|cluster| *cluster != 0);
+    let cluster = match own.cluster {
+        0 => named().max_by_key(|one| named().filter(|it| it == one).count()).unwrap_or(0),
+        known => known,
+    };
+    all.retain(|(_, account)| [0, cluster].contains(&account.cluster));
+    all.push((shared.roster.id, own));
+    (cluster, all)
+}
+
+/// The newest term and the newest log that anyone has reported or this folder holds. Once a cluster
+/// is known to exist, no empty log will do, even if the last folder that had more is gone.
 fn newest(shared: &Shared) -> (u64, Option<LogId>) {
-    let own = (shared.log.vote().map_or(0, |vote| vote.leader_id.term), shared.log.last());
-    let accounts = shared.roster.others().into_iter().filter_map(|peer| peer.account);
-    accounts.fold(own, |(term, last), account| (term.max(account.term), last.max(account.last)))
+    let (cluster, accounts) = accounts(shared);
+    let least = (cluster != 0).then(|| LogId { index: 1, ..first_entry(1).log_id });
+    (accounts.iter())
+        .fold((0, least), |(term, last), (_, it)| (term.max(it.term), last.max(it.last)))
+}
+
+/// Whether the cluster exists, and every coordinator has said that it has none of its log.
+pub fn log_is_lost(shared: &Shared) -> bool {
+    let (cluster, accounts) = accounts(shared);
+    cluster != 0
+        && accounts.len() == shared.roster.voters().into()
+        && !accounts.iter().any(|(_, it)| it.has_log())
 }
 
 /// Lowers the floor to what the latest answers give, which is as sound as starting again now.
@@ -153,14 +204,14 @@ mod tests {
         let rosters: Vec<Roster> =
             (0..5).map(|id| Roster::new(id, &vec![String::new(); 5])).collect();
         let own = &rosters[0];
-        (1..4).for_each(|id| own.recognise(id, rosters[id as usize].run));
+        (1..4)
+            .for_each(|id| own.recognise(id, rosters[id as usize].run, ([127, 0, 0, 1], 1).into()));
         for (at, id) in
             [Moment(1), Moment(1) + apart].into_iter().flat_map(|at| (1..4).map(move |id| (at, id)))
         {
             let health =
                 Health { phase: Phase::Serving, leading: id == 1, term: 7, ..Health::default() };
-            let mut account =
-                Account { runs: own.runs(), caller_replaced: false, term: 7, last: None, health };
+            let mut account = Account { runs: own.runs(), term: 7, health, ..Account::default() };
             edit(id, &mut account);
             own.record(id, at..at, Ok(account));
         }

@@ -11,7 +11,9 @@ use crate::peer::{self, Network, Roster};
 use crate::raft::Raft;
 use crate::shared::Shared;
 use crate::store::{self, Machine};
-use crate::{Config, Error, Monitor, Phase, desk, leadership, listener, raft, restart};
+use crate::{
+    Config, Error, Monitor, Phase, desk, era, leadership, lineup, listener, raft, restart,
+};
 
 /// Runs a coordinator on this thread until `shutdown` resolves, and then hands leadership over.
 /// `shutdown` is polled inside a tokio runtime, so it may wait for one of tokio's signals.
@@ -30,9 +32,11 @@ pub fn run(
         return Err(Error::NothingToVouchFor(config.data));
     }
     let roster = Roster::new(config.id, &config.coordinators);
-    let moved = log.notes().moved;
+    let notes = log.notes();
     for peer in roster.others() {
-        if let Some(address) = moved.get(&peer.listed) {
+        if let Some(address) = notes.moved.get(&peer.listed)
+            && !notes.lineup.moves.contains_key(&peer.id)
+        {
             roster.set_address(peer.id, address.clone());
         }
     }
@@ -42,9 +46,13 @@ pub fn run(
         log,
         raft: OnceLock::new(),
         floor: Mutex::new(None),
+        era: era::Watch::default(),
+        vouched: config.vouch.into(),
+        draining: Default::default(),
         desk: events,
         monitor,
     });
+    lineup::follow_moves(&shared);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         tokio::spawn(listener::accept_all(shared.clone(), TcpListener::from_std(listener)?));
@@ -55,7 +63,11 @@ pub fn run(
         tokio::select! {
             failed = take_part(&shared, &config, machine, queue) => failed,
             Some(ended) = roll_calls.join_next() => Err(ended.map_err(std::io::Error::from)?),
-            () = async { shutdown.await; leadership::step_aside(&shared).await; } => Ok(()),
+            () = async {
+                shutdown.await;
+                let _alone = shared.draining.lock().await;
+                leadership::step_aside(&shared).await;
+            } => Ok(()),
         }
     })
 }
@@ -78,6 +90,7 @@ async fn take_part(
     let _desk = desk::start(shared.clone(), raft.clone(), config.cluster.clone(), state, queue)?;
     tokio::select! {
         error = leadership::supervise(shared, raft) => Err(error),
+        error = era::keep_watch(shared) => Err(error.into()),
         () = shared.desk.closed() => Err(Error::Desk),
     }
 }

@@ -1,16 +1,17 @@
 //! What the tasks of one coordinator have in common.
 
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
 
 use hotshard_link::Secret;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use crate::Monitor;
 use crate::desk::Event;
 use crate::peer::Roster;
 use crate::raft::{LogId, Raft};
 use crate::store::Log;
+use crate::{Monitor, era};
 
 pub struct Shared {
     pub secret: Option<Secret>,
@@ -20,6 +21,11 @@ pub struct Shared {
     pub raft: OnceLock<Raft>,
     /// Nothing that this coordinator may have forgotten lies past it. See [`crate::restart`].
     pub floor: Mutex<Option<LogId>>,
+    pub era: era::Watch,
+    /// The operator's word for the folder, which holds until this run has caught up with a leader.
+    pub vouched: AtomicBool,
+    /// Held while a drain is decided.
+    pub draining: tokio::sync::Mutex<()>,
     pub desk: mpsc::Sender<Event>,
     pub monitor: Monitor,
 }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Answer, Overview, Question};
 use crate::connection::{Connection, within};
+use crate::restart::MAJORITY_ADVICE;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long one coordinator gets for one answer. It covers a hand-over.
@@ -28,6 +29,9 @@ pub enum Error {
     /// With the last thing heard from each address.
     #[error("no coordinator could answer in time ({})", .0.join("; "))]
     TimedOut(Vec<String>),
+    /// Likewise.
+    #[error("nothing was changed, because too few of the others have answered ({}): {}", .0.join("; "), MAJORITY_ADVICE)]
+    TooFewWitnesses(Vec<String>),
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error("{0}")]
@@ -134,17 +138,23 @@ impl Client {
         self.until_done(Question::StepAside(id))
     }
 
-    /// Tells all the other coordinators that coordinator `id` is now at `address`.
+    /// Has a majority of the coordinators store that coordinator `id` is now at `address`. They tell
+    /// the rest. Nothing changes unless that many answer first.
     pub fn replace_coordinator(&self, id: u64, address: &str) -> Result<(), Error> {
-        let mut told = BTreeSet::new();
-        self.ask(Question::Readdress(id, address.into()), |answer| match answer {
-            Answer::Readdressed { by, voters }
-                if told.insert(by) && told.len() + 1 == voters.into() =>
-            {
-                Verdict::Done(())
-            }
-            _ => Verdict::Wait,
-        })
+        let tell = |serial| {
+            let (mut witnesses, mut newest, mut needed) = (BTreeSet::new(), 0, u8::MAX);
+            self.ask(Question::Readdress { id, address: address.into(), serial }, |answer| {
+                let Answer::Witness(witness) = answer else { return Verdict::Wait };
+                witnesses.insert(witness.id);
+                (newest, needed) = (newest.max(witness.serial), needed.min(witness.needed));
+                if witnesses.len() >= needed.into() { Verdict::Done(newest) } else { Verdict::Wait }
+            })
+        };
+        let newest = tell(None).map_err(|error| match error {
+            Error::TimedOut(heard) => Error::TooFewWitnesses(heard),
+            other => other,
+        })?;
+        tell(Some(newest + 1)).map(drop)
     }
 
     /// Advises the shard's steward until the shard has this placement, and returns its row. The

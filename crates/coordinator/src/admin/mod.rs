@@ -42,8 +42,22 @@ enum Question {
     Place(ShardId, Placement),
     /// For the coordinator with this id alone.
     StepAside(u64),
-    /// For every coordinator but the one with this id.
-    Readdress(u64, String),
+    /// For every coordinator but the one with this id. It changes nothing without a serial number.
+    Readdress {
+        id: u64,
+        address: String,
+        serial: Option<u64>,
+    },
+}
+
+/// A coordinator that has the cluster's log, and so a say in a replacement.
+#[derive(Serialize, Deserialize)]
+struct Witness {
+    id: u64,
+    /// How many witnesses it takes, going by this one.
+    needed: u8,
+    /// That of the newest move that it has stored for the coordinator in question.
+    serial: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,11 +65,7 @@ enum Answer {
     Status(Box<Status>, Vec<CoordinatorStatus>, Counters),
     Progress(Progress),
     Shard(Box<Shard>),
-    /// From the coordinator with this id, of so many.
-    Readdressed {
-        by: u64,
-        voters: u8,
-    },
+    Witness(Witness),
     Refused(Refusal),
     Impossible(String),
     /// Another coordinator, or this one later, may do better. It says why.

@@ -8,12 +8,13 @@ use hotshard_format::ids::ShardId;
 use hotshard_map::{MemberState, Placement};
 use tokio::sync::oneshot;
 
-use super::{Answer, CoordinatorStatus, Question};
+use super::{Answer, CoordinatorStatus, Question, Witness};
 use crate::config::check_address;
 use crate::connection::{Connection, within};
 use crate::desk::Event;
+use crate::peer::{self, Peer};
 use crate::shared::Shared;
-use crate::{Error, Phase, Status, leadership, restart};
+use crate::{Error, Phase, Status, leadership, lineup, restart};
 
 const IDLE_LIMIT: Duration = Duration::from_secs(60);
 
@@ -29,7 +30,9 @@ async fn answer(shared: &Shared, question: Question) -> io::Result<Answer> {
     Ok(match question {
         Question::Status => status(shared).await?,
         Question::StepAside(id) => step_aside(shared, id).await,
-        Question::Readdress(id, address) => readdress(shared, id, address).await?,
+        Question::Readdress { id, address, serial } => {
+            readdress(shared, id, address, serial).await?
+        }
         _ if !shared.monitor.health().leading => Answer::NotNow(Refusal::NotLeader.to_string()),
         Question::Request(request) => {
             match ask_desk(shared, |reply| Event::Request(request, reply)).await? {
@@ -57,7 +60,7 @@ async fn status(shared: &Shared) -> io::Result<Answer> {
         Some(_) => Status::clone(&*ask_desk(shared, Event::Status).await?),
         None => {
             let waits = |missing| format!("coordinator {id} waits for {missing}");
-            let problems = restart::missing_answers(shared).into_iter().map(waits).collect();
+            let problems = restart::obstacles(shared).into_iter().map(waits).collect();
             Status { coordinator: id, problems, ..Status::default() }
         }
     };
@@ -75,6 +78,13 @@ async fn status(shared: &Shared) -> io::Result<Answer> {
         let name = |problem| format!("coordinator {} at {} {problem}", peer.id, peer.address);
         status.problems.extend(problem.map(name));
         coordinators.push(CoordinatorStatus { id: peer.id, address: peer.address, health });
+    }
+    let doubt = shared.monitor.doubt();
+    status.problems.extend(doubt.map(|why| format!("coordinator {id} serves no node: {why}")));
+    if restart::log_is_lost(shared) {
+        let lost = "no coordinator has the cluster's log; bring back one that has, or to begin a new \
+            cluster stop all coordinators and empty their folders";
+        status.problems.push(lost.into());
     }
     if !status.leading {
         status.problems.push(format!("no leader answered; this is coordinator {id}'s view"));
@@ -103,7 +113,7 @@ async fn step_aside(shared: &Shared, id: u64) -> Answer {
     if id != shared.roster.id {
         return Answer::NotNow(format!("it is coordinator {}", shared.roster.id));
     }
-    if leadership::successors(shared).len() <= usize::from(voters / 2) {
+    if !leadership::stand_down(shared).await {
         return Answer::Impossible("without it, no majority of coordinators would serve".into());
     }
     match leadership::step_aside(shared).await {
@@ -112,7 +122,12 @@ async fn step_aside(shared: &Shared, id: u64) -> Answer {
     }
 }
 
-async fn readdress(shared: &Shared, id: u64, address: String) -> io::Result<Answer> {
+async fn readdress(
+    shared: &Shared,
+    id: u64,
+    address: String,
+    serial: Option<u64>,
+) -> io::Result<Answer> {
     let peers = shared.roster.all();
     let Some(peer) = peers.iter().find(|peer| peer.id == id) else {
         return Ok(Answer::Impossible(Error::Id { id, count: peers.len() }.to_string()));
@@ -126,9 +141,20 @@ async fn readdress(shared: &Shared, id: u64, address: String) -> io::Result<Answ
     if id == shared.roster.id {
         return Ok(Answer::NotNow("it is the coordinator that is being replaced".into()));
     }
-    let moved = (peer.listed.clone(), address.clone());
-    shared.log.note(|notes| notes.moved.extend([moved])).await?;
-    tracing::info!(coordinator = id, ?address, "a coordinator has a new address");
-    shared.roster.set_address(id, address);
-    Ok(Answer::Readdressed { by: shared.roster.id, voters: shared.roster.voters() })
+    let own = peer::own_account(shared);
+    // Before there is a cluster, nobody has a log and there is nothing to lose.
+    let is_new = |it: &Peer| {
+        [id, shared.roster.id].contains(&it.id) || it.present().is_some_and(|it| it.cluster == 0)
+    };
+    if !(own.has_log() || own.cluster == 0 && peers.iter().all(is_new)) {
+        return Ok(Answer::NotNow("its folder is empty".into()));
+    }
+    if let Some(serial) = serial {
+        lineup::readdress(shared, peer, serial, address).await?;
+    }
+    Ok(Answer::Witness(Witness {
+        id: shared.roster.id,
+        needed: if own.vouched { 1 } else { shared.roster.voters() / 2 + 1 },
+        serial: own.lineup.moves.get(&id).map_or(0, |newest| newest.serial),
+    }))
 }

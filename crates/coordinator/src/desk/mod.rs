@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use crate::raft::Raft;
 use crate::shared::Shared;
-use crate::{ClusterConfig, Status, leadership};
+use crate::{ClusterConfig, Doubt, Status, era, leadership};
 
 /// The length of each of the desk's queues.
 pub const QUEUE: usize = 1024;
@@ -91,6 +91,7 @@ pub fn start(
             proposals,
             probes: JoinSet::new(),
             status_at: Moment::default(),
+            caught_up: false,
         };
         desk.work(events, messages).await;
     };
@@ -115,6 +116,7 @@ struct Desk {
     proposals: mpsc::Sender<Command>,
     probes: JoinSet<(Probe, Probed)>,
     status_at: Moment,
+    caught_up: bool,
 }
 
 impl Desk {
@@ -128,7 +130,8 @@ impl Desk {
         loop {
             let now = clock::now();
             let due = self.control.poll(now, &mut outputs);
-            outputs.drain(..).for_each(|output| self.carry_out(output, now));
+            let doubt = era::doubt(&self.shared, now.moment);
+            outputs.drain(..).for_each(|output| self.carry_out(output, doubt, now));
             self.refresh_status(MONITOR_STATUS, now);
             tokio::select! {
                 _ = events.recv_many(&mut event_batch, BATCH) => {}
@@ -139,7 +142,11 @@ impl Desk {
                 () = sleep((due - now.moment).min(MONITOR_STATUS)) => {}
             }
             let now = clock::now();
+            let has_news = !event_batch.is_empty();
             event_batch.drain(..).for_each(|event| self.handle(event, now));
+            if has_news && self.caught_up {
+                self.shared.era.follow(self.control.state().map());
+            }
             message_batch.drain(..).for_each(|(link, message)| self.receive(link, message, now));
         }
     }
@@ -151,6 +158,7 @@ impl Desk {
             Event::CaughtUp => {
                 tracing::info!("caught up, and granting leases");
                 self.control.caught_up(now);
+                self.caught_up = true;
             }
             Event::Leading(leading) => {
                 tracing::info!(leading, "leadership changed");
@@ -192,8 +200,15 @@ impl Desk {
         self.shared.monitor.edit().health.node_links = self.links.len() as u64;
     }
 
-    fn carry_out(&mut self, output: Output, now: Now) {
+    /// A coordinator in doubt may have a map that has forked, so no node hears of that. One that only
+    /// lacks assurance still tends the servers, since adding a restarted one may be its way to get it.
+    fn carry_out(&mut self, output: Output, doubt: Option<Doubt>, now: Now) {
         match output {
+            Output::Send(id, ToNode::Grant(grant)) if doubt.is_some() => {
+                self.send(id, &ToNode::Grant(Grant { lease_from: None, leading: false, ..grant }));
+            }
+            Output::Send(id, _) if doubt.is_some() => self.close(id),
+            _ if matches!(doubt, Some(Doubt::Outdated | Doubt::TakingOver)) => {}
             Output::Send(id, ToNode::Grant(grant)) => {
                 let grant = cap(grant, self.shared.roster.unconfirmed_for(now.moment));
                 self.shared.monitor.edit().counters.leases_granted +=

@@ -1,6 +1,7 @@
 //! The calling end of a link between coordinators.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,14 +33,21 @@ impl Client {
         Self { shared, id, link: None }
     }
 
-    /// Makes sure that there is a link to the present address, and returns the run at its far end.
-    pub async fn connect(&mut self) -> io::Result<Run> {
+    /// Makes sure that there is a link to the present address, and returns what is at its far end.
+    pub async fn connect(&mut self) -> io::Result<(Run, SocketAddr)> {
         let address = self.shared.roster.address(self.id);
         let link = match self.link.take() {
             Some(link) if link.address == address => link,
             _ => within(CONNECT_LIMIT, self.dial(address)).await?,
         };
-        Ok(self.link.insert(link).run)
+        let far_end = (link.run, link.connection.peer_address()?);
+        self.link = Some(link);
+        Ok(far_end)
+    }
+
+    /// Has the next call look the name up again.
+    pub fn hang_up(&mut self) {
+        self.link = None;
     }
 
     async fn dial(&self, address: String) -> io::Result<Link> {

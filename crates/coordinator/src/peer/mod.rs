@@ -8,15 +8,18 @@ mod roll_call;
 mod roster;
 mod server;
 
+use std::time::Duration;
+
 use hotshard_control::Gossip;
 pub use network::Network;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 pub use roll_call::call_roll;
 pub use roster::{Peer, Roster};
 use serde::{Deserialize, Serialize};
-pub use server::serve;
+pub use server::{own_account, serve};
 
 use crate::Health;
+use crate::lineup::Lineup;
 use crate::raft::{LogId, SnapshotMeta, Types, Vote};
 use crate::store::Image;
 
@@ -51,7 +54,7 @@ enum Call {
 }
 
 /// What a coordinator says of itself.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
     /// The run that it takes for each coordinator. It read these before the term and the log, so
     /// those two cover all that it will ever tell an earlier run.
@@ -61,4 +64,19 @@ pub struct Account {
     pub term: u64,
     pub last: Option<LogId>,
     pub health: Health,
+    /// Zero if not known.
+    pub cluster: u64,
+    pub lineup: Lineup,
+    /// The coordinators that it finds at another socket than the one where they last served.
+    pub displaced: Vec<u64>,
+    pub vouched: bool,
+    /// How long ago the pool last showed it no later era than its own.
+    pub assured_for: Option<Duration>,
+}
+
+impl Account {
+    /// Whether its log has more than the first entry, which an empty folder has too.
+    pub fn has_log(&self) -> bool {
+        self.last.is_some_and(|last| last.index > 0)
+    }
 }

@@ -11,22 +11,34 @@ use tokio::time::{sleep, timeout};
 use super::client::Client;
 use super::{Account, Call};
 use crate::shared::Shared;
-use crate::{Error, Phase};
+use crate::{Error, Phase, lineup};
 
 const PERIOD: Duration = Duration::from_millis(60);
 /// The period while this coordinator waits for answers before it starts.
 const ASKING_PERIOD: Duration = Duration::from_millis(15);
 const LEAST_GAP: Duration = Duration::from_millis(2);
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
+/// A link on which this run has not counted for this long may lead to the wrong host.
+const USELESS_LIMIT: Duration = Duration::from_millis(500);
 
 /// Calls coordinator `id` until it says that this process has been replaced.
 pub async fn call_roll(shared: Arc<Shared>, id: u64) -> Error {
     let roster = &shared.roster;
     let mut client = Client::new(shared.clone(), id);
-    let mut answered = false;
+    let (mut answered, mut useful) = (false, clock::now().moment);
     loop {
         let sent = clock::now().moment;
+        let address = roster.address(id);
         let outcome = ask(&shared, &mut client, id).await;
+        if roster.address(id) != address {
+            continue;
+        }
+        if outcome.as_ref().is_ok_and(|account| roster.is_counted_by(account)) {
+            useful = sent;
+        } else if sent - useful > USELESS_LIMIT {
+            useful = sent;
+            client.hang_up();
+        }
         match &outcome {
             Ok(account) if account.caller_replaced => return Error::Replaced,
             Ok(_) if !answered => tracing::info!(coordinator = id, "a coordinator answers"),
@@ -45,7 +57,9 @@ pub async fn call_roll(shared: Arc<Shared>, id: u64) -> Error {
 }
 
 async fn ask(shared: &Shared, client: &mut Client, id: u64) -> io::Result<Account> {
-    let run = client.connect().await?;
-    shared.roster.recognise(id, run);
-    client.call(&Call::Roll(shared.roster.take_gossip(id)), ANSWER_LIMIT).await
+    let (run, socket) = client.connect().await?;
+    shared.roster.recognise(id, run, socket);
+    let account = client.call(&Call::Roll(shared.roster.take_gossip(id)), ANSWER_LIMIT).await?;
+    lineup::learn(shared, id, socket, &account);
+    Ok(account)
 }

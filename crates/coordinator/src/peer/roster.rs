@@ -5,6 +5,7 @@
 //! can neither vote, lead nor report, and its leases run out with its last confirmation.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub struct Peer {
     pub listed: String,
     pub address: String,
     pub run: Option<Run>,
+    /// Where `run` answered.
+    pub socket: Option<SocketAddr>,
     /// The last thing that `run` said.
     pub account: Option<Account>,
     /// Why the last roll call failed, if it did.
@@ -34,6 +37,10 @@ pub struct Peer {
     pub introduced: Option<Moment>,
     /// When the newest roll call was sent whose answer did so, and came from one that takes part.
     pub confirmed: Option<Moment>,
+    /// When the pool last showed it no later era, going by the answers that confirmed this run.
+    assured: Option<Moment>,
+    /// When the roll call was sent that `account` or `trouble` came from.
+    pub asked: Option<Moment>,
 }
 
 impl Peer {
@@ -65,6 +72,9 @@ impl Roster {
             trouble: None,
             introduced: None,
             confirmed: None,
+            socket: None,
+            assured: None,
+            asked: None,
         };
         Self {
             id,
@@ -97,7 +107,12 @@ impl Roster {
     }
 
     pub fn set_address(&self, id: u64, address: String) {
-        self.peers.send_modify(|peers| peers[id as usize].address = address);
+        tracing::info!(coordinator = id, ?address, "a coordinator has a new address");
+        self.peers.send_modify(|peers| {
+            let peer = &mut peers[id as usize];
+            (peer.address, peer.trouble) = (address, Some("it has not answered there".into()));
+        });
+        self.nudge(id).notify_one();
     }
 
     pub fn runs(&self) -> Vec<Option<Run>> {
@@ -108,17 +123,23 @@ impl Roster {
         self.peers.borrow()[id as usize].run == Some(run)
     }
 
+    /// Whether the account's giver takes this run for this coordinator.
+    pub fn is_counted_by(&self, account: &Account) -> bool {
+        account.runs.get(self.id as usize) == Some(&Some(self.run))
+    }
+
     pub fn is_retired(&self, id: u64, run: Run) -> bool {
         self.retired.lock()[id as usize].contains(&run)
     }
 
     /// `run` has answered at the address of `id`.
-    pub fn recognise(&self, id: u64, run: Run) {
+    pub fn recognise(&self, id: u64, run: Run, socket: SocketAddr) {
         if self.counts(id, run) || self.is_retired(id, run) {
             return;
         }
         self.peers.send_modify(|peers| {
             let peer = &mut peers[id as usize];
+            peer.socket = Some(socket);
             if let Some(earlier) = peer.run.replace(run) {
                 (peer.account, peer.introduced) = (None, None);
                 let retired = &mut self.retired.lock()[id as usize];
@@ -132,15 +153,18 @@ impl Roster {
     pub fn record(&self, id: u64, call: Range<Moment>, outcome: Result<Account, String>) {
         self.peers.send_modify(|peers| {
             let peer = &mut peers[id as usize];
+            peer.asked = Some(call.start);
             let account = match outcome {
                 Ok(account) => account,
                 Err(trouble) => return peer.trouble = Some(trouble),
             };
-            if account.runs.get(self.id as usize) == Some(&Some(self.run)) {
+            if self.is_counted_by(&account) {
                 peer.introduced.get_or_insert(call.end);
                 // One that is still asking has yet to learn whether the others agree with it.
                 if account.health.phase != Phase::Asking {
                     peer.confirmed = Some(call.start);
+                    let before = |age: Duration| call.start.0.checked_sub(age.as_nanos() as u64);
+                    peer.assured = account.assured_for.and_then(before).map(Moment);
                 }
             }
             (peer.account, peer.trouble) = (Some(account), None);
@@ -154,6 +178,23 @@ impl Roster {
         let ages = || peers.iter().filter_map(|peer| Some(now - peer.confirmed?));
         let is_enough = |age: &Duration| ages().filter(|it| it <= age).count() >= peers.len() / 2;
         ages().chain([Duration::ZERO]).filter(is_enough).min().unwrap_or(Duration::MAX)
+    }
+
+    pub fn all_answer(&self) -> bool {
+        self.peers.borrow().iter().all(|peer| peer.id == self.id || peer.present().is_some())
+    }
+
+    /// When every other coordinator last took this run for the one that counts.
+    pub fn confirmed_by_all(&self, now: Moment) -> Option<Moment> {
+        let peers = self.peers.borrow();
+        let others = peers.iter().filter(|peer| peer.id != self.id);
+        others.map(|peer| peer.confirmed).fold(Some(now), Option::min)
+    }
+
+    /// When the others last showed that no majority had been replaced, this run among it.
+    pub fn assured(&self, now: Moment) -> Option<Moment> {
+        let by_pool = self.peers.borrow().iter().map(|peer| peer.assured).max().flatten();
+        by_pool.max(self.confirmed_by_all(now))
     }
 
     /// Sends `gossip` to every other coordinator, in place of any that is still unsent.

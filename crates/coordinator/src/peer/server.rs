@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hotshard_control::Gossip;
 use hotshard_link::clock;
@@ -12,8 +13,8 @@ use super::{Account, Answer, Call, Hello};
 use crate::connection::{Connection, framed};
 use crate::desk::Event;
 use crate::raft::{LogId, Raft, Snapshot};
-use crate::restart;
 use crate::shared::Shared;
+use crate::{lineup, restart};
 
 /// Answers calls until the link ends.
 pub async fn serve(shared: &Shared, mut connection: Connection) -> io::Result<()> {
@@ -23,7 +24,12 @@ pub async fn serve(shared: &Shared, mut connection: Connection) -> io::Result<()
     }
     connection.send(&Answer::Ok(shared.roster.run)).await?;
     loop {
-        let answer = match connection.receive().await? {
+        let call = connection.receive().await?;
+        // An empty folder admits anyone, but only until it has learnt its cluster.
+        if let Err(why) = admit(shared, &hello) {
+            return connection.send(&refusal(why)).await;
+        }
+        let answer = match call {
             Call::Roll(gossip) => Ok(framed(&Answer::Ok(account(shared, &hello, gossip)))),
             call => pass_to_raft(shared, &hello, call).await,
         };
@@ -55,12 +61,22 @@ fn account(shared: &Shared, caller: &Hello, gossip: Option<Gossip>) -> Account {
         // More will come, so it can be dropped if the desk is behind.
         shared.desk.try_send(Event::Gossip(gossip)).ok();
     }
+    Account { caller_replaced: roster.is_retired(caller.from, caller.run), ..own_account(shared) }
+}
+
+pub fn own_account(shared: &Shared) -> Account {
+    let notes = shared.log.notes();
     Account {
-        runs: roster.runs(),
-        caller_replaced: roster.is_retired(caller.from, caller.run),
+        runs: shared.roster.runs(),
+        caller_replaced: false,
         term: shared.log.vote().map_or(0, |vote| vote.leader_id.term),
         last: shared.log.last(),
         health: shared.monitor.health(),
+        cluster: notes.cluster,
+        displaced: lineup::displaced(shared),
+        vouched: shared.vouched.load(Relaxed),
+        assured_for: shared.era.assured_for(notes.lineup.era, clock::now().moment),
+        lineup: notes.lineup,
     }
 }
 

@@ -9,7 +9,8 @@ use redb::{Database, DatabaseError, ReadableTable, Table, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{damaged, decode, encode, sync_folder};
+use super::{damaged, decode, encode, open_private, sync_folder};
+use crate::lineup::Lineup;
 use crate::raft::{Entry, LogId, Vote, first_entry};
 
 /// The version of everything in the folder but the commands and the state.
@@ -26,8 +27,11 @@ pub struct Notes {
     pub cluster: u64,
     /// The floor of the last start, which vouching for the folder does not lift.
     pub floor: Option<LogId>,
-    /// Where replaced coordinators went, by the address that the configuration gave for them.
+    /// Where an older release saw replaced coordinators go, by the address that was listed for them.
     pub moved: BTreeMap<String, String>,
+    /// It has a value of its own in the file, which the folders of older releases lack.
+    #[serde(skip)]
+    pub lineup: Lineup,
 }
 
 /// All that the file holds.
@@ -53,10 +57,12 @@ pub struct Disk(Database);
 
 impl Disk {
     pub fn open(folder: &Path, id: u64, voters: u8) -> io::Result<(Self, Contents)> {
+        let path = folder.join("log.redb");
+        open_private(&path)?;
         let opened = Database::builder()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
-            .create(folder.join("log.redb"));
+            .create(path);
         let disk = Self(opened.map_err(|error| match error {
             DatabaseError::DatabaseAlreadyOpen => io::Error::other("another process is using it"),
             other => from_redb(other),
@@ -125,6 +131,7 @@ fn read(entries: &Entries, values: &Values) -> io::Result<Contents> {
         notes: get(values, "notes")?.unwrap_or_default(),
         entries: BTreeMap::new(),
     };
+    contents.notes.lineup = get(values, "lineup")?.unwrap_or_default();
     for row in entries.iter().map_err(from_redb)? {
         let (index, entry) = row.map_err(from_redb)?;
         contents.entries.insert(index.value(), decode(entry.value())?);
@@ -143,7 +150,10 @@ fn apply(change: &Change, entries: &mut Entries, values: &mut Values) -> io::Res
             put(values, "purged", last)
         }
         Change::Vote(vote) => put(values, "vote", vote),
-        Change::Notes(notes) => put(values, "notes", notes),
+        Change::Notes(notes) => {
+            put(values, "notes", notes)?;
+            put(values, "lineup", &notes.lineup)
+        }
     }
 }
 

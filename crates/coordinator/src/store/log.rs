@@ -89,6 +89,19 @@ impl Log {
         written.await.map_err(|_| stopped())?
     }
 
+    /// Changes the notes and has them written, unless the disk is too far behind to take more.
+    pub fn note_soon(&self, change: impl FnOnce(&mut Notes)) {
+        if let Ok(slot) = self.0.jobs.try_reserve() {
+            let notes = &mut self.0.contents.lock().notes;
+            change(notes);
+            slot.send((Change::Notes(notes.clone()), IOFlushed::noop()));
+        }
+    }
+
+    pub fn era(&self) -> u64 {
+        self.0.contents.lock().notes.lineup.era
+    }
+
     /// The time before which no new campaign should start. An election takes a few writes of a
     /// vote in a row, so on slow disks fixed timeouts would cut every one of them short.
     pub fn calm_until(&self) -> watch::Receiver<Instant> {

@@ -8,6 +8,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::{fs, io};
 
@@ -40,12 +41,24 @@ pub fn open(
     Ok((log, machine))
 }
 
-/// The folder holds the seed of the pool's checksums, so only its owner may read it.
+/// The folder holds the seed of the pool's checksums, so only its owner may read it, whoever made it.
 fn create_private(folder: &Path) -> io::Result<()> {
-    use std::os::unix::fs::DirBuilderExt;
-
     fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    // One that was only lent to this user, such as a mounted volume, keeps its mode.
+    match fs::set_permissions(folder, fs::Permissions::from_mode(0o700)) {
+        Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),
+        _ => {}
+    }
     sync_folder(&folder.join(".."))
+}
+
+/// Opens or creates a file in the folder that only its owner may read.
+fn open_private(path: &Path) -> io::Result<fs::File> {
+    let mut options = fs::File::options();
+    let file =
+        options.read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    file.set_permissions(fs::Permissions::from_mode(0o600))?;
+    Ok(file)
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {

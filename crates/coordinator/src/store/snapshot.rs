@@ -1,6 +1,6 @@
 //! The snapshot's file: a checksum, then where in the log it was taken, then the state.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{damaged, encode, sync_folder};
+use super::{damaged, encode, open_private, sync_folder};
 use crate::raft::Snapshot;
 
 /// An encoded [`hotshard_control::State`].
@@ -44,7 +44,8 @@ impl SnapshotFile {
         }
         let body = [&encode(&snapshot.meta)[..], &snapshot.snapshot].concat();
         let draft = self.folder.join("snapshot.new");
-        let mut file = File::create(&draft)?;
+        let mut file = open_private(&draft)?;
+        file.set_len(0)?;
         file.write_all(&xxh3_64(&body).to_le_bytes())?;
         file.write_all(&body)?;
         file.sync_all()?;

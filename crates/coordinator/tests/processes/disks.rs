@@ -1,5 +1,6 @@
 //! Restarts with the same, an older and an empty folder.
 
+use std::os::unix::fs::PermissionsExt;
 use std::{fs, thread};
 
 use hotshard_coordinator::{Error, Monitor, Phase};
@@ -210,4 +211,60 @@ fn the_log_is_purged_and_an_empty_folder_is_filled_from_the_snapshot() {
     group.kill_all();
     group.start_all();
     witness.commit(&group);
+}
+
+#[test]
+fn a_folder_that_was_made_beforehand_is_closed_to_others() {
+    let mut group = Group::new(1);
+    fs::create_dir(group.folder(0)).unwrap();
+    fs::set_permissions(group.folder(0), fs::Permissions::from_mode(0o755)).unwrap();
+    group.start_all();
+    for path in [group.folder(0).join("log.redb"), group.folder(0)] {
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{path:?}");
+    }
+}
+
+#[test]
+fn an_empty_folder_takes_no_term_from_another_cluster() {
+    let (mut group, mut other) = (Group::serving(5), Group::serving(5));
+    Witness::default().commit(&group);
+    while other.health(4).term < group.health(0).term + 10 {
+        other.kill_all();
+        other.start_all();
+    }
+    let foreign = other.health(4).term;
+    other.kill_all();
+    [0, 4].into_iter().for_each(|id| group.kill(id));
+    group.processes[4] = Some(Launch { data: other.folder(4), ..group.launch(4) }.spawn());
+    group.wipe(0);
+    group.start(0);
+    eventually("it serves", || (group.health(0).phase == Phase::Serving).then_some(()));
+    assert!(group.health(0).term < foreign);
+}
+
+/// Two empty ones have the keeper's answer, but it is gone before it has filled their folders.
+#[test]
+fn empty_folders_that_have_heard_of_a_cluster_create_no_other() {
+    let mut group = Group::serving(3);
+    let mut witness = Witness::default();
+    witness.commit(&group);
+    group.kill_all();
+    (0..2).for_each(|id| group.wipe(id));
+    (0..3).for_each(|id| group.start(id));
+    eventually("both have heard of it", || {
+        (0..2).all(|id| group.health(id).phase != Phase::Asking).then_some(())
+    });
+    group.kill(2);
+    group.wipe(2);
+    group.start(2);
+    // On a busy machine the keeper may have been in time after all.
+    let leads = eventually("one leads, or they say why none can", || {
+        let status = group.client().status().ok()?.status;
+        let is_lost = status.problems.concat().contains("no coordinator has the cluster's log");
+        (status.leading || is_lost).then_some(status.leading)
+    });
+    thread::sleep(A_WHILE);
+    if leads || (0..3).any(|id| group.health(id).leading) {
+        witness.commit(&group);
+    }
 }

@@ -88,3 +88,40 @@ fn one_that_hears_from_no_other_stops_granting() {
     let status = group.client().status().unwrap().status;
     assert!(!status.healthy && status.problems.concat().contains("no leader"), "{status:?}");
 }
+
+#[test]
+fn two_drains_at_once_do_not_count_on_each_other() {
+    let mut group = Group::serving(3);
+    for _ in 0..5 {
+        let [_, followers @ ..] = group.roles();
+        let drains = followers.map(|id| {
+            let client = group.client();
+            thread::spawn(move || client.drain_coordinator(id as u64).is_ok())
+        });
+        assert_ne!(drains.map(|drain| drain.join().unwrap()), [true; 2]);
+        for id in followers {
+            group.kill(id);
+            group.start_all();
+        }
+    }
+}
+
+#[test]
+fn a_drain_does_not_count_on_one_that_has_just_hung() {
+    let mut group = Group::serving(3);
+    let [_, hung, drained] = group.roles();
+    group.process(hung).signal(Signal::STOP);
+    let refused = group.client().drain_coordinator(drained as u64);
+    assert!(matches!(refused, Err(Error::Impossible(_))), "{refused:?}");
+    assert!(!group.health(drained).drained);
+}
+
+#[test]
+fn the_last_one_left_knows_of_no_leader() {
+    for place in 0..2 {
+        let mut group = Group::serving(3);
+        let last = group.roles()[place];
+        (0..3).filter(|id| *id != last).for_each(|id| group.kill(id));
+        eventually("it says so", || group.health(last).leader.is_none().then_some(()));
+    }
+}

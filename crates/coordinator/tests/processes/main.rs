@@ -6,6 +6,7 @@ mod five;
 mod full_size;
 mod group;
 mod leadership;
+mod majority;
 mod measure;
 #[allow(dead_code, unused_imports)]
 #[path = "../../../control/tests/cluster/model/mod.rs"]

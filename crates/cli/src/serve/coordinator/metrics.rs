@@ -9,6 +9,9 @@ pub struct Measured(pub Monitor);
 impl Subject for Measured {
     fn health(&self) -> Result<(), String> {
         let (health, status) = (self.0.health(), self.0.status());
+        if let Some(doubt) = self.0.doubt() {
+            return Err(doubt.to_string());
+        }
         match (health.phase, health.leader) {
             (Phase::Serving, Some(_)) if status.formed && status.memory_servers < 2 => {
                 Err("fewer than two memory servers are up".to_owned())

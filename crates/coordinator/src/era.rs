@@ -1,0 +1,246 @@
+//! Shuts replaced coordinators out by way of the pool, which is all that they are sure to share with
+//! their successors.
+//!
+//! A replaced minority is refused by the others. A replaced majority needs nobody else, and cannot
+//! tell its replacement from an outage of the rest. So each newcomer raises the *era*, and every
+//! coordinator marks the era in the memory servers. A coordinator serves nodes only while:
+//!
+//! - no server has shown it a later era than its own, and
+//! - within [`ASSURANCE`], either every other coordinator has confirmed it or a server has shown no
+//!   later era.
+//!
+//! Newcomers that are a majority mark the pool, and then wait until the assurance and the leases of
+//! those before them have run out.
+
+use std::io;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hotshard_format::time::{LEASE, Moment, less_drift};
+use hotshard_link::{Secret, clock};
+use hotshard_map::Map;
+use hotshard_wire::verb::{DONE, Verb};
+use hotshard_wire::{Role, frame, region};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::Phase;
+use crate::connection::{Connection, within};
+use crate::shared::Shared;
+
+const ASSURANCE: Duration = Duration::from_secs(3);
+const VISIT_LIMIT: Duration = Duration::from_secs(1);
+/// The pause between rounds of visits while the other coordinators' word is enough, and otherwise.
+const PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(200));
+const REVIEW: Duration = Duration::from_millis(20);
+const WORD: usize = 8;
+
+/// Why a coordinator serves no node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Doubt {
+    #[error("the pool shows that other coordinators have taken over since its folder was written")]
+    Outdated,
+    #[error("it is waiting for the pool to shut out the coordinators that were replaced")]
+    TakingOver,
+    #[error("it reaches no memory server, so it cannot tell whether it has been replaced")]
+    Unassured,
+}
+
+#[derive(Default)]
+pub struct Watch {
+    known: Mutex<Known>,
+    servers_changed: Notify,
+}
+
+#[derive(Default)]
+struct Known {
+    /// The map's servers, by address and incarnation, once this coordinator has caught up.
+    servers: Option<Vec<(String, u64)>>,
+    /// The latest era that any server has shown.
+    marked: u64,
+    /// When the newest visit to one of the cluster's servers began.
+    visited: Option<Moment>,
+    /// The pool has had its chance to object since this process started.
+    consulted: bool,
+    taking_over: bool,
+}
+
+impl Watch {
+    /// For the desk, with each new map once it has caught up.
+    pub fn follow(&self, map: &Map) {
+        let rows = || map.servers.values().map(|row| (&row.address, &row.incarnation));
+        let known = &mut *self.known.lock();
+        known.consulted |= map.servers.is_empty();
+        if !known.servers.as_ref().is_some_and(|had| had.iter().map(|(at, it)| (at, it)).eq(rows()))
+        {
+            known.servers = Some(rows().map(|(at, it)| (at.clone(), *it)).collect());
+            self.servers_changed.notify_one();
+        }
+    }
+
+    pub fn take_over(&self) {
+        self.known.lock().taking_over = true;
+    }
+
+    pub fn is_taking_over(&self) -> bool {
+        self.known.lock().taking_over
+    }
+
+    /// How long ago the pool last showed nothing later than `era`.
+    pub fn assured_for(&self, era: u64, now: Moment) -> Option<Duration> {
+        let known = self.known.lock();
+        known.visited.filter(|_| known.marked <= era).map(|at| now - at)
+    }
+}
+
+pub fn doubt(shared: &Shared, now: Moment) -> Option<Doubt> {
+    let era = shared.log.era();
+    let known = shared.era.known.lock();
+    let has_pool = known.servers.as_ref().is_some_and(|servers| !servers.is_empty());
+    let is_recent = |at: Option<Moment>| at.is_some_and(|at| now - at < less_drift(ASSURANCE));
+    let assured = || known.consulted && is_recent(known.visited.max(shared.roster.assured(now)));
+    if known.marked > era {
+        Some(Doubt::Outdated)
+    } else if known.taking_over {
+        Some(Doubt::TakingOver)
+    } else {
+        (has_pool && !assured()).then_some(Doubt::Unassured)
+    }
+}
+
+/// Reads and marks the pool. It returns only if the folder cannot be written.
+pub async fn keep_watch(shared: &Shared) -> io::Error {
+    shared.era.servers_changed.notified().await;
+    let settling = async {
+        match settle_in(shared).await {
+            Ok(()) => std::future::pending().await,
+            Err(error) => error,
+        }
+    };
+    let watching = async {
+        loop {
+            let (marked, began) = (agreed_era(shared), clock::now().moment);
+            visit_all(shared, marked).await;
+            let is_due = |now: Moment| {
+                let all_confirm = shared.roster.confirmed_by_all(now) >= Some(began);
+                let pause =
+                    if all_confirm && shared.roster.all_answer() { PAUSE.0 } else { PAUSE.1 };
+                now - began >= pause || agreed_era(shared) > marked
+            };
+            while !is_due(clock::now().moment)
+                && timeout(REVIEW, shared.era.servers_changed.notified()).await.is_err()
+            {
+            }
+        }
+    };
+    tokio::select! {
+        error = settling => error,
+        error = watching => error,
+    }
+}
+
+/// Has a newcomer begin a new era.
+async fn settle_in(shared: &Shared) -> io::Result<()> {
+    if !shared.log.notes().lineup.newcomer {
+        return Ok(());
+    }
+    // Otherwise a group that has been shut out could count its way past its successors.
+    visit_until_unopposed(shared, 0).await;
+    shared.log.note(|notes| notes.lineup.era += 1).await?;
+    let era = shared.log.era();
+    while agreed_era(shared) < era {
+        sleep(REVIEW).await;
+    }
+    let has_pool = visit_until_unopposed(shared, era).await;
+    if has_pool && shared.era.is_taking_over() {
+        sleep(ASSURANCE + LEASE).await;
+    }
+    shared.log.note(|notes| notes.lineup.newcomer = false).await?;
+    shared.era.known.lock().taking_over = false;
+    Ok(())
+}
+
+/// Returns whether there is a pool.
+async fn visit_until_unopposed(shared: &Shared, mark: u64) -> bool {
+    loop {
+        let (answers, asked) = visit_all(shared, mark).await;
+        if (answers > 0 || asked == 0) && shared.era.known.lock().marked <= shared.log.era() {
+            return asked > 0;
+        }
+        sleep(PAUSE.1).await;
+    }
+}
+
+/// The era that a majority has, and so do all others that take part. Marking a later one would shut
+/// out coordinators that belong.
+fn agreed_era(shared: &Shared) -> u64 {
+    let (roster, others) = (&shared.roster, shared.roster.others());
+    let accounts = others.iter().filter_map(|peer| peer.present());
+    let eras: Vec<u64> = accounts
+        .filter(|it| it.health.phase != Phase::Asking && roster.is_counted_by(it))
+        .map(|it| it.lineup.era)
+        .collect();
+    match eras.len() >= usize::from(roster.voters() / 2) {
+        true => eras.into_iter().fold(shared.log.era(), u64::min),
+        false => 0,
+    }
+}
+
+/// Returns how many servers answered, and of how many.
+async fn visit_all(shared: &Shared, mark: u64) -> (usize, usize) {
+    let servers = shared.era.known.lock().servers.clone().unwrap_or_default();
+    let (cluster, began) = (shared.log.notes().cluster, clock::now().moment);
+    let secret = shared.secret.as_ref();
+    let mut visits: FuturesUnordered<_> = (servers.iter())
+        .map(|(address, _)| within(VISIT_LIMIT, visit(address, cluster, mark, secret)))
+        .collect();
+    let mut answers = 0;
+    while let Some(found) = visits.next().await {
+        answers += usize::from(found.is_ok());
+        if let Ok(Some(era)) = found {
+            let known = &mut *shared.era.known.lock();
+            (known.marked, known.visited) = (known.marked.max(era), known.visited.max(Some(began)));
+            known.consulted = true;
+        }
+    }
+    shared.era.known.lock().consulted = true;
+    (answers, servers.len())
+}
+
+/// Raises a server's era to `mark`, and returns the one that it had. Returns `None` if the region is
+/// not this cluster's.
+async fn visit(
+    address: &str,
+    cluster: u64,
+    mark: u64,
+    secret: Option<&Secret>,
+) -> io::Result<Option<u64>> {
+    let (mut link, _) =
+        Connection::dial(address, Role::Coordinator, Role::MemoryServer, secret).await?;
+    let read = |offset| Verb::Read { offset, length: WORD as u32 };
+    if word(&mut link, read(region::CLAIM)).await? != cluster {
+        return Ok(None);
+    }
+    let mut era = word(&mut link, read(region::ERA)).await?;
+    while era < mark {
+        let (expected, new) = (&era.to_le_bytes(), &mark.to_le_bytes());
+        let found = word(&mut link, Verb::Swap { offset: region::ERA, expected, new }).await?;
+        if std::mem::replace(&mut era, found) == found {
+            break;
+        }
+    }
+    Ok(Some(era))
+}
+
+async fn word(link: &mut Connection, verb: Verb<'_>) -> io::Result<u64> {
+    let mut request = Vec::new();
+    let start = frame::begin(&mut request);
+    verb.encode(&mut request);
+    frame::end(&mut request, start);
+    link.send_frame(&request).await?;
+    let reply = link.receive_frame(1 + WORD).await?;
+    let word = reply.strip_prefix(&[DONE]).and_then(|rest| rest.try_into().ok());
+    word.map(u64::from_le_bytes).ok_or_else(|| io::Error::other("it refused a verb"))
+}

@@ -1,0 +1,120 @@
+//! What each coordinator keeps in its folder about who the coordinators are.
+//!
+//! It is not in the log, because a coordinator must know it before it can reach the log, and because
+//! a replacement is often what lets the log go on. It travels with every roll call instead.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Phase;
+use crate::peer::{Account, Peer};
+use crate::shared::Shared;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineup {
+    /// Raised by each newcomer, and marked in the pool. See [`crate::era`].
+    pub era: u64,
+    /// This coordinator has taken the place of one that may still exist, and has yet to shut it out.
+    pub newcomer: bool,
+    /// Each id's newest change of address.
+    pub moves: BTreeMap<u64, Move>,
+    /// Where each other coordinator last served.
+    pub sockets: BTreeMap<u64, SocketAddr>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Move {
+    /// Counts the moves of this id.
+    pub serial: u64,
+    pub to: String,
+    /// A list that gives any other address is newer than the move.
+    pub left: BTreeSet<String>,
+}
+
+/// Dials each coordinator where it went, unless the list has been given a new address for it since.
+pub fn follow_moves(shared: &Shared) {
+    let moves = shared.log.notes().lineup.moves;
+    for peer in shared.roster.others() {
+        if let Some(newest) = moves.get(&peer.id).filter(|it| it.left.contains(&peer.address)) {
+            shared.roster.set_address(peer.id, newest.to.clone());
+        }
+    }
+}
+
+/// Stores the operator's word that a coordinator has a new address.
+pub async fn readdress(shared: &Shared, peer: &Peer, serial: u64, to: String) -> io::Result<()> {
+    let stored = shared.log.note(|notes| {
+        let newest = notes.lineup.moves.entry(peer.id).or_default();
+        if newest.serial <= serial {
+            newest.left.extend([peer.listed.clone(), peer.address.clone()]);
+            newest.left.remove(&to);
+            (newest.serial, newest.to) = (serial, to);
+        }
+    });
+    stored.await.map(|()| follow_moves(shared))
+}
+
+/// Takes in what a coordinator at `socket` has just said. It does not wait for the disk.
+pub fn learn(shared: &Shared, id: u64, socket: SocketAddr, account: &Account) {
+    let (notes, roster) = (shared.log.notes(), &shared.roster);
+    if notes.cluster == 0 || notes.cluster != account.cluster {
+        return;
+    }
+    let merge = |lineup: &mut Lineup| {
+        for (id, theirs) in &account.lineup.moves {
+            let own = lineup.moves.entry(*id).or_default();
+            *own = theirs.max(own).clone();
+        }
+        // One that has been replaced must never learn the era that shuts it out.
+        if roster.is_counted_by(account) {
+            lineup.era = lineup.era.max(account.lineup.era);
+            if account.health.phase == Phase::Serving && !account.lineup.newcomer {
+                lineup.sockets.insert(id, socket);
+            }
+        }
+    };
+    let mut merged = notes.lineup.clone();
+    merge(&mut merged);
+    if merged != notes.lineup {
+        shared.log.note_soon(|notes| merge(&mut notes.lineup));
+        follow_moves(shared);
+    }
+}
+
+/// The coordinators that answer at another socket than the one where they last served.
+pub fn displaced(shared: &Shared) -> Vec<u64> {
+    let sockets = shared.log.notes().lineup.sockets;
+    let has_moved = |peer: &&Peer| {
+        sockets.get(&peer.id).zip(peer.socket).is_some_and(|(before, now)| *before != now)
+    };
+    shared.roster.others().iter().filter(has_moved).map(|peer| peer.id).collect()
+}
+
+/// How a starting coordinator and the others stand to those that served before.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Arrivals {
+    /// The ids that have a new folder or a new socket.
+    pub newcomers: BTreeSet<u64>,
+    /// A majority has both, and nobody has vouched for what is left. Their predecessors may be alive
+    /// and may have committed entries that nobody here has.
+    pub usurp: bool,
+}
+
+impl Arrivals {
+    /// From the accounts of one cluster's coordinators, by id.
+    pub fn of(accounts: &[(u64, Account)], voters: u8) -> Self {
+        let exists = accounts.iter().any(|(_, it)| it.cluster != 0);
+        let (mut newcomers, mut strangers) = (BTreeSet::new(), 0);
+        for (id, account) in accounts {
+            let moved = accounts.iter().any(|(_, witness)| witness.displaced.contains(id));
+            let empty = exists && !account.has_log();
+            newcomers.extend((moved || empty || account.lineup.newcomer).then_some(*id));
+            strangers += u8::from(moved && empty);
+        }
+        let vouched = accounts.iter().any(|(_, it)| it.vouched);
+        Self { newcomers, usurp: strangers > voters / 2 && !vouched }
+    }
+}

@@ -1,0 +1,147 @@
+//! Two coordinators of three are away together, and others are started in their place.
+
+use std::thread;
+use std::time::Instant;
+
+use hotshard_coordinator::Phase;
+use hotshard_coordinator::admin::{Client, Error};
+use hotshard_memory_server::Running;
+use rustix::process::Signal;
+
+use crate::admin::with_servers;
+use crate::group::{A_WHILE, Group, Launch, Process, eventually};
+use crate::node::{Node, Witness};
+
+/// Coordinators 0 and 1 are paused, and empty ones run at other addresses.
+struct Stage {
+    group: Group,
+    servers: Vec<Running>,
+    witness: Witness,
+    /// A member as far as the paused ones know.
+    node: Node,
+    old: Vec<(Launch, Process)>,
+}
+
+impl Stage {
+    fn new() -> Self {
+        let ((mut group, servers), mut witness) = (with_servers(3), Witness::default());
+        witness.commit(&group);
+        eventually("the pool is claimed", || {
+            (0..3).all(|id| group.view(id).status.memory_servers == 2).then_some(())
+        });
+        let node = Node::join(&group);
+        let old: Vec<_> =
+            (0..2).map(|id| (group.launch(id), group.processes[id].take().unwrap())).collect();
+        old.iter().for_each(|(_, process)| process.signal(Signal::STOP));
+        (0..2).for_each(|id| group.addresses[id] = group.spare_address(2 + id as u16));
+        for id in 0..2 {
+            let data = group.root.path().join(format!("new-{id}"));
+            group.processes[id] = Some(Launch { data, ..group.launch(id) }.spawn());
+        }
+        Self { group, servers, witness, node, old }
+    }
+
+    /// Vouches for the third, and then replaces that too, so that no witness is left.
+    fn take_over(&mut self) {
+        let group = &mut self.group;
+        group.kill(2);
+        group.processes[2] = Some(Launch { vouch: true, ..group.launch(2) }.spawn());
+        group.all_serve();
+        self.witness.commit(group);
+        group.kill(2);
+        group.addresses[2] = group.spare_address(4);
+        group.wipe(2);
+        group.start(2);
+        group.client().replace_coordinator(2, &group.addresses[2]).unwrap();
+        group.all_serve();
+    }
+
+    fn assert_the_old_serve_no_node(&self, why: &str) {
+        let addresses = &self.old[0].0.coordinators[..2];
+        let client = Client::new(addresses.to_vec(), None);
+        let mut led = None;
+        eventually("the old ones have had a leader for a while", || {
+            for grant in addresses.iter().filter_map(|at| self.node.ask_for_lease(at).ok()) {
+                assert!(grant.lease_from.is_none() && !grant.leading, "{grant:?}");
+            }
+            let status = client.status().ok()?.status;
+            led = led.or(status.leading.then(Instant::now));
+            (led?.elapsed() > A_WHILE && status.problems.concat().contains(why)).then_some(())
+        });
+    }
+}
+
+#[test]
+fn replacing_a_majority_is_refused_and_changes_nothing() {
+    let Stage { mut group, servers: _servers, mut witness, old, .. } = Stage::new();
+    let client = group.client().with_timeout(A_WHILE);
+    for id in 0..2 {
+        let refused = client.replace_coordinator(id as u64, &group.addresses[id]);
+        assert!(matches!(refused, Err(Error::TooFewWitnesses(_))), "{refused:?}");
+    }
+    group.addresses = old[0].0.coordinators.clone();
+    old.iter().for_each(|(_, process)| process.signal(Signal::CONT));
+    group.all_serve();
+    witness.commit(&group);
+}
+
+/// The same as when names are pointed at the new hosts.
+#[test]
+fn a_list_that_leads_to_a_new_majority_waits_for_the_operators_word() {
+    let mut stage = Stage::new();
+    let group = &mut stage.group;
+    group.kill(2);
+    group.start(2);
+    for id in 0..3 {
+        eventually("it says what it waits for", || {
+            group.view(id).status.problems.concat().contains("--vouch").then_some(())
+        });
+    }
+    thread::sleep(A_WHILE);
+    assert!((0..3).all(|id| group.health(id).phase == Phase::Asking));
+}
+
+#[test]
+fn a_replaced_majority_that_wakes_is_shut_out_by_the_pool() {
+    let mut stage = Stage::new();
+    stage.take_over();
+    stage.old.iter().for_each(|(_, process)| process.signal(Signal::CONT));
+    stage.assert_the_old_serve_no_node("have taken over");
+    stage.witness.commit(&stage.group);
+}
+
+#[test]
+fn a_replaced_majority_that_is_cut_from_the_pool_serves_no_node() {
+    let mut stage = Stage::new();
+    stage.take_over();
+    stage.servers.clear();
+    stage.old.iter().for_each(|(_, process)| process.signal(Signal::CONT));
+    stage.assert_the_old_serve_no_node("reaches no memory server");
+}
+
+#[test]
+fn a_replaced_majority_that_restarts_is_shut_out_even_if_vouched_for() {
+    let mut stage = Stage::new();
+    stage.take_over();
+    for (launch, mut process) in std::mem::take(&mut stage.old) {
+        process.signal(Signal::KILL);
+        process.exit();
+        let launch = Launch { vouch: true, ..launch };
+        stage.old.push((launch.clone(), launch.spawn()));
+    }
+    stage.assert_the_old_serve_no_node("have taken over");
+    stage.witness.commit(&stage.group);
+}
+
+#[test]
+fn two_folders_that_are_lost_in_place_need_no_flag() {
+    let ((mut group, _servers), mut witness) = (with_servers(3), Witness::default());
+    witness.commit(&group);
+    let [_, wiped @ ..] = group.roles();
+    for id in wiped {
+        group.kill(id);
+        group.wipe(id);
+    }
+    group.start_all();
+    witness.commit(&group);
+}
