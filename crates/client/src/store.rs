@@ -106,7 +106,7 @@ impl Store {
 
     /// The time by which expiry is judged.
     pub fn wall(&self) -> UnixMillis {
-        self.shared().copies.wall(clock::now())
+        self.shared().copies.wall(clock::now()).0
     }
 
     /// For benchmarks that aim at shards: the seed of the keys' hash, and each shard's placement.

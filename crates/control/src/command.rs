@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::time::Uptime;
 use hotshard_map::{Applicant, Proposal, Settings, Space};
 use serde::{Deserialize, Serialize};
 
@@ -122,4 +123,6 @@ pub(crate) enum Step {
     },
     /// Hands the cleaner the segments that were kept for tables which are no longer stale.
     Unkeep,
+    /// Ends this second of the uptime.
+    Count(Uptime),
 }

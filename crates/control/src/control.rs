@@ -9,6 +9,7 @@ use crate::leader::group::Group;
 use crate::leader::{Leader, View};
 use crate::leases::Leases;
 use crate::planner::Moves;
+use crate::uptime::Second;
 use crate::{
     Command, Config, Gossip, LinkId, Output, Probe, Probed, Progress, Refusal, Request, Seed,
     State, Status,
@@ -31,6 +32,7 @@ pub(crate) struct Shared {
     pub leases: Leases,
     pub group: Group,
     pub moves: Moves,
+    pub second: Second,
     clock: Clock,
 }
 
@@ -52,7 +54,8 @@ impl Control {
         let mut leases = Leases::new(seed, now.moment);
         leases.follow(&state.map, clock.at(now.moment));
         let (group, moves) = Default::default();
-        let shared = Shared { seed, config, state, leases, group, moves, clock };
+        let second = Second::new(&state.map, now.moment);
+        let shared = Shared { seed, config, state, leases, group, moves, second, clock };
         Self { shared, feed: Feed::default(), leader: None, outbox: Vec::new() }
     }
 
@@ -174,7 +177,8 @@ impl Control {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) -> Moment {
         let awake = self.shared.clock.advance(now.moment);
         out.append(&mut self.outbox);
-        let Shared { state, leases, group, .. } = &mut self.shared;
+        let Shared { state, leases, group, second, .. } = &mut self.shared;
+        second.follow(&state.map, now.moment);
         group.review(state, leases, self.leader.is_some(), awake);
         let map = &state.map;
         leases.poll(map, (now.moment, awake), group.standing(), out);

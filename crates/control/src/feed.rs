@@ -80,7 +80,7 @@ impl Feed {
             let mut due = now + GATHER;
             for change in &delta.changes {
                 match change {
-                    Change::Segment(..) => {}
+                    Change::Segment(..) | Change::Ageing(_) => {}
                     // Every allocation changes the headroom, which only paces the cleaner.
                     Change::Globals(new)
                         if *new == Globals { headroom: new.headroom, ..before } => {}

@@ -32,6 +32,8 @@ struct Holder {
     /// Its silence counts from here.
     silent_from: Awake,
     settled: MapVersion,
+    has_seen: MapVersion,
+    has_young_ids: bool,
     /// The other coordinators whose last grant to it has run out.
     expired_at: BTreeSet<u64>,
 }
@@ -85,6 +87,8 @@ impl Leases {
                 renewed: None,
                 silent_from: awake + FIRST_RENEWAL,
                 settled: MapVersion(0),
+                has_seen: MapVersion(0),
+                has_young_ids: false,
                 expired_at: BTreeSet::new(),
             });
         }
@@ -121,6 +125,8 @@ impl Leases {
         holder.silent_from = holder.renewed.map_or(worked, |_| holder.silent_from.max(worked));
         holder.renewed = holder.renewed.max(Some(worked));
         holder.settled = holder.settled.max(renewal.settled);
+        holder.has_seen = holder.has_seen.max(renewal.have);
+        holder.has_young_ids = renewal.has_young_ids;
         let granted = self.caught_up && map.members[&id].state != MemberState::Evicting;
         if granted {
             holder.granted = holder.granted.max(now);
@@ -253,6 +259,15 @@ impl Leases {
 
     pub fn renewed_within(&self, id: Incarnation, span: Duration, awake: Awake) -> bool {
         self.holders[&id].renewed.is_some_and(|at| awake - at <= span)
+    }
+
+    /// The newest version of the map that a member has said it has.
+    pub fn has_seen(&self, id: Incarnation) -> MapVersion {
+        self.holders[&id].has_seen
+    }
+
+    pub fn any_has_young_ids(&self) -> bool {
+        self.holders.values().any(|holder| holder.has_young_ids)
     }
 
     /// A member's part of the barrier.

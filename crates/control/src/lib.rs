@@ -16,6 +16,7 @@ mod planner;
 mod pool;
 mod state;
 mod status;
+mod uptime;
 
 pub use command::Command;
 pub use config::{Config, ConfigError, Policy};

@@ -8,7 +8,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use crate::checksum::{Address, Checksums};
 use crate::fields::Fields;
 use crate::slot::Slot;
-use crate::time::UnixMillis;
+use crate::time::{NotAhead, UnixMillis};
 use crate::write::Error;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -119,10 +119,10 @@ impl<'a> Record<'a> {
         Content { kind: self.kind, value: self.value, expires: self.expires }
     }
 
-    /// Whether the expiry time has come.
+    /// Whether a value's expiry time has come.
     #[inline]
-    pub fn has_expired(&self, wall: UnixMillis) -> bool {
-        self.expires.is_some_and(|expires| expires <= wall)
+    pub fn has_expired(&self, wall: NotAhead) -> bool {
+        self.expires.is_some_and(|at| wall.has_reached(at))
     }
 
     /// The length without padding.

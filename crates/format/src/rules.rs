@@ -71,7 +71,7 @@ pub enum Rule {
     LoadChunks,
     /// A key whose record is lost forgets the ids that its steward has in memory.
     ForgetLostIds,
-    /// Ids are dated and forgotten by the coordinators' clocks, and not by a node's own.
+    /// Ids are dated and forgotten by the map's count of seconds, and not by a wall clock.
     SharedClock,
     /// A pair lease counts only once every frame that was sent before it has been acted on.
     LeaseInOrder,

@@ -13,32 +13,58 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::ids::ShardId;
 use crate::slot::Fingerprint;
-use crate::time::UnixMillis;
+use crate::time::{REQUEST_LIMIT, UnixMillis, Uptime};
 use crate::write::{Error, Outcome, WriteId};
 
-/// Seconds since 1970, from which on an id may be forgotten.
+/// When an id may be forgotten: an [`Uptime`] plus [`COUNTED`].
+///
+/// Pool formats before 3 stored seconds since 1970 here. Those are all less than `COUNTED`, and
+/// [`Horizon::at`] takes them for ids that came when the count began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Until(u32);
+
+const COUNTED: u32 = 1 << 31;
 
 impl Until {
     /// Later than any time.
     pub const NEVER: Self = Self(u32::MAX);
 
-    /// No sooner than `span` after `wall`.
+    /// No sooner than `span` after the end of a request that a steward serves while its map shows
+    /// `uptime`. The count may be one further already, and that second all but over.
     #[inline]
-    pub fn after(wall: UnixMillis, span: Duration) -> Self {
-        let seconds = (u128::from(wall.0) + span.as_millis()).div_ceil(1000);
-        Self(seconds.try_into().unwrap_or(u32::MAX))
+    pub fn after(uptime: Uptime, span: Duration) -> Self {
+        let seconds = span.saturating_add(REQUEST_LIMIT).as_millis().div_ceil(1000) + 2;
+        let until = u128::from(COUNTED) + u128::from(uptime.0) + seconds;
+        Self(until.try_into().unwrap_or(u32::MAX))
     }
 
+    /// What a tombstone or a chunk has in place of an expiry time.
     #[inline]
-    pub fn wall(self) -> UnixMillis {
+    pub fn as_expiry(self) -> UnixMillis {
         UnixMillis(u64::from(self.0) * 1000)
     }
 
     #[inline]
-    pub fn has_come(self, wall: UnixMillis) -> bool {
-        self.wall() <= wall
+    pub fn from_expiry(stored: UnixMillis) -> Self {
+        Self((stored.0 / 1000).try_into().unwrap_or(u32::MAX))
+    }
+
+    #[inline]
+    pub fn has_come(self, horizon: Horizon) -> bool {
+        self <= horizon.0
+    }
+}
+
+/// The latest [`Until`] that has come.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Horizon(Until);
+
+impl Horizon {
+    /// For a node that remembers ids for `span`.
+    #[inline]
+    pub fn at(uptime: Uptime, span: Duration) -> Self {
+        let now = Until(COUNTED.saturating_add(uptime.0));
+        Self(if now < Until::after(Uptime(0), span) { Until(0) } else { now })
     }
 }
 
@@ -186,10 +212,24 @@ mod tests {
         }
     }
 
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    fn first_due(until: Until) -> Option<u32> {
+        (0..1000).find(|&second| until.has_come(Horizon::at(Uptime(second), MINUTE)))
+    }
+
     #[test]
     fn an_id_is_never_due_early() {
-        let until = Until::after(UnixMillis(1_001), Duration::from_secs(60));
-        assert!(!until.has_come(UnixMillis(61_000)) && until.has_come(UnixMillis(62_000)));
-        assert_eq!(Until::after(UnixMillis(1), Duration::MAX), Until::NEVER);
+        let until = Until::after(Uptime(100), MINUTE);
+        assert_eq!(first_due(until), Some(164));
+        assert_eq!(Until::from_expiry(until.as_expiry()), until);
+        assert_eq!(Until::after(Uptime(1), Duration::MAX), Until::NEVER);
+    }
+
+    #[test]
+    fn an_id_that_has_a_wall_time_gets_its_whole_span_from_the_upgrade_on() {
+        for stored in [63, 1_800_000_000] {
+            assert_eq!(first_due(Until(stored)), Some(64));
+        }
     }
 }

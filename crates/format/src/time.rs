@@ -37,6 +37,39 @@ impl Sub for Moment {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct UnixMillis(pub u64);
 
+/// A wall time that is not ahead of the true one. Only such a time may judge that a key has expired.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NotAhead(pub UnixMillis);
+
+impl NotAhead {
+    #[inline]
+    pub fn has_reached(self, time: UnixMillis) -> bool {
+        time <= self.0
+    }
+
+    /// How long it will take to reach `time`.
+    pub fn until(self, time: UnixMillis) -> Duration {
+        Duration::from_millis(time.0.saturating_sub(self.0.0))
+    }
+}
+
+/// A wall time that is not behind the true one. Only from such a time may a key's life be counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NotBehind(pub UnixMillis);
+
+impl NotBehind {
+    #[inline]
+    pub fn plus_millis(self, millis: u64) -> UnixMillis {
+        UnixMillis(self.0.0.saturating_add(millis))
+    }
+}
+
+/// The seconds that the coordinators have counted in the map. No wall clock has a part in it.
+///
+/// Each lasts at least a true second, and none begins until every steward has seen the one before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Uptime(pub u32);
+
 /// A reading of both clocks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {

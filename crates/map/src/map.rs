@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId};
+use hotshard_format::time::Uptime;
 use serde::{Deserialize, Serialize};
 
 use crate::{InPlace, Mark, Member, Recovery, Segment, Server, Shard};
@@ -89,12 +90,19 @@ pub struct Additions {
     /// The version that last began or finished giving lost data up, or zero. While it stays the same
     /// and nothing is lost, no key vanishes.
     pub last_forfeit: MapVersion,
+    pub ageing: Ageing,
     /// By the evicted incarnation. One stays for as long as a stale table may need it.
     pub tails_in_place: BTreeMap<Incarnation, InPlace>,
     /// What a replica may lack of a tail that was decided in place while its server was out of reach, by
     /// offset. Until that is written there, the map is its second replica.
     pub owed: BTreeMap<(SegmentId, ServerId), BTreeMap<u32, Bytes>>,
     pub marks: BTreeSet<Mark>,
+}
+
+/// The time by which ids age.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ageing {
+    pub uptime: Uptime,
 }
 
 /// One row's new content, or with `None` its removal.
@@ -110,6 +118,7 @@ pub enum Change {
     Segment(SegmentId, Option<Segment>),
     Recovery(Incarnation, Option<Recovery>),
     LastForfeit(MapVersion),
+    Ageing(Ageing),
     InPlace(Incarnation, Option<InPlace>),
     /// One more part that a replica is owed, or with `None` the end of all that it is owed.
     Owed(SegmentId, ServerId, Option<(u32, Bytes)>),
@@ -136,6 +145,7 @@ impl Map {
             Change::Recovery(id, row) => set(&mut self.recoveries, id, row),
             Change::Mark(mark, true) => drop(self.additions.marks.insert(mark)),
             Change::Mark(mark, false) => drop(self.additions.marks.remove(&mark)),
+            Change::Ageing(ageing) => self.additions.ageing = ageing,
             Change::LastForfeit(version) => self.additions.last_forfeit = version,
             Change::InPlace(id, row) => set(&mut self.additions.tails_in_place, id, row),
             Change::Owed(id, server, None) => drop(self.additions.owed.remove(&(id, server))),

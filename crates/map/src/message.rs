@@ -46,6 +46,8 @@ pub struct Renewal {
     /// How long the node has waited for this coordinator to answer, beyond what its own stalls
     /// explain. It shows a link that works only one way.
     pub unanswered: Duration,
+    /// It has met ids that are yet to be forgotten, so the uptime has to be counted.
+    pub has_young_ids: bool,
 }
 
 /// What a member cannot reach. It goes with each renewal, once the member has tried every server.
@@ -78,7 +80,7 @@ pub enum ToNode {
     Close(Vec<(SegmentId, MapVersion)>),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     /// The renewal's `sent`, if a lease was granted.
     pub lease_from: Option<Moment>,

@@ -4,7 +4,7 @@ use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
-use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_format::time::{Moment, NotAhead, NotBehind};
 use hotshard_map::{Counters, Map, Proposal, Shard, Span, Survey};
 use hotshard_wire::prefetch::prefetch_whole;
 
@@ -22,10 +22,9 @@ pub struct Context {
     /// When the pool round before this one began, or 5 ms ago if that is later. Background work catches
     /// up from there, so it keeps its pace however far apart they are.
     pub last_pool_round: Moment,
-    /// The time by which expiry is judged.
-    pub wall: UnixMillis,
-    /// The earlier and the later median of the coordinators' wall clocks, less `now`, in milliseconds.
-    pub wall_offsets: Option<[i64; 2]>,
+    /// The time by which expiry is judged, and the one from which it is set.
+    pub wall: NotAhead,
+    pub expiry_from: NotBehind,
     /// Zero while the node is not a member.
     pub me: Incarnation,
     pub seat: Seat,
@@ -54,8 +53,8 @@ impl Context {
             config,
             now: Moment::default(),
             last_pool_round: Moment::default(),
-            wall: UnixMillis::default(),
-            wall_offsets: None,
+            wall: NotAhead::default(),
+            expiry_from: NotBehind::default(),
             me: Incarnation::default(),
             seat: Seat::default(),
             lease: Moment::default(),

@@ -16,9 +16,6 @@ use crate::{Io, LinkId};
 /// A link that has been silent for this long is dialled again.
 const SILENCE: Duration = Duration::from_secs(2);
 
-/// The most that one grant can set the idea of a coordinator's wall clock back.
-const WALL_FALL_MILLIS: i64 = 5;
-
 #[derive(Debug, Default)]
 struct Coordinator {
     address: String,
@@ -28,9 +25,6 @@ struct Coordinator {
     asked: Option<Moment>,
     renewal: Every,
     leading: bool,
-    /// Its wall clock less our `CLOCK_BOOTTIME`, in milliseconds.
-    wall_offset: Option<i64>,
-    wall_read: Moment,
     out: Vec<u8>,
 }
 
@@ -91,14 +85,6 @@ impl Coordinators {
         coordinator.dial.works();
         (coordinator.heard, coordinator.asked) = (now, None);
         coordinator.leading = grant.leading;
-        // A grant that was held up on its way shows a time too early, so the offset may fall only slowly.
-        // But the time was read after the renewal left, which bounds it however fast our clock runs.
-        let offset_at = |at: Moment| grant.wall.0.wrapping_sub(at.0 / 1_000_000).cast_signed();
-        let most = grant.lease_from.map_or(i64::MAX, offset_at);
-        let floor =
-            coordinator.wall_offset.map(|old| old.saturating_sub(WALL_FALL_MILLIS).min(most));
-        coordinator.wall_offset = Some(offset_at(now)).max(floor);
-        coordinator.wall_read = now;
         if let Some(from) = grant.lease_from.filter(|from| (self.joined..=now).contains(from)) {
             let end = self.grants.entry(grant.coordinator).or_default();
             *end = (from + less_drift(LEASE)).max(*end);
@@ -106,15 +92,6 @@ impl Coordinators {
         let mut ends: Vec<Moment> = self.grants.values().copied().collect();
         ends.sort_unstable_by(|a, b| b.cmp(a));
         ends.get(usize::from(grant.voters / 2)).copied().unwrap_or_default()
-    }
-
-    /// The earlier and the later median of the wall clocks of the coordinators that were heard
-    /// `within` that time, less our `CLOCK_BOOTTIME`, in milliseconds.
-    pub fn wall_offsets(&self, within: Duration, now: Moment) -> Option<[i64; 2]> {
-        let heard = self.all.iter().filter(|one| now - one.wall_read <= within);
-        let mut offsets: Vec<i64> = heard.filter_map(|one| one.wall_offset).collect();
-        offsets.sort_unstable();
-        Some([offsets[offsets.len().checked_sub(1)? / 2], offsets[offsets.len() / 2]])
     }
 
     /// Sends a message to whoever says it leads. With no leader it is dropped; callers repeat.
@@ -170,52 +147,5 @@ impl Coordinators {
                 coordinator.out.clear();
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use hotshard_format::time::UnixMillis;
-
-    use super::*;
-
-    fn at(millis: u64) -> Moment {
-        Moment(millis * 1_000_000)
-    }
-
-    fn grant(wall: u64, lease_from: Option<Moment>) -> Grant {
-        let wall = UnixMillis(wall);
-        Grant { lease_from, coordinator: 0, voters: 1, leading: true, cluster: 1, wall }
-    }
-
-    #[test]
-    fn a_late_grant_does_not_set_the_wall_clock_back() {
-        let mut coordinators = Coordinators::new(&["one".into()]);
-        coordinators.granted(0, grant(10_000, None), at(1000));
-        coordinators.granted(0, grant(10_100, Some(at(1100))), at(2600));
-        assert_eq!(coordinators.wall_offsets(LEASE, at(2600)), Some([9000 - WALL_FALL_MILLIS; 2]));
-    }
-
-    #[test]
-    fn a_fast_clock_does_not_run_ahead_of_the_coordinators() {
-        let mut coordinators = Coordinators::new(&["one".into()]);
-        for turn in 0..=100 {
-            coordinators.granted(
-                0,
-                grant(10_000 + 100 * turn, Some(at(110 * turn))),
-                at(110 * turn),
-            );
-        }
-        assert_eq!(coordinators.wall_offsets(LEASE, at(11_000)), Some([9000; 2]));
-    }
-
-    #[test]
-    fn coordinators_that_are_not_heard_can_be_left_out_of_the_time() {
-        let mut coordinators = Coordinators::new(&["a".into(), "b".into(), "c".into()]);
-        for (which, wall, arrives) in [(0, 10_000, 1000), (1, 10_000, 1000), (2, 20_000, 10_000)] {
-            coordinators.granted(which, grant(wall, None), at(arrives));
-        }
-        assert_eq!(coordinators.wall_offsets(LEASE, at(10_000)), Some([10_000; 2]));
-        assert_eq!(coordinators.wall_offsets(Duration::MAX, at(10_000)), Some([9000; 2]));
     }
 }

@@ -27,6 +27,7 @@ mod recovery;
 mod steward;
 mod sweep;
 mod trouble;
+mod wall;
 
 pub use channel::io::{Io, LinkId};
 pub use channel::scheduler::start_by;

@@ -32,13 +32,19 @@ pub struct Options {
     /// How much earlier or later than its time a key may expire. With [`Duration::MAX`], a key that
     /// has an expiry may vanish at any time, but still must not come back.
     pub expiry_slack: Duration,
+    /// How much later yet it may.
+    pub expiry_lag: Duration,
     /// The steps that one search may take, beyond a few hundred for each operation.
     pub effort: u64,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { expiry_slack: Duration::from_millis(100), effort: 5_000_000 }
+        Self {
+            expiry_slack: Duration::from_millis(100),
+            expiry_lag: Duration::ZERO,
+            effort: 5_000_000,
+        }
     }
 }
 

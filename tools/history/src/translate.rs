@@ -9,7 +9,8 @@ use crate::{Action, Condition, Expiry, Field, Operation, Options, Reply};
 /// The steps come in the order of their calls. Refused operations are left out, so that any trace
 /// of them is a violation.
 pub fn steps(operations: &[Operation], options: &Options, tables: &Tables) -> Vec<Step> {
-    let slack = u64::try_from(options.expiry_slack.as_nanos()).unwrap_or(u64::MAX);
+    let slack = [options.expiry_slack, options.expiry_slack.saturating_add(options.expiry_lag)]
+        .map(|span| u64::try_from(span.as_nanos()).unwrap_or(u64::MAX));
     let mut translator = Translator { texts: FxHashMap::default(), slack, tables };
     let (mut steps, mut attempts) = (Vec::with_capacity(operations.len()), Vec::new());
     for (origin, operation) in operations.iter().enumerate() {
@@ -42,7 +43,8 @@ fn join_attempts(mut attempts: impl Iterator<Item = Step>, steps: &mut Vec<Step>
 
 struct Translator<'a> {
     texts: FxHashMap<&'a [u8], u32>,
-    slack: u64,
+    /// How early and how late a key may expire.
+    slack: [u64; 2],
     tables: &'a Tables,
 }
 
@@ -143,7 +145,7 @@ impl<'a> Translator<'a> {
             }
         };
         let (earliest, latest) =
-            (earliest.saturating_sub(self.slack), latest.saturating_add(self.slack));
+            (earliest.saturating_sub(self.slack[0]), latest.saturating_add(self.slack[1]));
         NewLife::Set(Some(Life { earliest, latest }))
     }
 }

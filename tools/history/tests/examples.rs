@@ -11,7 +11,8 @@ type Line = (u64, u64, Action, Reply);
 
 const OK: Reply = Applied(true);
 const ABSENT: Reply = Reply::Value(None);
-const EXACT: Options = Options { expiry_slack: Duration::ZERO, effort: 100_000 };
+const EXACT: Options =
+    Options { expiry_slack: Duration::ZERO, expiry_lag: Duration::ZERO, effort: 100_000 };
 
 fn history(lines: impl IntoIterator<Item = Line>) -> History {
     let mut history = History::default();

@@ -6,7 +6,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use hotshard_history::{Action, Condition, Expiry, History, Operation, Options, Reply, Verdict};
 
-const EXACT: Options = Options { expiry_slack: Duration::ZERO, effort: 5_000_000 };
+const EXACT: Options =
+    Options { expiry_slack: Duration::ZERO, expiry_lag: Duration::ZERO, effort: 5_000_000 };
 
 #[derive(Clone)]
 enum Held {

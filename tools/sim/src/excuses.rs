@@ -1,5 +1,6 @@
 //! Which errors the faults so far can explain. Any other error fails the run.
 
+use hotshard_format::time::LEASE;
 use hotshard_format::write::Error;
 use hotshard_map::Space;
 
@@ -8,6 +9,9 @@ use crate::host::{Host, Hosts};
 
 /// For how long after a fault the store may still refuse requests.
 const AFTERMATH: Nanos = 2 * SECOND;
+
+/// Wall clocks count whole milliseconds.
+const ROUNDING_MILLIS: u64 = 2;
 
 /// The longest that the network takes to use a path that is back.
 const RETRANSMISSION: Nanos = 400 * MILLI;
@@ -55,16 +59,20 @@ impl Excuses {
         self.wall_steps.push((host, millis));
     }
 
-    /// How far from its time a key may expire. One clock that is ahead must make no difference.
-    pub fn expiry_slack(&self) -> Nanos {
-        let stepped = match self.wall_steps[..] {
-            [(_, 0..)] => 0,
-            _ => self.wall_steps.iter().map(|(_, millis)| millis.unsigned_abs()).sum(),
-        };
-        // The coordinators' time is as old as the grant that carried it, so at most a lease old.
-        let delayed =
-            self.troubles.iter().any(|(trouble, ..)| !matches!(trouble, Trouble::Short(_)));
-        (stepped + if delayed { 600 } else { 50 }) * MILLI
+    /// How early and how late a key may expire. No delay makes a difference, and nor does the clock
+    /// of a memory server or of one coordinator.
+    pub fn expiry_slack(&self) -> [Nanos; 2] {
+        let of = |role: Hosts| self.wall_steps.iter().filter(move |(host, _)| role.contains(*host));
+        let sum = |role| of(role).map(|(_, millis)| millis.unsigned_abs()).sum::<u64>();
+        let first = of(Hosts::COORDINATORS).next().map(|(host, _)| host);
+        let is_minority = of(Hosts::COORDINATORS).all(|(host, _)| Some(host) == first);
+        let (nodes, coordinators) = (sum(Hosts::NODES), sum(Hosts::COORDINATORS));
+        let late = nodes + if is_minority && nodes == 0 { 0 } else { coordinators };
+        // A node's error is mended only if it is beyond the round trip and the age of a grant.
+        let unnoticed = if nodes > 0 { 2 * LEASE.as_millis() as u64 } else { 0 };
+        let early = if coordinators > 0 { nodes } else { nodes.min(unnoticed) };
+        [early, late + if late > 0 { 2 * LEASE.as_millis() as u64 } else { 0 }]
+            .map(|millis| (millis + ROUNDING_MILLIS) * MILLI)
     }
 
     /// Whether a job with the longest deadline may end in `error`.

@@ -9,15 +9,13 @@ use rustc_hash::FxHashMap;
 
 use crate::dice::{MICRO, MILLI, Nanos};
 use crate::ledger::PATIENT;
-use crate::plan::{Fault, Plan};
+use crate::plan::Plan;
 use crate::world::{Event, World};
 
 /// How many ids are tried once more after every node was lost.
 const LAST_REPEATS: usize = 40;
 /// The least time in which a repeat is worth sending.
 const LEAST_TIME: Nanos = 300 * MILLI;
-/// A node's idea of the cluster's time may be this old, and an id's time starts and ends by one.
-const CLOCK_SLACK: Nanos = 600 * MILLI;
 
 pub struct Repeats {
     /// For how long after its first call the store is sure to know an id.
@@ -30,13 +28,9 @@ pub struct Repeats {
 }
 
 impl Repeats {
-    /// Ids are forgotten by the wall clock of a majority, which one wrong clock cannot move.
     pub fn new(plan: &Plan) -> Self {
-        let acts = plan.scenes.iter().flat_map(|scene| &scene.acts);
-        let steps = acts.filter(|(.., fault)| matches!(fault, Fault::StepWall { .. })).count();
-        let memory = if steps > 1 { 0 } else { plan.setup.id_memory.saturating_sub(CLOCK_SLACK) };
         let (first_calls, places, doubted) = Default::default();
-        Self { memory, first_calls, places, doubted }
+        Self { memory: plan.setup.id_memory, first_calls, places, doubted }
     }
 }
 

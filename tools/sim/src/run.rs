@@ -175,8 +175,9 @@ impl World {
     }
 
     fn check_history(&self) -> Phase {
-        let expiry_slack = Duration::from_nanos(self.faults.excuses.expiry_slack());
-        let report = self.ledger.history.check(&Options { expiry_slack, effort: EFFORT });
+        let [early, late] = self.faults.excuses.expiry_slack().map(Duration::from_nanos);
+        let options = Options { expiry_slack: early, expiry_lag: late - early, effort: EFFORT };
+        let report = self.ledger.history.check(&options);
         match report.verdict() {
             Verdict::Linearizable => Ok(()),
             _ => Err(Failure {

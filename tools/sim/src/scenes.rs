@@ -217,7 +217,10 @@ pub fn stalled_streams(a: &mut Author, at: Nanos) -> Vec<Scene> {
 
 pub fn clock_step(a: &mut Author, at: Nanos) -> Vec<Scene> {
     let millis = a.dice.spread(10, 100_000_000) as i64 * a.dice.pick(&[1, 1, -1]);
-    vec![befall(at, a.anyone(), Fault::StepWall { millis })]
+    let (anyone, step) = (a.anyone(), Fault::StepWall { millis });
+    let some = a.dice.pick(&[Hosts(0), Hosts(0), Hosts::COORDINATORS, Hosts::ALL]);
+    let together = some.iter().filter(|_| a.dice.percent(80)).map(Who::Host);
+    together.chain([anyone]).map(|who| befall(at, who, step)).collect()
 }
 
 /// Splits all hosts in two.

@@ -1,6 +1,7 @@
 //! The replicated state, and how a command changes it. Nothing here depends on time or on which
 //! coordinator runs it.
 
+mod ageing;
 mod census;
 mod deal;
 mod drained;
@@ -192,6 +193,7 @@ impl State {
             Step::Readdress { server, from, to } => self.readdress(server, from, to),
             Step::Upgrade { pool_format } => self.upgrade(pool_format),
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
+            Step::Count(ended) => self.count(ended),
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicI64, AtomicU32};
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, Now, UnixMillis};
+use hotshard_format::time::{Moment, NotAhead, Now, UnixMillis};
 use hotshard_map::Settings;
 use hotshard_wire::prefetch::{prefetch, prefetch_span};
 use hotshard_wire::region::FENCE_WORDS;
@@ -35,7 +35,6 @@ const BYTES_FOR_PLACE: u64 = 1024;
 const SETS: (u64, u64) = (8, 1 << 16);
 /// The keys whose cache misses overlap.
 const STRIDE: usize = 32;
-const UNKNOWN_OFFSET: i64 = i64::MAX;
 
 struct Copy {
     record: OwnedRecord,
@@ -74,7 +73,8 @@ pub struct Copies {
     places: Box<[Place]>,
     /// By the owner's seat.
     leases: Box<[PairLease]>,
-    wall_offset: AtomicI64,
+    /// By how many milliseconds the node last found its wall clock to be ahead.
+    wall_ahead: AtomicI64,
     hits: AtomicU64,
     /// It is here because every lookup passes here first.
     sampler: Sampler,
@@ -89,7 +89,7 @@ impl Copies {
             sets: (0..sets).map(|_| Set::default()).collect(),
             places: (0..sets * WAYS).map(|_| Place::default()).collect(),
             leases: (0..FENCE_WORDS).map(|_| PairLease::default()).collect(),
-            wall_offset: AtomicI64::new(UNKNOWN_OFFSET),
+            wall_ahead: AtomicI64::new(0),
             hits: AtomicU64::new(0),
             sampler: Sampler::default(),
         }
@@ -160,12 +160,11 @@ impl Copies {
         prefetch_span(std::ptr::without_provenance(address), length);
     }
 
-    /// The time by which expiry is judged: the lesser of ours and the coordinators' median.
+    /// The time by which callers' threads judge expiry. It follows a step of the clock a little late,
+    /// which is harmless: they leave a key that seems to have expired to its steward.
     #[inline]
-    pub fn wall(&self, now: Now) -> UnixMillis {
-        let theirs =
-            (now.moment.0 / 1_000_000).saturating_add_signed(self.wall_offset.load(Relaxed));
-        UnixMillis(theirs).min(now.wall)
+    pub fn wall(&self, now: Now) -> NotAhead {
+        NotAhead(UnixMillis(now.wall.0.saturating_sub_signed(self.wall_ahead.load(Relaxed))))
     }
 
     /// Called with the copy's place locked. An invalidation takes that lock before the renewal

@@ -8,11 +8,11 @@ use std::time::Duration;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::Seat;
 use hotshard_format::record::Record;
-use hotshard_format::time::{Moment, Now, UnixMillis};
+use hotshard_format::time::{Moment, NotAhead, Now};
 use hotshard_map::{HotKey, Settings};
 use hotshard_wire::region::FENCE_WORDS;
 
-use super::{Copies, Copy, UNKNOWN_OFFSET, WAYS};
+use super::{Copies, Copy, WAYS};
 use crate::channel::session::Peer;
 use crate::hot_keys::HotKeys;
 use crate::pace::Every;
@@ -49,12 +49,12 @@ impl Sharer {
         }
     }
 
-    pub fn wall(&self, now: Now) -> UnixMillis {
-        self.copies.wall(now)
-    }
-
-    pub fn set_wall_offset(&self, offset: Option<i64>) {
-        self.copies.wall_offset.store(offset.unwrap_or(UNKNOWN_OFFSET), Relaxed);
+    /// Tells callers' threads what the node has made of this reading of its clocks.
+    pub fn follow_wall(&self, now: Now, judging: NotAhead) {
+        let ahead = now.wall.0.wrapping_sub(judging.0.0).cast_signed();
+        if self.copies.wall_ahead.load(Relaxed) != ahead {
+            self.copies.wall_ahead.store(ahead, Relaxed);
+        }
     }
 
     pub fn set_settings(&self, settings: Settings) {
@@ -193,6 +193,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use hotshard_format::ids::Incarnation;
+    use hotshard_format::time::UnixMillis;
     use proptest::prelude::*;
 
     use super::*;

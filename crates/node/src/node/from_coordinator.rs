@@ -1,11 +1,8 @@
 //! Follows the map, and takes in leases and advice.
 
-use std::time::Duration;
-
 use hotshard_format::POOL_FORMAT;
 use hotshard_format::checksum::Checksums;
 use hotshard_format::ids::{SegmentId, ShardId};
-use hotshard_format::time::LEASE;
 use hotshard_map::{Change, Delta, Map, ToNode};
 
 use super::Node;
@@ -46,10 +43,7 @@ impl Node {
                 if !self.departure.has_given_up(self.ctx.me) {
                     self.ctx.lease = lease;
                 }
-                // A node that is cut from most coordinators still reads, and its clock may drift.
-                let offsets = |within| self.coordinators.wall_offsets(within, self.ctx.now);
-                self.sharer.set_wall_offset(offsets(LEASE).map(|[earlier, _]| earlier));
-                self.ctx.wall_offsets = offsets(Duration::MAX);
+                self.wall_clocks.granted(&grant, self.ctx.now);
             }
             ToNode::Deltas(deltas) => deltas.into_iter().for_each(|delta| self.apply(delta)),
             ToNode::Map(map) if cluster != 0 && map.settings.cluster != cluster => return None,

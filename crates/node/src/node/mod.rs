@@ -30,6 +30,7 @@ use crate::recovery::Recoverer;
 use crate::steward::Steward;
 use crate::sweep::Sweeper;
 use crate::trouble::{Loss, Trouble};
+use crate::wall::WallClocks;
 use crate::{Config, Copies, Io, Job, LinkId, Phase, Status, Ticket};
 
 /// The longest time between polls, which is what drives the slow timers.
@@ -54,6 +55,7 @@ pub struct Node {
     ctx: Context,
     links: Links,
     coordinators: Coordinators,
+    wall_clocks: WallClocks,
     /// Names this life's application to join.
     nonce: u64,
     joining: Every,
@@ -78,6 +80,7 @@ impl Node {
     pub fn new(config: Config, copies: Arc<Copies>, seed: u64) -> Self {
         Self {
             coordinators: Coordinators::new(&config.coordinators),
+            wall_clocks: WallClocks::default(),
             ctx: Context::new(config),
             links: Links::default(),
             nonce: next_nonce(seed),
@@ -99,7 +102,8 @@ impl Node {
 
     #[inline]
     fn set_time(&mut self, now: Now) {
-        (self.ctx.now, self.ctx.wall) = (now.moment.max(self.ctx.now), self.sharer.wall(now));
+        self.ctx.now = now.moment.max(self.ctx.now);
+        (self.ctx.wall, self.ctx.expiry_from) = self.wall_clocks.read(now);
     }
 
     #[inline]

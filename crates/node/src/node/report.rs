@@ -53,6 +53,7 @@ impl Node {
             have: ctx.map.version,
             settled: ctx.pool.settled(&ctx.map),
             unanswered: Duration::ZERO,
+            has_young_ids: self.life.steward.has_young_ids(ctx),
         };
         if !ctx.is_member() {
             if self.departure.stage == Stage::Staying && self.joining.proposal_due(ctx.now) {

@@ -17,6 +17,7 @@ impl Node {
     /// Runs the timers and gives out all output. Returns when to call it again at the latest.
     pub fn poll(&mut self, now: Now, io: &mut impl Io) -> Moment {
         self.set_time(now);
+        self.sharer.follow_wall(now, self.ctx.wall);
         self.origin.poll(&mut self.ctx);
         let began = self.round_due() <= self.ctx.now && self.start_round();
         self.deliver_own();

@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use hotshard_format::ids::ShardId;
-use hotshard_format::time::UnixMillis;
 
 use super::timers::Timers;
 use crate::context::Context;
@@ -84,7 +83,7 @@ impl Reaper {
 
     fn plan_walk(&mut self, ctx: &Context, shards: &mut Shards, timers: &mut Timers) {
         if self.queue.is_empty() && self.walking.is_none() && self.rest.due(ctx.now, REST) {
-            if timers.take_dropped(UnixMillis(ctx.wall.0 + REST.as_millis() as u64)) {
+            if timers.take_dropped(ctx, REST) {
                 shards.for_each(|shard| shard.lacks_timers = true);
             }
             self.queue.extend(shards.all().filter(|it| it.lacks_timers).map(|shard| shard.id));
@@ -99,8 +98,8 @@ impl Reaper {
         queues: &mut KeyQueues,
         timers: &mut Timers,
     ) -> Option<()> {
-        let (at, of) = timers.first()?;
-        let due = ctx.now + Duration::from_millis(at.0.saturating_sub(ctx.wall.0));
+        let (at, of) = timers.first(ctx)?;
+        let due = ctx.now + at.left(ctx);
         let due = due.max(self.firing.free_at());
         // A shard that is held up must not hold up the others' timers.
         let is_busy = |it: &ShardState| it.in_upkeep >= CHECKS_AT_ONCE && it.takes_writes(ctx);

@@ -3,9 +3,15 @@
 //! A timer is only a hint to look at a key. One too many costs a read, and one too few a walk.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hotshard_format::Fingerprint;
+use hotshard_format::record::{Record, Role};
+use hotshard_format::seen::Until;
 use hotshard_format::time::UnixMillis;
+
+use crate::context::Context;
+use crate::steward::write::ids::forgetting_time;
 
 /// What a timer takes in a tree whose nodes are half full.
 const BYTES: u64 = 32;
@@ -13,57 +19,103 @@ const BYTES: u64 = 32;
 const PART_OF_MEMORY: u64 = 16;
 const COUNTS: (u64, u64) = (8, 1 << 22);
 
+/// When a record is to go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum End {
+    /// A value expires by the wall clock.
+    Key(UnixMillis),
+    /// A tombstone or a chunk goes with its last id.
+    Ids(Until),
+}
+
+impl End {
+    #[inline]
+    pub fn of(record: Record<'_>) -> Option<Self> {
+        record.expires.map(|at| match record.role {
+            Role::Value => Self::Key(at),
+            Role::Tombstone | Role::Chunk => Self::Ids(Until::from_expiry(at)),
+        })
+    }
+
+    /// How long it is yet to take. Ids wait for news from the map, and not for a time.
+    #[inline]
+    pub fn left(self, ctx: &Context) -> Duration {
+        match self {
+            Self::Key(at) => ctx.wall.until(at),
+            Self::Ids(until) if until.has_come(forgetting_time(ctx)) => Duration::ZERO,
+            Self::Ids(_) => Duration::MAX,
+        }
+    }
+}
+
+/// The timers of one kind of [`End`].
+#[derive(Default)]
+struct Queue {
+    due: BTreeSet<(End, Fingerprint)>,
+    /// The earliest of those that there was no room for.
+    dropped_from: Option<End>,
+}
+
 #[derive(Default)]
 pub struct Timers {
-    due: BTreeSet<(UnixMillis, Fingerprint)>,
-    /// The earliest of those that there was no room for.
-    dropped_from: Option<UnixMillis>,
+    queues: [Queue; 2],
     /// How many records with an expiry time were written since this was last taken.
     pub written: u64,
 }
 
 impl Timers {
     pub fn bytes(&self) -> u64 {
-        self.due.len() as u64 * BYTES
+        self.queues.iter().map(|queue| queue.due.len() as u64 * BYTES).sum()
     }
 
-    /// With no room in a node of this `memory`, the latest timer is dropped.
-    pub fn set(&mut self, at: UnixMillis, of: Fingerprint, memory: u64) {
+    fn queue(&mut self, at: End) -> &mut Queue {
+        &mut self.queues[usize::from(matches!(at, End::Ids(_)))]
+    }
+
+    /// With no room in a node of this `memory`, the latest timer of the commoner kind is dropped.
+    pub fn set(&mut self, at: End, of: Fingerprint, memory: u64) {
         let most = (memory / PART_OF_MEMORY / BYTES).clamp(COUNTS.0, COUNTS.1);
-        self.due.insert((at, of));
-        if self.due.len() as u64 > most {
-            let dropped = self.due.pop_last().map(|(at, _)| at);
-            self.dropped_from = self.dropped_from.into_iter().chain(dropped).min();
+        self.queue(at).due.insert((at, of));
+        if self.bytes() > most * BYTES
+            && let Some(queue) = self.queues.iter_mut().max_by_key(|queue| queue.due.len())
+        {
+            let dropped = queue.due.pop_last().map(|(at, _)| at);
+            queue.dropped_from = queue.dropped_from.into_iter().chain(dropped).min();
         }
     }
 
-    pub fn cancel(&mut self, at: UnixMillis, of: Fingerprint) {
-        self.due.remove(&(at, of));
+    pub fn cancel(&mut self, at: End, of: Fingerprint) {
+        self.queue(at).due.remove(&(at, of));
     }
 
-    pub fn first(&self) -> Option<(UnixMillis, Fingerprint)> {
-        self.due.first().copied()
+    pub fn first(&self, ctx: &Context) -> Option<(End, Fingerprint)> {
+        let firsts = self.queues.iter().filter_map(|queue| queue.due.first().copied());
+        firsts.min_by_key(|(at, _)| at.left(ctx))
     }
 
-    /// Whether a timer that was dropped would be due by `time`. If so, the caller must search for them all.
-    pub fn take_dropped(&mut self, time: UnixMillis) -> bool {
-        self.dropped_from.take_if(|from| *from <= time).is_some()
+    /// Whether a timer that was dropped would be due `within` that time. If so, the caller must search
+    /// for them all.
+    pub fn take_dropped(&mut self, ctx: &Context, within: Duration) -> bool {
+        let take = |queue: &mut Queue| queue.dropped_from.take_if(|at| at.left(ctx) <= within);
+        self.queues.iter_mut().filter_map(take).count() > 0
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Config;
 
     #[test]
     fn the_soonest_are_kept_and_the_rest_are_searched_for_in_time() {
-        let mut timers = Timers::default();
+        let (mut timers, ctx) = (Timers::default(), Context::new(Config::for_tests()));
+        let key = |at| End::Key(UnixMillis(at));
         for at in (1..=20).rev().chain(1..=20) {
-            timers.set(UnixMillis(at), Fingerprint(at), 0);
+            timers.set(key(at), Fingerprint(at), 0);
         }
-        timers.cancel(UnixMillis(1), Fingerprint(1));
-        assert_eq!((timers.first().unwrap().0, timers.bytes()), (UnixMillis(2), 7 * BYTES));
-        let searches = [8, 9, 9].map(|time| timers.take_dropped(UnixMillis(time)));
+        timers.cancel(key(1), Fingerprint(1));
+        assert_eq!((timers.first(&ctx).unwrap().0, timers.bytes()), (key(2), 7 * BYTES));
+        let searches = [8, 9, 9].map(|time| timers.take_dropped(&ctx, Duration::from_millis(time)));
         assert_eq!(searches, [false, true, false]);
     }
 }

@@ -11,8 +11,8 @@ use hotshard_format::MAX_VALUE;
 use hotshard_format::fields::{Fields, FieldsBuf};
 use hotshard_format::record::{Content, Kind, Record, Role};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::seen::{Seen, Until};
-use hotshard_format::time::UnixMillis;
+use hotshard_format::seen::{Horizon, Seen, Until};
+use hotshard_format::time::{NotAhead, NotBehind, UnixMillis};
 use hotshard_format::write::{
     Condition, Error, Expiry, ExpiryGuard, Outcome, Write, parse_counter,
 };
@@ -42,7 +42,9 @@ pub struct State<'a> {
 /// What a write depends on, apart from its key's state.
 #[derive(Clone, Copy, Debug)]
 pub struct Terms {
-    pub wall: UnixMillis,
+    /// The time by which expiry is judged, and the one from which it is set.
+    pub wall: NotAhead,
+    pub from: NotBehind,
     /// How long its id is to be remembered.
     pub until: Until,
     /// The most that a batch has room for, as this key's value and as one write's reply.
@@ -97,12 +99,12 @@ impl<'a> From<Content<'a>> for State<'a> {
 }
 
 impl<'a> State<'a> {
-    /// What a value's record or a tombstone says, less the ids that may be forgotten at `wall`.
+    /// What a value's record or a tombstone says, less the ids that may be forgotten at `horizon`.
     #[inline]
-    pub fn of(record: Record<'a>, wall: UnixMillis) -> Self {
+    pub fn of(record: Record<'a>, horizon: Horizon) -> Self {
         let held =
             if record.role == Role::Value { record.content().into() } else { Self::default() };
-        Self { ids: Recent::new(record.ids, wall), ..held }
+        Self { ids: Recent::new(record.ids, horizon), ..held }
     }
 
     #[inline]
@@ -118,7 +120,7 @@ impl<'a> State<'a> {
             return Some(Record { ids, ..Record::new(key, content) });
         }
         (!ids.is_empty() && upheld(Rule::DeleteKeepsIds)).then(|| {
-            let expires = Some(self.ids.until().wall());
+            let expires = Some(self.ids.until().as_expiry());
             Record { key, role: Role::Tombstone, expires, ids, ..Record::default() }
         })
     }
@@ -165,8 +167,8 @@ impl<'a> State<'a> {
     }
 
     /// Deletes the key if its time has come, and says whether it did.
-    pub fn expire(&mut self, wall: UnixMillis) -> bool {
-        let expired = self.value.is_some() && self.expires.is_some_and(|expires| expires <= wall);
+    pub fn expire(&mut self, wall: NotAhead) -> bool {
+        let expired = self.value.is_some() && self.expires.is_some_and(|at| wall.has_reached(at));
         if expired || self.value.is_none() {
             (self.value, self.kind, self.expires) = (None, Kind::default(), None);
         }
@@ -176,11 +178,11 @@ impl<'a> State<'a> {
 
     /// Fills in what the write returns, and says whether it applied.
     fn change(&mut self, write: Write, terms: Terms, out: &mut Outcome) -> Result<bool, Error> {
-        let wall = terms.wall;
+        let from = terms.from;
         Ok(match write {
             Write::Put { value, condition, expiry, return_old } => {
                 out.old = self.string_if(return_old)?;
-                self.holds(&condition)? && self.put(Kind::String, value, expiry, wall)
+                self.holds(&condition)? && self.put(Kind::String, value, expiry, from)
             }
             Write::Delete { return_old } => {
                 out.old = self.string_if(return_old)?;
@@ -189,19 +191,19 @@ impl<'a> State<'a> {
             Write::DeleteIfEquals(value) => {
                 self.holds(&Condition::Equals(value))? && self.value.take().is_some()
             }
-            Write::Increment(by) => self.increment(by, Expiry::Never, wall, out)?,
-            Write::IncrementOnce { by, expiry, .. } => self.increment(by, expiry, wall, out)?,
+            Write::Increment(by) => self.increment(by, Expiry::Never, from, out)?,
+            Write::IncrementOnce { by, expiry, .. } => self.increment(by, expiry, from, out)?,
             Write::Spend(amount) | Write::SpendOnce { amount, .. } => self.spend(amount, out)?,
             Write::IncrementFloat(by) => {
                 let sum = float::sum(self.of_kind(Kind::String)?.unwrap_or(b"0"), &by)?;
                 out.old = Some(sum.clone().into());
                 self.store(Kind::String, sum.into(), terms)?
             }
-            Write::Expire { expiry, guard } => self.set_expiry(expiry, guard, wall),
+            Write::Expire { expiry, guard } => self.set_expiry(expiry, guard, from),
             Write::GetAndExpire(expiry) => {
                 out.old = self.string_if(true)?;
-                self.resolve(expiry, wall) != self.expires
-                    && self.set_expiry(expiry, ExpiryGuard::default(), wall)
+                self.resolve(expiry, from) != self.expires
+                    && self.set_expiry(expiry, ExpiryGuard::default(), from)
             }
             Write::Inspect | Write::Describe => {
                 out.old = self.value.as_deref().filter(|_| write == Write::Inspect).map(Vec::from);
@@ -210,7 +212,7 @@ impl<'a> State<'a> {
             }
             Write::PutHash { fields, condition, expiry } => {
                 let distinct = Fields::default().with(fields.fields(), true).0;
-                self.holds(&condition)? && self.put(Kind::Hash, distinct.into_bytes(), expiry, wall)
+                self.holds(&condition)? && self.put(Kind::Hash, distinct.into_bytes(), expiry, from)
             }
             Write::SetFields { fields, replace } => {
                 self.set_fields(&fields, replace, terms, out)?
@@ -265,8 +267,8 @@ impl<'a> State<'a> {
         })
     }
 
-    fn put(&mut self, kind: Kind, value: Vec<u8>, expiry: Expiry, wall: UnixMillis) -> bool {
-        self.expires = self.resolve(expiry, wall);
+    fn put(&mut self, kind: Kind, value: Vec<u8>, expiry: Expiry, from: NotBehind) -> bool {
+        self.expires = self.resolve(expiry, from);
         self.replace(kind, value)
     }
 
@@ -290,12 +292,12 @@ impl<'a> State<'a> {
         &mut self,
         by: i64,
         if_new: Expiry,
-        wall: UnixMillis,
+        from: NotBehind,
         out: &mut Outcome,
     ) -> Result<bool, Error> {
         out.number = self.counter()?.checked_add(by).ok_or(Error::Overflow)?;
         let expiry = if out.existed { Expiry::Keep } else { if_new };
-        Ok(self.put(Kind::String, out.number.to_string().into(), expiry, wall))
+        Ok(self.put(Kind::String, out.number.to_string().into(), expiry, from))
     }
 
     fn spend(&mut self, amount: u64, out: &mut Outcome) -> Result<bool, Error> {
@@ -351,8 +353,8 @@ impl<'a> State<'a> {
         self.store(Kind::Hash, all.into_bytes(), terms)
     }
 
-    fn set_expiry(&mut self, expiry: Expiry, guard: ExpiryGuard, wall: UnixMillis) -> bool {
-        let expires = self.resolve(expiry, wall);
+    fn set_expiry(&mut self, expiry: Expiry, guard: ExpiryGuard, from: NotBehind) -> bool {
+        let expires = self.resolve(expiry, from);
         let applies = self.value.is_some() && allows(guard, self.expires, expires);
         if applies {
             self.expires = expires;
@@ -360,11 +362,11 @@ impl<'a> State<'a> {
         applies
     }
 
-    fn resolve(&self, expiry: Expiry, wall: UnixMillis) -> Option<UnixMillis> {
+    fn resolve(&self, expiry: Expiry, from: NotBehind) -> Option<UnixMillis> {
         match expiry {
             Expiry::Never => None,
             Expiry::Keep => self.expires,
-            Expiry::AfterMillis(millis) => Some(UnixMillis(wall.0.saturating_add(millis))),
+            Expiry::AfterMillis(millis) => Some(from.plus_millis(millis)),
             Expiry::At(time) => Some(time),
         }
     }

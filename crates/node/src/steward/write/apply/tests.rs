@@ -2,7 +2,12 @@ use hotshard_format::write::WriteId;
 
 use super::*;
 
-const TERMS: Terms = Terms { wall: UnixMillis(1), until: Until::NEVER, room: 2 * MAX_VALUE };
+const TERMS: Terms = Terms {
+    wall: NotAhead(UnixMillis(1)),
+    from: NotBehind(UnixMillis(1)),
+    until: Until::NEVER,
+    room: 2 * MAX_VALUE,
+};
 
 fn holding(value: &str, expires: Option<u64>) -> State<'_> {
     Content { kind: Kind::String, value: value.as_bytes(), expires: expires.map(UnixMillis) }.into()

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::seen::{Chunks, Seen, Until};
-use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_format::seen::{Chunks, Horizon, Seen, Until};
+use hotshard_format::time::Moment;
 use hotshard_format::write::WriteId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -124,8 +124,8 @@ impl History {
 
     /// Forgets the chunks whose time has come.
     #[inline]
-    fn expire(&mut self, wall: UnixMillis) {
-        while let Some(chunk) = self.chunks.pop_front_if(|first| first.until.has_come(wall)) {
+    fn expire(&mut self, horizon: Horizon) {
+        while let Some(chunk) = self.chunks.pop_front_if(|first| first.until.has_come(horizon)) {
             (self.first, self.ids) = (self.first + 1, self.ids - chunk.ids);
         }
     }
@@ -135,14 +135,9 @@ impl History {
     /// latter, after which the record must be logged.
     ///
     /// Batches commit in order, so the record that lacks those ids counts only if their chunk does.
-    pub fn update(
-        &mut self,
-        recent: &mut Recent,
-        closed: BatchNumber,
-        at: (UnixMillis, u64),
-    ) -> bool {
-        let (wall, seed) = at;
-        self.expire(wall);
+    pub fn update(&mut self, recent: &mut Recent, closed: BatchNumber, at: (Horizon, u64)) -> bool {
+        let (horizon, seed) = at;
+        self.expire(horizon);
         if !self.is_loaded() {
             return false;
         }
@@ -254,12 +249,12 @@ impl History {
     }
 
     /// Whether it is cheaper to drop this and load what is left when that is needed.
-    pub fn is_mostly_spent(&mut self, wall: UnixMillis) -> bool {
-        self.expire(wall);
+    pub fn is_mostly_spent(&mut self, horizon: Horizon) -> bool {
+        self.expire(horizon);
         self.forget_found();
         let spilled =
             self.spill.as_ref().map_or(Until::default(), |spill| Seen::latest(&spill.ids));
         let is_sparse = self.filter.bytes() as u64 > 4 * (u64::from(self.ids) + 64) * BYTES_FOR_ID;
-        self.until.max(spilled).has_come(wall) || self.is_loaded() && !self.lost && is_sparse
+        self.until.max(spilled).has_come(horizon) || self.is_loaded() && !self.lost && is_sparse
     }
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::seen::{Chunks, Seen, chunk_fingerprint, chunk_key};
+use hotshard_format::seen::{Chunks, Seen, Until, chunk_fingerprint, chunk_key};
 use hotshard_format::time::Moment;
 use hotshard_map::Settings;
 use rustc_hash::FxHashMap;
@@ -30,6 +30,7 @@ pub use self::recent::Recent;
 use self::search::Search;
 use crate::context::Context;
 use crate::pace::Every;
+use crate::steward::Steward;
 use crate::steward::write::work::Key;
 
 /// How often a shard's histories are looked over. When memory is short, one that no write has used
@@ -73,6 +74,8 @@ pub struct Ids {
     used: u64,
     /// Until this time, a history that did not fit keeps memory short.
     wanted_until: Moment,
+    /// When all the ids that this life has met may be forgotten.
+    latest: Until,
     /// Chores that have yet to join their key queues.
     pub chores: Vec<(Fingerprint, Chore)>,
     /// A key queue that waited for a chunk can go on.
@@ -86,6 +89,12 @@ impl Ids {
 
     pub fn used(&self) -> u64 {
         self.used
+    }
+
+    /// Takes note of ids that are kept until then.
+    #[inline]
+    pub fn meet(&mut self, until: Until) {
+        self.latest = self.latest.max(until);
     }
 
     fn room(&self) -> u64 {
@@ -107,6 +116,12 @@ impl Ids {
     fn ask(&mut self, shard: ShardId, owner: &[u8], number: u64, seed: u64) {
         let key = chunk_key(owner, number);
         self.chores.push((chunk_fingerprint(shard, &key, seed), Chore { key, number }));
+    }
+}
+
+impl Steward {
+    pub fn has_young_ids(&self, ctx: &Context) -> bool {
+        !self.writes.ids.latest.has_come(forgetting_time(ctx))
     }
 }
 
@@ -219,10 +234,10 @@ impl Histories {
         if self.bytes == 0 || !self.sweep.due(ctx.now, SWEEP) {
             return;
         }
-        let wall = forgetting_time(ctx);
+        let horizon = forgetting_time(ctx);
         self.by_key.retain(|_, history| {
             let is_idle = ids.is_short(ctx.now) && ctx.now - history.used > SWEEP;
-            !(history.is_mostly_spent(wall) || is_idle)
+            !(history.is_mostly_spent(horizon) || is_idle)
         });
         self.by_key.shrink_to(2 * self.by_key.len());
         self.searches.retain(|_, search| ctx.now - search.used <= SWEEP);
@@ -249,8 +264,6 @@ pub enum Done<'a> {
 
 #[cfg(test)]
 mod tests {
-    use hotshard_format::seen::Until;
-
     use super::*;
     use crate::Config;
 

@@ -1,7 +1,6 @@
 //! The ids in a key's own record, as one group of writes changes them.
 
-use hotshard_format::seen::{Chunks, Seen, Until};
-use hotshard_format::time::UnixMillis;
+use hotshard_format::seen::{Chunks, Horizon, Seen, Until};
 use hotshard_format::write::WriteId;
 use rustc_hash::FxHashMap;
 use zerocopy::{FromBytes, IntoBytes};
@@ -23,17 +22,17 @@ pub struct Recent {
 }
 
 impl Recent {
-    /// The ids of a record, less those that may be forgotten at `wall`.
+    /// The ids of a record, less those that may be forgotten at `horizon`.
     #[inline]
-    pub fn new(stored: &[u8], wall: UnixMillis) -> Self {
+    pub fn new(stored: &[u8], horizon: Horizon) -> Self {
         let mut recent = Self::default();
         if let Ok((mut chunks, list)) = Chunks::read_from_prefix(stored) {
-            if chunks.until().has_come(wall) {
+            if chunks.until().has_come(horizon) {
                 let end = chunks.numbers().end;
                 chunks = Chunks::new(end..end, 0, Until::default());
             }
             let list = Seen::all_in(list);
-            let old = list.iter().take_while(|seen| seen.until().has_come(wall)).count();
+            let old = list.iter().take_while(|seen| seen.until().has_come(horizon)).count();
             if old < list.len() || !chunks.numbers().is_empty() {
                 recent.bytes.reserve(stored.len() + size_of::<Seen>());
                 recent.bytes.extend_from_slice(chunks.as_bytes());
@@ -68,6 +67,12 @@ impl Recent {
     /// When all of the key's ids may be forgotten.
     pub fn until(&self) -> Until {
         Seen::latest(self.list()).max(self.chunks().until())
+    }
+
+    /// When its newest id may be.
+    #[inline]
+    pub fn newest_until(&self) -> Until {
+        self.list().last().map_or(self.chunks().until(), Seen::until)
     }
 
     /// Drops the ids up to this one. If it is not there, it and they have been forgotten already.

@@ -10,6 +10,7 @@ use hotshard_map::Space;
 
 use super::{Applied, Known, Pause, WriteStep, longest_entry};
 use crate::steward::shard::index::Candidates;
+use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::{MOST_WORK, State, Terms, growth, is_blind, returns_value};
 use crate::steward::write::ids::{self, Gate, Passage, forgetting_time, remember_until};
 use crate::steward::write::work::{Change, Key, Queued, Replies};
@@ -87,6 +88,7 @@ impl WriteStep<'_> {
         let mut group = Group { key: &key, state, gate, has_place, lost };
         let (replies, limit) = self.apply_queued(&mut group);
         let Group { state, gate, .. } = group;
+        self.ids.meet(state.ids.newest_until());
         let parts = (&mut self.shard.histories, &mut *self.ids);
         gate.close(self.ctx, &state.ids, self.queue.writes().is_empty(), parts);
         self.count(&state, replies.len());
@@ -103,7 +105,7 @@ impl WriteStep<'_> {
             || self.sketch.sees(self.id.of);
         let is_alone = slots == usize::from(own.is_some());
         let cached = record.filter(|record| hot && is_alone && record.role == Role::Value);
-        if let Some(at) = own.and_then(|(.., record)| record?.expires).filter(|_| is_alone) {
+        if let Some(at) = own.and_then(|(.., record)| End::of(record?)).filter(|_| is_alone) {
             self.timers.cancel(at, self.id.of);
         }
         self.log(position, old, record, Change::Value(cached.map(Into::into)), (replies, limit));
@@ -156,7 +158,7 @@ impl WriteStep<'_> {
         let has_id = write.steps().iter().any(|step| step.id().is_some());
         let until = if has_id { remember_until(self.ctx) } else { Until::NEVER };
         let room = longest_entry(&self.ctx.map.settings) - key.len();
-        let terms = Terms { wall: self.ctx.wall, until, room };
+        let terms = Terms { wall: self.ctx.wall, from: self.ctx.expiry_from, until, room };
         match self.ctx.map.globals.space {
             Space::Crowded => state.apply_unless_it_grows(write, terms),
             _ => state.apply(write, terms),

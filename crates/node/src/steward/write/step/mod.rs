@@ -22,7 +22,7 @@ use crate::steward::read::sketch::Sketch;
 use crate::steward::shard::ShardState;
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::clean::footprint;
-use crate::steward::upkeep::timers::Timers;
+use crate::steward::upkeep::timers::{End, Timers};
 use crate::steward::write::ids::Ids;
 use crate::steward::write::key_queue::KeyQueue;
 use crate::steward::write::queue_table::QueueId;
@@ -163,7 +163,7 @@ impl WriteStep<'_> {
         }
         self.log.close_if_long(ctx);
         ctx.counters.records += 1;
-        if let Some(at) = record.and_then(|record| record.expires) {
+        if let Some(at) = record.and_then(End::of) {
             self.timers.set(at, self.id.of, ctx.config.memory_budget);
             self.timers.written += u64::from(stream != Stream::Moved);
         }

@@ -10,6 +10,7 @@ use zerocopy::IntoBytes;
 
 use super::{Applied, Known, Pause, WriteStep};
 use crate::steward::shard::index::Candidates;
+use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::State;
 use crate::steward::write::ids::{Done, Need, forgetting_time};
 use crate::steward::write::work::{Change, Replies};
@@ -48,9 +49,13 @@ impl WriteStep<'_> {
     ) -> Result<(), Pause> {
         let is_alone = known.len() == 1;
         for (position, slot, record) in known {
-            let expired = record.is_some_and(|record| record.has_expired(self.ctx.wall));
+            let end = record.and_then(End::of);
+            if let Some(End::Ids(until)) = end {
+                self.ids.meet(until);
+            }
+            let expired = end.is_some_and(|end| end.left(self.ctx).is_zero());
             if !expired && !self.is_in_victim(slot) && !self.is_forfeit(slot) {
-                if let Some(at) = record.and_then(|record| record.expires) {
+                if let Some(at) = end {
                     self.timers.set(at, self.id.of, self.ctx.config.memory_budget);
                 }
                 continue;
@@ -66,6 +71,7 @@ impl WriteStep<'_> {
                 continue;
             };
             let mut state = State::of(record, forgetting_time(self.ctx));
+            self.ids.meet(state.ids.newest_until());
             state.expire(self.ctx.wall);
             let (left, counters) = (state.record(record.key), &mut self.ctx.counters);
             let (left, count) = match (record.role, expired) {
@@ -120,7 +126,7 @@ impl WriteStep<'_> {
             .map(|(position, slot, _)| (position, slot))
             .or_else(|| self.shard.vacancy(self.id.of.tag()));
         let (position, old) = place.ok_or(Pause::Stalled)?;
-        let (value, expires) = (ids.as_bytes(), Some(Seen::latest(&ids).wall()));
+        let (value, expires) = (ids.as_bytes(), Some(Seen::latest(&ids).as_expiry()));
         let record = Record { key: &key, role: Role::Chunk, value, expires, ..Record::default() };
         let batch = self.log(position, old, Some(record), Change::Value(None), unasked());
         self.ctx.counters.id_chunks_written += 1;
