@@ -125,4 +125,6 @@ pub(crate) enum Step {
     Unkeep,
     /// Ends this second of the uptime.
     Count(Uptime),
+    /// Stewards are about to delete slots that have no good replica.
+    AcceptDamage,
 }

@@ -71,6 +71,8 @@ pub enum Rule {
     LoadChunks,
     /// A key whose record is lost forgets the ids that its steward has in memory.
     ForgetLostIds,
+    /// A key that may have lost ids takes none until those would have been forgotten.
+    RefuseLostIds,
     /// Ids are dated and forgotten by the map's count of seconds, and not by a wall clock.
     SharedClock,
     /// A pair lease counts only once every frame that was sent before it has been acted on.

@@ -153,6 +153,16 @@ impl Chunks {
         }
     }
 
+    /// Stands for ids that were lost, and that may be repeated until then.
+    pub fn lost(until: Until) -> Self {
+        Self::new(0..0, u32::MAX, until)
+    }
+
+    #[inline]
+    pub fn are_lost(&self) -> bool {
+        self.count == 0 && self.ids == u32::MAX
+    }
+
     #[inline]
     pub fn numbers(&self) -> Range<u64> {
         self.first.get()..self.first.get() + u64::from(self.count.get())

@@ -103,6 +103,10 @@ pub struct Additions {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ageing {
     pub uptime: Uptime,
+    /// When data was last lost. No id that went with it is younger.
+    pub last_loss: Option<Uptime>,
+    /// The same, for the losses that have been accepted, whose keys now seem to be absent.
+    pub accepted_loss: Option<Uptime>,
 }
 
 /// One row's new content, or with `None` its removal.

@@ -75,8 +75,7 @@ impl World {
     pub(crate) fn repeat(&mut self, place: usize) {
         let (first_call, key, write) = self.repeats.first_calls[place].clone();
         let left = (first_call + self.repeats.memory).saturating_sub(self.now()) / 10 * 9;
-        // Ids are lost with their record, and a put may then start the key afresh.
-        if left >= LEAST_TIME && !self.faults.excuses.double_loss {
+        if left >= LEAST_TIME {
             self.tally.add("repeats", 1);
             let n = self.dice.below(self.setup.nodes);
             self.call(n, Job::Write { key, write }, left.min(PATIENT), 0);

@@ -47,7 +47,10 @@ fn spend(store: &Store, key: &str, id: usize) -> i64 {
 /// With `lose_a_node`, some indexes are lost too, and not only the records.
 fn restore_budgets_after_a_power_cut(policy: &str, lose_a_node: bool) {
     const BUDGETS: usize = 300;
-    let mut local = Local::with(|spec| spec.add_flags(Role::Coordinator, ["--policy", policy]));
+    let mut local = Local::with(|spec| {
+        spec.add_flags(Role::Coordinator, ["--policy", policy]);
+        spec.add_flags(Role::Node, ["--remember-ids=1"]);
+    });
     let features = local.fill(3000);
     (0..BUDGETS).for_each(|nth| local.redis(0).set(budget(nth), 1000).unwrap());
     succeeds(&mut local.command("dump budgets.dump --prefix budget:"));
@@ -83,6 +86,9 @@ fn restore_budgets_after_a_power_cut(policy: &str, lose_a_node: bool) {
     assert_eq!(read(&bidder, "key:7"), Ok(None));
     let () = local.redis(0).set(budget(100), 5).unwrap();
     succeeds(&mut local.command("load budgets.dump --if-absent"));
+    eventually("the lost ids' time is over on every steward", || {
+        (0..BUDGETS).all(|nth| bidder.spend_once(budget(nth), 0, "probe").wait().is_ok())
+    });
     for nth in 0..BUDGETS {
         let left = if nth == 100 { 4 } else { 999 - i64::from(saved.contains(&nth)) };
         assert_eq!(spend(&bidder, &budget(nth), 1), left, "{}", budget(nth));
@@ -111,6 +117,42 @@ fn budgets_are_restored_after_a_node_is_killed_with_the_pool() {
 #[test]
 fn budgets_are_restored_when_no_index_was_in_memory() {
     restore_budgets_after_a_power_cut("pooled", false);
+}
+
+/// One budget is set again before the loss is accepted, one is restored, and one is so hot that its
+/// record may be saved from a cache while its older ids are not.
+#[test]
+fn a_repeat_of_a_spend_whose_id_was_lost_is_not_charged_again() {
+    let mut local = Local::with(|spec| spec.add_flags(Role::Node, ["--remember-ids=3600"]));
+    let bidder = local.embed();
+    let spends = [("set", 1), ("restored", 1), ("hot", 200)];
+    for (key, ids) in spends {
+        let () = local.redis(0).set(key, 1000).unwrap();
+        (0..ids).for_each(|id| _ = spend(&bidder, key, id));
+    }
+    (0..200).for_each(|_| _ = read(&bidder, "hot"));
+    succeeds(&mut local.command("dump budgets.dump"));
+    (0..3).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    (0..3).for_each(|nth| local.cluster.restart(Role::MemoryServer, nth).unwrap());
+    eventually("the loss shows", || bidder.status().trouble == Some(Trouble::DataLost));
+    _ = bidder.put("set", "999").wait();
+    succeeds(&mut local.command("accept-loss"));
+    succeeds(&mut local.command("load budgets.dump --if-absent"));
+
+    for (key, ids) in spends {
+        for id in 0..ids {
+            eventually("the repeat has its first reply or is refused for good", || {
+                match bidder.spend_once(key, 1, id.to_string()).wait() {
+                    Ok(outcome) => assert_eq!(outcome.number, 999 - id as i64, "{key}"),
+                    Err(Error::DataLoss) => {}
+                    Err(_) => return false,
+                }
+                true
+            });
+        }
+        assert_eq!(read(&bidder, key), Ok(Some((1000 - ids).to_string().into())));
+        eventually("a spend with no id goes on", || bidder.spend(key, 1).wait().is_ok());
+    }
 }
 
 #[test]

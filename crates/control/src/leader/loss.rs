@@ -85,7 +85,10 @@ impl Leader {
         if view.awake >= self.acceptance.next_turn {
             self.acceptance = Acceptance { next_turn: view.awake + TURN, is_due: true };
             let gone = away.into_iter().map(|id| Step::ServerGone(*id));
-            gone.chain(Cleaner::forfeit(view)).for_each(|step| self.batcher.push(step));
+            let slots = map.shards_with_lost_slots().next().map(|_| Step::AcceptDamage);
+            gone.chain(slots)
+                .chain(Cleaner::forfeit(view))
+                .for_each(|step| self.batcher.push(step));
         }
         Ok(Progress::Pending(losses))
     }

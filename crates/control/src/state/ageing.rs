@@ -1,4 +1,4 @@
-//! The map's side of how ids age.
+//! The map's side of how ids age, and of which may have been lost.
 
 use hotshard_format::time::Uptime;
 use hotshard_map::{Ageing, Change};
@@ -6,10 +6,30 @@ use hotshard_map::{Ageing, Change};
 use super::State;
 
 impl State {
-    pub(super) fn count(&mut self, ended: Uptime) {
-        let ageing = self.map.additions.ageing;
-        if ageing.uptime == ended {
-            self.change(Change::Ageing(Ageing { uptime: Uptime(ended.0 + 1), ..ageing }));
+    fn edit_ageing(&mut self, edit: impl FnOnce(&mut Ageing)) {
+        let mut ageing = self.map.additions.ageing;
+        edit(&mut ageing);
+        if ageing != self.map.additions.ageing && !self.is_of_older_release() {
+            self.change(Change::Ageing(ageing));
         }
+    }
+
+    pub(super) fn count(&mut self, ended: Uptime) {
+        self.edit_ageing(|it| it.uptime.0 += u32::from(it.uptime == ended));
+    }
+
+    pub(super) fn note_loss(&mut self) {
+        self.edit_ageing(|it| it.last_loss = Some(it.uptime));
+    }
+
+    /// A loss that an older release saw counts from when the uptime began.
+    pub(super) fn note_accepted_loss(&mut self) {
+        self.edit_ageing(|it| it.accepted_loss = Some(*it.last_loss.get_or_insert_default()));
+    }
+
+    /// Nobody knows when damage was done, so it may have hit the newest ids.
+    pub(super) fn note_accepted_damage(&mut self) {
+        self.note_loss();
+        self.note_accepted_loss();
     }
 }

@@ -32,6 +32,7 @@ impl State {
             self.set_mark(Mark::Unchecked(id), false);
             if is_whole && self.map.is_marked(Mark::LostSlots(id)) {
                 self.set_mark(Mark::LostSlots(id), false);
+                self.note_accepted_damage();
                 self.note_forfeit();
             }
         }

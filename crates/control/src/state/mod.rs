@@ -193,6 +193,7 @@ impl State {
             Step::Readdress { server, from, to } => self.readdress(server, from, to),
             Step::Upgrade { pool_format } => self.upgrade(pool_format),
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
+            Step::AcceptDamage => self.note_accepted_damage(),
             Step::Count(ended) => self.count(ended),
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
@@ -289,6 +290,12 @@ impl State {
     }
 
     fn put_shard(&mut self, id: ShardId, row: Shard) {
+        // A steward may have had in its memory what the tables lost.
+        let is_news =
+            |old: &Shard| !old.tables.are_lost() || old.placement.steward != row.placement.steward;
+        if row.tables.are_lost() && self.map.shards.get(id.index()).is_some_and(is_news) {
+            self.note_loss();
+        }
         let old = self.map.shards.get(id.index());
         self.census.replace_shard(old, &row);
         self.keeping.replace(old.map_or(&[], |old| &old.tables.stale), &row.tables.stale);
@@ -305,6 +312,10 @@ impl State {
     }
 
     fn put_segment(&mut self, id: SegmentId, row: Option<Segment>) {
+        let is_lost = |row: Option<&Segment>| row.is_some_and(|row| row.replicas.is_empty());
+        if is_lost(row.as_ref()) && !is_lost(self.map.segment(id)) {
+            self.note_loss();
+        }
         let old = self.map.segment(id).map(|old| &old.replicas);
         self.census.replace(Kind::Segment, old, row.as_ref().map(|row| &row.replicas));
         let stays = |server| row.iter().flat_map(|row| &row.replicas).any(|it| it.server == server);

@@ -159,6 +159,9 @@ impl State {
         let victims: Vec<SegmentId> = doomed.map(|(id, _)| id).collect();
         victims.iter().for_each(|id| self.set_segment_state(*id, SegmentState::Forfeit));
         self.open_round(victims, 0);
+        if !damaged.is_empty() {
+            self.note_accepted_damage();
+        }
         self.note_forfeit();
     }
 
@@ -166,6 +169,7 @@ impl State {
     pub(super) fn note_forfeit(&mut self) {
         if !self.is_of_older_release() {
             self.change(Change::LastForfeit(self.next_version()));
+            self.note_accepted_loss();
         }
     }
 

@@ -175,5 +175,6 @@ rules! {
     chunk_before_drop: ChunkBeforeDrop, chunks_without_slots;
     load_chunks: LoadChunks, busy_counters;
     forget_lost_ids: ForgetLostIds, records_lost_while_ids_spill;
+    refuse_lost_ids: RefuseLostIds, records_lost_while_ids_spill;
     shared_clock: SharedClock, steward_in_the_past;
 }

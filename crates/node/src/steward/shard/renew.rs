@@ -127,7 +127,6 @@ fn delete_lost(ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues
         (shard.cache, shard.renewal.may_delete) = (Cache::default(), true);
     }
     if shard.renewal.may_delete {
-        shard.histories.forget_losses();
         let buckets = shard.index.buckets();
         for position in Vec::from_iter(shard.index.lost_in(0..buckets)) {
             queues.ask_upkeep(shard, Slot::lost_in(position / BUCKET_SLOTS as u32, buckets).tag());

@@ -215,9 +215,6 @@ impl Cleaner {
             match *stage {
                 Stage::Flushing(needed) if needed <= in_tables => {
                     *stage = Stage::Clean;
-                    if self.effort.aim == Aim::Forfeit {
-                        shard.histories.forget_losses();
-                    }
                     self.unreported.insert(shard.id);
                 }
                 Stage::Clean if repeat => _ = self.unreported.insert(shard.id),

@@ -26,3 +26,10 @@ pub fn remember_until(ctx: &Context) -> Until {
 pub fn forgetting_time(ctx: &Context) -> Horizon {
     Horizon::at(uptime(ctx), ctx.config.remember_ids_for)
 }
+
+/// Until when an id that was lost at that time may still be repeated, unless that is past.
+#[inline]
+pub fn lost_until(ctx: &Context, loss: Option<Uptime>) -> Option<Until> {
+    let until = Until::after(loss?, ctx.config.remember_ids_for);
+    (!until.has_come(forgetting_time(ctx)) && upheld(Rule::RefuseLostIds)).then_some(until)
+}

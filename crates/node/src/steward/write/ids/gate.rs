@@ -76,6 +76,9 @@ impl<'a> Gate<'a> {
         if count == 0 {
             return Passage::Apply;
         }
+        if recent.chunks().are_lost() {
+            return Passage::Refuse(Error::DataLoss);
+        }
         if count > most / 2 {
             return Passage::Refuse(Error::ListTooLong);
         }

@@ -22,7 +22,7 @@ use hotshard_format::time::Moment;
 use hotshard_map::Settings;
 use rustc_hash::FxHashMap;
 
-pub use self::clock::{forgetting_time, remember_until};
+pub use self::clock::{forgetting_time, lost_until, remember_until};
 pub use self::gate::{Gate, Passage};
 use self::history::History;
 pub use self::history::Need;
@@ -122,6 +122,7 @@ impl Ids {
 impl Steward {
     pub fn has_young_ids(&self, ctx: &Context) -> bool {
         !self.writes.ids.latest.has_come(forgetting_time(ctx))
+            || lost_until(ctx, ctx.map.additions.ageing.last_loss).is_some()
     }
 }
 
@@ -187,12 +188,6 @@ impl Histories {
     #[inline]
     fn release(&mut self, bytes: u64, ids: &mut Ids) {
         (self.bytes, ids.used) = (self.bytes - bytes, ids.used - bytes);
-    }
-
-    /// Lets keys take new ids although a chunk of their old ones is gone.
-    pub fn forget_losses(&mut self) {
-        self.by_key.values_mut().for_each(|history| history.lost = false);
-        self.searches.values_mut().for_each(|search| search.lost = false);
     }
 
     /// What a chore is to do, if anything still.

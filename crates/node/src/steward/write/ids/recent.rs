@@ -33,7 +33,7 @@ impl Recent {
             }
             let list = Seen::all_in(list);
             let old = list.iter().take_while(|seen| seen.until().has_come(horizon)).count();
-            if old < list.len() || !chunks.numbers().is_empty() {
+            if old < list.len() || !chunks.numbers().is_empty() || chunks.are_lost() {
                 recent.bytes.reserve(stored.len() + size_of::<Seen>());
                 recent.bytes.extend_from_slice(chunks.as_bytes());
                 recent.bytes.extend_from_slice(list[old..].as_bytes());

@@ -3,7 +3,8 @@
 use hotshard_format::batch::{MOST_FRAMING, MOST_REPLY};
 use hotshard_format::record::{Record, Role};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::seen::Until;
+use hotshard_format::seen::{Chunks, Until};
+use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_map::Space;
@@ -12,7 +13,9 @@ use super::{Applied, Known, Pause, WriteStep, longest_entry};
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::{MOST_WORK, State, Terms, growth, is_blind, returns_value};
-use crate::steward::write::ids::{self, Gate, Passage, forgetting_time, remember_until};
+use crate::steward::write::ids::{
+    self, Gate, Passage, forgetting_time, lost_until, remember_until,
+};
 use crate::steward::write::work::{Change, Key, Queued, Replies};
 
 /// One key, while its writes are applied.
@@ -65,6 +68,7 @@ impl WriteStep<'_> {
         let key = Key::from_slice(&self.queue.writes()[0].key);
         let (slots, any_lost) = (known.len(), known.clone().any(|(.., record)| record.is_none()));
         let is_own = |record: Record<'_>| record.key == &key[..] && record.role != Role::Chunk;
+        let all = known.clone();
         let own = known.find(|(.., record)| record.is_some_and(is_own));
         let (mut state, place) = match own {
             Some((position, slot, Some(mut record))) => {
@@ -77,7 +81,11 @@ impl WriteStep<'_> {
         };
         self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));
         let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
-        if lost {
+        let lost_ids = own.is_none().then(|| self.lost_ids(all)).flatten();
+        if let Some(until) = lost_ids {
+            state.ids.set_chunks(Chunks::lost(until));
+        }
+        if lost || lost_ids.is_some() {
             // The ids went with the record. Logging what is left of them would make the key absent.
             self.shard.histories.forget(&key, self.ids);
         }
@@ -110,6 +118,20 @@ impl WriteStep<'_> {
         }
         self.log(position, old, record, Change::Value(cached.map(Into::into)), (replies, limit));
         Ok(())
+    }
+
+    /// Until when a key that has no record may be sent repeats of ids that were lost with one. Nothing
+    /// tells those from new ids, so the key takes neither, and its next record says so.
+    fn lost_ids<'r>(&self, known: impl Iterator<Item = Known<'r>>) -> Option<Until> {
+        let (map, ageing) = (&self.ctx.map, self.ctx.map.additions.ageing);
+        let is_gone = |slot: Slot| {
+            !slot.is_lost() && map.segment(slot.segment()).is_some_and(|it| it.replicas.is_empty())
+        };
+        let unaccepted = known.filter(|(.., record)| record.is_none()).map(|(_, slot, _)| {
+            if is_gone(slot) { ageing.last_loss.unwrap_or_default() } else { ageing.uptime }
+        });
+        let deleting = self.shard.renewal.may_delete.then_some(ageing.uptime);
+        lost_until(self.ctx, unaccepted.chain(deleting).chain(ageing.accepted_loss).max())
     }
 
     fn apply_queued(&mut self, group: &mut Group<'_>) -> Applied {

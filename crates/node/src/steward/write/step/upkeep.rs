@@ -12,7 +12,7 @@ use super::{Applied, Known, Pause, WriteStep};
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::State;
-use crate::steward::write::ids::{Done, Need, forgetting_time};
+use crate::steward::write::ids::{Done, Need, forgetting_time, lost_until};
 use crate::steward::write::work::{Change, Replies};
 
 fn unasked() -> Applied {
@@ -118,7 +118,10 @@ impl WriteStep<'_> {
         let Some(Need::Write(ids)) = self.shard.histories.need(chore) else {
             let ids = own.and_then(|(.., record)| Some(Seen::all_in(record?.value)));
             self.ctx.counters.id_chunks_read += 1;
-            self.end_chore(Done::Read(ids.or((!any_lost).then_some(&[]))));
+            // A chunk that is not there has expired, unless it was given up with other lost data.
+            let given_up = lost_until(self.ctx, self.ctx.map.additions.ageing.accepted_loss);
+            let is_lost = any_lost || given_up.is_some();
+            self.end_chore(Done::Read(ids.or((!is_lost).then_some(&[]))));
             return Ok(());
         };
         let (key, ids) = (chore.key.clone(), ids.to_vec());
