@@ -16,15 +16,6 @@ use crate::world::World;
 const LITTERED: u32 = 256 << 10;
 
 impl Plan {
-    /// The same plan with no repeats, if records may be damaged in `both` replicas. Ids are lost with
-    /// their record, and no client repeats an id that is remembered this briefly.
-    pub fn unrepeated_if(mut self, both: bool) -> Self {
-        if both {
-            self.setup.id_memory = SECOND / 2;
-        }
-        self
-    }
-
     /// The same plan, in which bits also flip again and again in the logs.
     pub fn with_damaged_logs(mut self) -> Self {
         let mut dice = Dice::new(self.seed.rotate_left(32));
@@ -48,7 +39,7 @@ impl Plan {
             self.scenes.push(befall(at, Who::AnyServer, fault));
             at += dice.between(MILLI, longest_gap);
         }
-        self.unrepeated_if(both)
+        self
     }
 }
 

@@ -24,7 +24,7 @@ fn steward_dies(seed: u64, harm: Harm, both: bool) -> Plan {
     let damage = Fault::DamageLogs { harm, both };
     let acts = [(0, Who::Subject, crash(100)), (10 * MILLI, Who::AnyServer, damage)];
     plan.scenes = vec![on(300, Cue::Swap, &acts)];
-    plan.unrepeated_if(both)
+    plan
 }
 
 #[test]
@@ -147,9 +147,8 @@ fn a_stale_table_catches_up_past_damage_in_one_replica() {
 #[test]
 fn a_stale_table_whose_log_is_damaged_in_both_replicas_never_turns_current() {
     let harm = Harm::Mangle(Part::Trailer, Which::First);
-    let tally = assert_passes(6, |seed| {
-        table_catches_up(seed, Fault::DamageLogs { harm, both: true }).unrepeated_if(true)
-    });
+    let tally =
+        assert_passes(6, |seed| table_catches_up(seed, Fault::DamageLogs { harm, both: true }));
     assert!(tally.counts.contains_key("logs damaged") && !tally.counts.contains_key("catch_ups"));
 }
 
