@@ -33,7 +33,6 @@ struct Holder {
     silent_from: Awake,
     settled: MapVersion,
     has_seen: MapVersion,
-    has_young_ids: bool,
     /// The other coordinators whose last grant to it has run out.
     expired_at: BTreeSet<u64>,
 }
@@ -88,7 +87,6 @@ impl Leases {
                 silent_from: awake + FIRST_RENEWAL,
                 settled: MapVersion(0),
                 has_seen: MapVersion(0),
-                has_young_ids: false,
                 expired_at: BTreeSet::new(),
             });
         }
@@ -126,7 +124,6 @@ impl Leases {
         holder.renewed = holder.renewed.max(Some(worked));
         holder.settled = holder.settled.max(renewal.settled);
         holder.has_seen = holder.has_seen.max(renewal.have);
-        holder.has_young_ids = renewal.has_young_ids;
         let granted = self.caught_up && map.members[&id].state != MemberState::Evicting;
         if granted {
             holder.granted = holder.granted.max(now);
@@ -264,10 +261,6 @@ impl Leases {
     /// The newest version of the map that a member has said it has.
     pub fn has_seen(&self, id: Incarnation) -> MapVersion {
         self.holders[&id].has_seen
-    }
-
-    pub fn any_has_young_ids(&self) -> bool {
-        self.holders.values().any(|holder| holder.has_young_ids)
     }
 
     /// A member's part of the barrier.

@@ -46,8 +46,6 @@ pub struct Renewal {
     /// How long the node has waited for this coordinator to answer, beyond what its own stalls
     /// explain. It shows a link that works only one way.
     pub unanswered: Duration,
-    /// It has met ids that are yet to be forgotten, so the uptime has to be counted.
-    pub has_young_ids: bool,
 }
 
 /// What a member cannot reach. It goes with each renewal, once the member has tried every server.
@@ -119,6 +117,8 @@ pub struct Report {
     pub index_bytes: u64,
     pub cache_bytes: u64,
     pub copy_bytes: u64,
+    /// It has met ids that are yet to be forgotten, so the uptime has to be counted.
+    pub has_young_ids: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -214,7 +214,7 @@ impl Leader {
         self.members.decide(view, is_outdone && !given_up, steps);
         self.servers.decide(view, steps);
         if view.state.formed() {
-            steps.extend(view.second.end(view));
+            steps.extend(view.second.end(view, &self.reports));
             self.cleaner.decide(view, &self.reports.totals, &self.servers, steps);
             self.spreader.decide(view, &self.servers, steps);
         } else if self.has_gathered(view)

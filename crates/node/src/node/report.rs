@@ -53,7 +53,6 @@ impl Node {
             have: ctx.map.version,
             settled: ctx.pool.settled(&ctx.map),
             unanswered: Duration::ZERO,
-            has_young_ids: self.life.steward.has_young_ids(ctx),
         };
         if !ctx.is_member() {
             if self.departure.stage == Stage::Staying && self.joining.proposal_due(ctx.now) {
@@ -119,6 +118,7 @@ impl Node {
                 .map(|(shard, lookups)| ShardLoad { shard, lookups, writes: 0 })
                 .collect(),
             counters: ctx.counters,
+            has_young_ids: self.life.steward.has_young_ids(ctx),
             hot_keys: self.sharer.hot_keys(ctx.now),
             copy_bytes: self.sharer.bytes(),
             ..Report::default()
