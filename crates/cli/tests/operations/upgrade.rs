@@ -311,10 +311,10 @@ fn slots_get_their_checks_although_bits_have_flipped_in_one_table() {
         flip_every_bit(&local, server, &cells, &used);
         upgrade(&mut local);
         local.assert_holds(1, &content);
-        // A recovery may have given a key another record, so only unused slots are sure to stay as they were.
+        // Only the tags are sure to stay. A recovery may move a record, and of two versions the later is kept.
         let is_sound = |(&before, now): (&u128, u128)| {
             Cell::of(Slot::from_bits(now)).as_bytes() == &now.to_le_bytes()
-                && (before != 0 || now == 0)
+                && (before as u32 == now as u32)
         };
         eventually("both tables are mended and have their checks", || {
             let [one, other] = [0, 1].map(|server| table(&local, server));
