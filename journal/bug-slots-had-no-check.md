@@ -39,6 +39,8 @@ when a second read finds nothing to change.
 - The first lost slot was an empty slot with two bits set. In 2 of the first 700 seeds, a slot with several flipped bits was "corrected" into one. A lost slot now has a location of all ones.
 - Without the assertion in the write-back, the simulator no longer caught a replay that moves slots backwards (`sabotage::forward_only`). A swap that finds an older slot now counts as damage, and the simulator fails
   any run that counts damage where it made none.
+- In 1 of 5,000 seeds, an old value came back. Several flipped bits in a version were "corrected" to a far later one, so replays and write-backs passed over that slot in the second table. Nobody read it for a second.
+  Then the first table went away, and the old record bore the old slot out. No code of this size can tell that from one flipped bit. So whoever sees damage now has the shard marked as doubtful, and its steward goes over both tables at once.
 - Between the reads of the two tables, a bucket can be written back and leave memory, and the first read is then old. The fetch remembers which buckets were in memory, and fails if one has left.
 
 ## Tests
@@ -53,6 +55,6 @@ when a second read finds nothing to change.
 - Pool format 3. A direct read checks 32 slots, and a load checks each slot, at 16 table lookups for a slot that is not zero.
 - After an upgrade, lookups of pooled shards go through their stewards until the tables have their checks, at 400,000 slots a second and steward.
 - A slot that is overwritten with zeros passes the check, and so does one in 256 of the patterns of four or more flipped bits, if it still fits its bucket.
-- Three flipped bits in the version and check of a shard's only current table can be corrected to a wrong version.
+- Three or more flipped bits, all in the version and check, can be corrected to a wrong version. If the shard has no other current table before that is mended, an old value can come back.
 - An old slot has no protection while its shard has one current table. If a flipped bit in an old slot leads to an older record of the same key and size, nothing tells the two tables apart, and the slot counts as lost.
 - Two flipped bits in one slot, while the other table is away, give `TRYAGAIN` for that bucket until it is back.

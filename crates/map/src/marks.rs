@@ -14,6 +14,8 @@ pub enum Mark {
     LostSlots(ShardId),
     /// A record in the segment has no good replica.
     LostRecords(SegmentId),
+    /// Damage was seen in one of the shard's tables, so its steward is to go over them all.
+    Doubtful(ShardId),
 }
 
 impl Map {

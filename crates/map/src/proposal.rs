@@ -91,4 +91,6 @@ pub enum Proposal {
     /// Every slot in all tables of these shards has its check, and with `true` none is lost. Where the
     /// epoch matches, the marks that say otherwise go.
     Renewed { shards: Vec<(ShardId, Epoch, bool)> },
+    /// From any member: a table of the shard has a damaged slot. The shard is marked.
+    Doubtful { shard: ShardId },
 }

@@ -31,6 +31,8 @@ pub struct Advance {
 pub struct Advancing {
     todo: Vec<Advance>,
     unanswered: usize,
+    /// The shard of each damaged cell that was found since the last poll.
+    damaged: Vec<ShardId>,
 }
 
 impl Advancing {
@@ -54,6 +56,7 @@ impl Advancing {
         table: impl Fn(&Advance, &Tables) -> Option<Extent>,
         purpose: impl Fn(Advance) -> Purpose,
     ) {
+        self.damaged.drain(..).for_each(|shard| ctx.note_damaged_slots(shard, 1));
         self.todo.retain(|&advance| {
             if self.unanswered >= IN_FLIGHT {
                 return true;
@@ -80,7 +83,12 @@ impl Advancing {
         let Some(found) = found.and_then(|bytes| Cell::all_in(bytes).next()) else {
             return self.todo.push(advance);
         };
-        if found != advance.seen && advance.replaces(found) {
+        if found == advance.seen {
+            return;
+        }
+        self.damaged
+            .extend((advance.has_checks && found.sound().is_none()).then_some(advance.shard));
+        if advance.replaces(found) {
             self.todo.push(Advance { seen: found, ..advance });
         }
     }
@@ -88,7 +96,7 @@ impl Advancing {
 
 impl Advance {
     /// A cell whose version cannot be told may be the newer one, so it stays. It goes on failing its
-    /// check, and its next reader takes the other table's.
+    /// check until the steward mends it from the other table.
     fn replaces(&self, found: Cell) -> bool {
         let slot = if self.has_checks { found.corrected() } else { Some(found.unchecked()) };
         let is_outdone = |slot| self.new.is_after(slot) || slot == self.new;

@@ -1,7 +1,7 @@
 //! Checks what is read from the pool. A record that fails is read from its other replica and mended
 //! from that. One that has no good replica is lost, and is reported until the map shows it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::BUCKET_BYTES;
@@ -32,6 +32,10 @@ pub struct Damage {
     misreads: FxHashMap<Address, Misreads>,
     /// The births of segments with a lost record that the map does not show yet.
     unreported: BTreeMap<SegmentId, MapVersion>,
+    /// The same for shards in whose tables damage was seen.
+    doubtful: BTreeSet<ShardId>,
+    /// The shards in which this node has seen damage since it last began to go over their tables.
+    pub unmended: BTreeSet<ShardId>,
     reporting: Every,
     warning: Every,
 }
@@ -93,25 +97,36 @@ impl Context {
         Unreadable::Lost
     }
 
-    /// Counts replicas of slots that are being mended.
+    /// Takes note of damaged replicas of slots, and has the shard's steward go over its tables.
+    ///
+    /// A swap may have had to pass over such a slot. It must be mended while the other table is there,
+    /// or else a correction might one day bring its old content back.
     pub fn note_damaged_slots(&mut self, shard: ShardId, slots: u64) {
-        self.counters.damaged_slots += slots;
-        if slots > 0 && self.damage.warning.due(self.now, Duration::from_secs(1)) {
-            tracing::warn!(%shard, slots, "mending damaged slots");
+        if slots == 0 {
+            return;
         }
+        self.counters.damaged_slots += slots;
+        if self.damage.warning.due(self.now, Duration::from_secs(1)) {
+            tracing::warn!(%shard, slots, "a table has damaged slots");
+        }
+        self.damage.doubtful.insert(shard);
+        self.damage.unmended.insert(shard);
+        self.report_damage();
     }
 
-    /// Tells the coordinators of lost records, again and again until the map shows them.
+    /// Tells the coordinators of damage, again and again until the map shows it.
     pub fn report_damage(&mut self) {
-        let Self { damage: Damage { unreported, reporting, .. }, map, .. } = self;
+        let Self { damage: Damage { unreported, doubtful, reporting, .. }, map, .. } = self;
         unreported.retain(|&id, born| {
             map.segment(id).is_some_and(|row| row.born == *born)
                 && !map.is_marked(Mark::LostRecords(id))
         });
-        if !unreported.is_empty() && reporting.proposal_due(self.now) {
-            let all =
+        doubtful.retain(|&id| !map.is_marked(Mark::Doubtful(id)));
+        if !(unreported.is_empty() && doubtful.is_empty()) && reporting.proposal_due(self.now) {
+            let lost =
                 unreported.iter().map(|(&segment, &born)| Proposal::LostRecords { segment, born });
-            self.proposals.extend(all);
+            self.proposals
+                .extend(lost.chain(doubtful.iter().map(|&shard| Proposal::Doubtful { shard })));
         }
     }
 }

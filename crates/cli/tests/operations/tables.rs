@@ -1,7 +1,8 @@
 //! Slots whose bytes change in a memory server's RAM.
 
 use hotshard_cluster::{Role, Signal, Spec};
-use hotshard_format::slot::SLOT_BYTES;
+use hotshard_format::cell::Cell;
+use hotshard_format::slot::{SLOT_BYTES, Slot};
 use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
@@ -111,6 +112,27 @@ fn no_flipped_bit_in_either_table_changes_an_answer_or_stops_a_put() {
         });
         assert_eq!(local.json("status")["evictions"], 2);
     }
+}
+
+/// Three flipped bits in the version can make a slot look newer than a change, which then passes over it.
+#[test]
+fn a_slot_that_looks_newer_than_a_change_is_mended_unasked() {
+    let local = cluster("static");
+    let () = local.redis(0).set("budget", 1000).unwrap();
+    let (cells, used) = table_at_rest(&local, 1);
+    let old = Cell::of(Slot::from_bits(cells[used[0]])).unchecked();
+    let looks_newer = |bits: &u128| {
+        let slot = Cell::all_in(&(cells[used[0]] ^ bits).to_le_bytes()).find_map(Cell::corrected);
+        slot.is_some_and(|slot| slot.says_the_same(old) && slot.is_after(old.after(old)))
+    };
+    let bits = (90..118).flat_map(|high| (86..high).map(move |low| 1 << high | 1 << low | 1 << 85));
+    let bits = bits.into_iter().find(looks_newer).unwrap();
+    for server in 0..2 {
+        flip(&local, server, [(used[0], bits)]);
+        let () = local.redis(0).set("budget", server).unwrap();
+        table_at_rest(&local, 1);
+    }
+    assert_eq!(local.redis(1).get("budget"), Ok(1));
 }
 
 #[test]

@@ -24,12 +24,19 @@ impl State {
         }
     }
 
+    pub(super) fn doubtful(&mut self, id: ShardId) {
+        if id.index() < self.map.shards.len() {
+            self.set_mark(Mark::Doubtful(id), true);
+        }
+    }
+
     pub(super) fn renewed(&mut self, from: Incarnation, shards: &[(ShardId, Epoch, bool)]) {
         for &(id, epoch, is_whole) in shards {
             if self.stewarded(from, id, epoch).is_none() {
                 continue;
             }
             self.set_mark(Mark::Unchecked(id), false);
+            self.set_mark(Mark::Doubtful(id), false);
             if is_whole && self.map.is_marked(Mark::LostSlots(id)) {
                 self.set_mark(Mark::LostSlots(id), false);
                 self.note_accepted_damage();

@@ -229,6 +229,7 @@ impl State {
             Proposal::Depart => self.depart(from),
             Proposal::LostRecords { segment, born } => self.lost_records(segment, born),
             Proposal::LostSlots { shard, epoch } => self.lost_slots(from, shard, epoch),
+            Proposal::Doubtful { shard } => self.doubtful(shard),
             Proposal::Renewed { shards } => self.renewed(from, &shards),
             Proposal::Spare { round, segment } => self.spare(round, segment),
             Proposal::Unused { evicted, attempt, segments } => {

@@ -32,7 +32,7 @@ fn the_first_seeds_pass_with_damaged_tables() {
 
 #[test]
 fn damage_in_one_table_gives_no_error_through_moves() {
-    assert_reaches(&["damaged_slots", "reshapes", "whole scans"], 12, |seed| {
+    assert_reaches(&["doubtful tables gone over", "reshapes", "whole scans"], 12, |seed| {
         let reshape = Fault::Reshape { moved: Some(true), owned: None };
         let acts = [(0, Who::AnyServer, flips(Flips::Several, 3)), (MILLI, Who::Owner, reshape)];
         Plan {

@@ -98,10 +98,12 @@ impl WriteBack {
     fn follow_up(&mut self, ctx: &mut Context, swap: Swap, found: Cell) -> bool {
         let has_checks = ctx.map.has_checks(swap.of.shard());
         let slot = if has_checks { found.corrected() } else { found.sound() };
-        if slot.is_some_and(|slot| !swap.new.is_after(slot)) {
+        let has_it = slot.is_some_and(|slot| !swap.new.is_after(slot));
+        let is_damaged = has_checks && ctx.holds_lease() && !(has_it && found.sound().is_some());
+        ctx.note_damaged_slots(swap.of.shard(), is_damaged.into());
+        if has_it {
             return true;
         }
-        ctx.note_damaged_slots(swap.of.shard(), u64::from(has_checks && ctx.holds_lease()));
         // While the lease holds, what cannot be read is no successor's change.
         let old = if slot.is_some() || ctx.holds_lease() { found } else { swap.old };
         match is_current(ctx, &swap) {

@@ -131,8 +131,8 @@ impl ShardState {
             return Some(Fetched::Failed);
         }
         let numbers = || self.runs(&fetch).into_iter().flatten();
-        let has_checks = ctx.map.has_checks(self.id);
-        if first.is_none() && has_checks && are_plain(bytes, numbers(), self.index.buckets()) {
+        let needs_both = !ctx.map.has_checks(self.id) || matches!(fetch.waiter, Waiter::Renewal);
+        if first.is_none() && !needs_both && are_plain(bytes, numbers(), self.index.buckets()) {
             self.install(&fetch, bytes);
             return Some(Fetched::Installed { flaws: 0 });
         }
@@ -149,7 +149,7 @@ impl ShardState {
                 let fetch = Fetch { first: Some(Box::new(first)), ..fetch };
                 return (!self.read(ctx, other, fetch)).then_some(Fetched::Failed);
             }
-            (None, Some(_)) if !has_checks => return Some(Fetched::Failed),
+            (None, Some(_)) if needs_both => return Some(Fetched::Failed),
             (None, _) => vec![(tables[0], bytes)],
         };
         Some(self.reconcile(ctx, queues, &fetch, &opinions))

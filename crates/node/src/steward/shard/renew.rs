@@ -1,7 +1,7 @@
 //! Clears the marks that the map has on a shard's tables, by going over all their pages.
 //!
 //! Tables of an older pool format get their checks, in place and while writes go on, so that needs
-//! no free space. Lost slots are reported, and deleted once an operator has accepted the loss.
+//! no free space. Doubtful ones are mended. Lost slots are reported, and deleted once an operator has accepted the loss.
 
 use hotshard_format::ids::{Epoch, ShardId};
 use hotshard_format::slot::{BUCKET_SLOTS, Slot};
@@ -27,6 +27,8 @@ pub struct Renewal {
     /// In the pages before this, every table has been seen to hold only sound cells.
     page: u32,
     is_reading: bool,
+    /// This node has seen damage, whatever the map says.
+    is_wanted: bool,
     /// An operator has accepted that the lost slots' keys are gone.
     pub forfeits: bool,
     /// No value of those keys is cached or copied any more.
@@ -67,13 +69,22 @@ impl Renewer {
                 return;
             }
         }
-        if ctx.map.has_checks(id) && !shard.renewal.forfeits {
+        // Damage that is seen during a walk may lie behind it, and so calls for another.
+        let is_between =
+            !shard.renewal.is_reading && shard.renewal.page.is_multiple_of(shard.index.pages());
+        if is_between && ctx.damage.unmended.remove(&id) {
+            (shard.renewal.page, shard.renewal.is_wanted) = (0, true);
+        }
+        if !(shard.renewal.forfeits || shard.renewal.is_wanted || is_suspect(ctx, id))
+            || !can_finish(ctx, shard)
+        {
             shard.renewal.page = 0;
         } else if shard.renewal.page < shard.index.pages() {
             self.queue.extend((!shard.renewal.is_reading).then_some(id));
         } else if shard.renewal.forfeits && has_lost {
             delete_lost(ctx, shard, queues);
         } else if shard.renewal.proposing.proposal_due(ctx.now) {
+            shard.renewal.is_wanted = false;
             self.renewed.push((id, epoch, !has_lost));
         }
     }
@@ -88,7 +99,7 @@ impl Renewer {
             }
             if let Some(shard) = self.queue.pop().and_then(|id| shards.get_mut(id))
                 && (!shard.renewal.is_reading && shard.renewal.page < shard.index.pages())
-                && can_finish(ctx, shard.id)
+                && can_finish(ctx, shard)
                 && shard.fetch_page(ctx, shard.renewal.page, Waiter::Renewal).is_ok()
             {
                 shard.renewal.is_reading = true;
@@ -109,16 +120,22 @@ impl Renewer {
         let Some(shard) = shard else { return };
         shard.renewal.is_reading = false;
         let Fetched::Installed { flaws } = fetched else { return };
-        let is_done = flaws == 0 && page == Some(shard.renewal.page) && can_finish(ctx, shard.id);
+        let is_done = flaws == 0 && page == Some(shard.renewal.page) && can_finish(ctx, shard);
         shard.renewal.page += u32::from(is_done);
         self.pace.spend(ctx.last_pool_round, CELLS_FOR_PAGE + u64::from(flaws), CELLS_PER_SECOND);
         self.queue.push(shard.id);
     }
 }
 
-/// A stale table has to get its checks too, so it must first catch up or be replaced.
-fn can_finish(ctx: &Context, id: ShardId) -> bool {
-    ctx.map.has_checks(id) || ctx.shard(id).tables.stale.is_empty()
+fn is_suspect(ctx: &Context, id: ShardId) -> bool {
+    !ctx.map.has_checks(id) || ctx.map.is_marked(Mark::Doubtful(id))
+}
+
+/// A stale table has to be gone over too, so it must first catch up or be replaced. An operator does
+/// not wait for that, unless checks are missing.
+fn can_finish(ctx: &Context, shard: &ShardState) -> bool {
+    ctx.shard(shard.id).tables.stale.is_empty()
+        || shard.renewal.forfeits && ctx.map.has_checks(shard.id)
 }
 
 fn delete_lost(ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues) {
