@@ -41,7 +41,7 @@ impl World {
     }
 
     /// Whether the process that the map knows as `id` still exists.
-    fn survives(&self, id: ServerId) -> bool {
+    pub(crate) fn survives(&self, id: ServerId) -> bool {
         self.map().servers.get(&id).is_some_and(|row| {
             self.servers.iter().flatten().any(|server| server.incarnation == row.incarnation)
         })

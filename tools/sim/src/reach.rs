@@ -65,7 +65,8 @@ impl World {
                     paths.push(("owed bytes written", is_paid));
                     paths.push((
                         "owed bytes written to the last replica",
-                        is_paid && replicas.nth(1).is_none(),
+                        is_paid
+                            && replicas.all(|it| it.server == *server || !self.survives(it.server)),
                     ));
                 }
                 Change::Server(id, Some(_)) => {
