@@ -13,7 +13,7 @@ mod rows;
 pub use bytes::Bytes;
 pub use counters::Counters;
 pub use deltas::{Deltas, Packed};
-pub use map::{Additions, Ageing, Change, Delta, Globals, Map, Settings, Space};
+pub use map::{Additions, Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};
 pub use marks::Mark;
 pub use message::{
     Advice, Grant, HotKey, PING, Reach, Renewal, Report, SUSPECT, ShardLoad, Survey, ToCoordinator,

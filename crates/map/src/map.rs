@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId};
-use hotshard_format::time::Uptime;
+use hotshard_format::time::{UnixMillis, Uptime};
 use serde::{Deserialize, Serialize};
 
 use crate::{InPlace, Mark, Member, Recovery, Segment, Server, Shard};
@@ -97,6 +97,17 @@ pub struct Additions {
     /// offset. Until that is written there, the map is its second replica.
     pub owed: BTreeMap<(SegmentId, ServerId), BTreeMap<u32, Bytes>>,
     pub marks: BTreeSet<Mark>,
+    pub passed: Passed,
+}
+
+/// A wall time that has passed for every node, whatever its clock says. It lets a steward call a key
+/// expired while it cannot log the delete.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Passed {
+    pub time: UnixMillis,
+    /// The version that raised it, and what it was before.
+    pub raised: MapVersion,
+    pub before: UnixMillis,
 }
 
 /// The time by which ids age.
@@ -128,6 +139,7 @@ pub enum Change {
     Owed(SegmentId, ServerId, Option<(u32, Bytes)>),
     /// Sets or clears it.
     Mark(Mark, bool),
+    Passed(Passed),
 }
 
 /// The changes that make `version` from the version before it.
@@ -149,6 +161,7 @@ impl Map {
             Change::Recovery(id, row) => set(&mut self.recoveries, id, row),
             Change::Mark(mark, true) => drop(self.additions.marks.insert(mark)),
             Change::Mark(mark, false) => drop(self.additions.marks.remove(&mark)),
+            Change::Passed(passed) => self.additions.passed = passed,
             Change::Ageing(ageing) => self.additions.ageing = ageing,
             Change::LastForfeit(version) => self.additions.last_forfeit = version,
             Change::InPlace(id, row) => set(&mut self.additions.tails_in_place, id, row),
@@ -176,6 +189,12 @@ impl Map {
     #[inline]
     pub fn owes(&self, id: SegmentId, server: ServerId) -> bool {
         self.additions.owed.contains_key(&(id, server))
+    }
+
+    /// No member judges expiry by an earlier time than this, now or ever again.
+    pub fn passed_for_all(&self) -> UnixMillis {
+        let Passed { time, raised, before } = self.additions.passed;
+        if raised <= self.globals.settled { time } else { before }
     }
 
     /// The side that a server or a seat with this number is on, in a pool large enough to have two.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use hotshard_format::ids::{
     BatchNumber, Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId,
 };
+use hotshard_format::time::UnixMillis;
 use serde::{Deserialize, Serialize};
 
 use crate::{Placement, Tail};
@@ -93,4 +94,6 @@ pub enum Proposal {
     Renewed { shards: Vec<(ShardId, Epoch, bool)> },
     /// From any member: a table of the shard has a damaged slot. The shard is marked.
     Doubtful { shard: ShardId },
+    /// Raises the time that has [passed](crate::Passed) for every node, unless the last raise is not settled.
+    Passed(UnixMillis),
 }

@@ -1,7 +1,7 @@
-//! The map's side of how ids age, and of which may have been lost.
+//! The map's side of time: how ids age, which may have been lost, and what has expired for all.
 
-use hotshard_format::time::Uptime;
-use hotshard_map::{Ageing, Change};
+use hotshard_format::time::{UnixMillis, Uptime};
+use hotshard_map::{Ageing, Change, Passed};
 
 use super::State;
 
@@ -16,6 +16,14 @@ impl State {
 
     pub(super) fn count(&mut self, ended: Uptime) {
         self.edit_ageing(|it| it.uptime.0 += u32::from(it.uptime == ended));
+    }
+
+    pub(super) fn pass(&mut self, time: UnixMillis) {
+        let Passed { time: before, raised, .. } = self.map.additions.passed;
+        if time > before && raised <= self.map.globals.settled {
+            let raised = self.barrier();
+            self.change(Change::Passed(Passed { time, raised, before }));
+        }
     }
 
     pub(super) fn note_loss(&mut self) {

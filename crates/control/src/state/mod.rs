@@ -238,6 +238,7 @@ impl State {
             Proposal::Owe { evicted, attempt, replica, part } => {
                 self.owe(from, evicted, attempt, replica, part);
             }
+            Proposal::Passed(time) => self.pass(time),
             Proposal::Paid { replica, born } => self.paid(replica, born),
             Proposal::TailDamaged { evicted } => self.tail_damaged(from, evicted),
             Proposal::LogDamaged { shard, epoch, server } => {

@@ -7,7 +7,7 @@ mod sharer;
 use std::sync::OnceLock;
 #[cfg(not(all(test, feature = "loom")))]
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::sync::atomic::{AtomicI64, AtomicU32};
 
 use arrayvec::ArrayVec;
@@ -75,6 +75,8 @@ pub struct Copies {
     leases: Box<[PairLease]>,
     /// By how many milliseconds the node last found its wall clock to be ahead.
     wall_ahead: AtomicI64,
+    /// The time that has [passed](hotshard_map::Passed) for every node.
+    passed: std::sync::atomic::AtomicU64,
     hits: AtomicU64,
     /// It is here because every lookup passes here first.
     sampler: Sampler,
@@ -90,6 +92,7 @@ impl Copies {
             places: (0..sets * WAYS).map(|_| Place::default()).collect(),
             leases: (0..FENCE_WORDS).map(|_| PairLease::default()).collect(),
             wall_ahead: AtomicI64::new(0),
+            passed: Default::default(),
             hits: AtomicU64::new(0),
             sampler: Sampler::default(),
         }
@@ -164,7 +167,8 @@ impl Copies {
     /// which is harmless: they leave a key that seems to have expired to its steward.
     #[inline]
     pub fn wall(&self, now: Now) -> NotAhead {
-        NotAhead(UnixMillis(now.wall.0.saturating_sub_signed(self.wall_ahead.load(Relaxed))))
+        let own = now.wall.0.saturating_sub_signed(self.wall_ahead.load(Relaxed));
+        NotAhead(UnixMillis(own.max(self.passed.load(SeqCst))))
     }
 
     /// Called with the copy's place locked. An invalidation takes that lock before the renewal

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::Seat;
 use hotshard_format::record::Record;
-use hotshard_format::time::{Moment, NotAhead, Now};
+use hotshard_format::time::{Moment, NotAhead, Now, UnixMillis};
 use hotshard_map::{HotKey, Settings};
 use hotshard_wire::region::FENCE_WORDS;
 
@@ -55,6 +55,10 @@ impl Sharer {
         if self.copies.wall_ahead.load(Relaxed) != ahead {
             self.copies.wall_ahead.store(ahead, Relaxed);
         }
+    }
+
+    pub fn follow_passed(&self, time: UnixMillis) {
+        self.copies.passed.store(time.0, SeqCst);
     }
 
     pub fn set_settings(&self, settings: Settings) {

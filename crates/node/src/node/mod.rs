@@ -103,7 +103,9 @@ impl Node {
     #[inline]
     fn set_time(&mut self, now: Now) {
         self.ctx.now = now.moment.max(self.ctx.now);
-        (self.ctx.wall, self.ctx.expiry_from) = self.wall_clocks.read(now);
+        let (wall, from) = self.wall_clocks.read(now);
+        let passed = self.ctx.map.additions.passed.time;
+        (self.ctx.wall.0, self.ctx.expiry_from.0) = (wall.0.max(passed), from.0.max(passed));
     }
 
     #[inline]

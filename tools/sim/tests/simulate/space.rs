@@ -124,3 +124,14 @@ fn the_first_seeds_with_scarce_room_pass() {
         assert!(tally.counts.contains_key(path), "no seed reached {path:?}");
     }
 }
+
+/// Meanwhile a node's clock steps back, which must not bring a key back that was seen to be gone.
+#[test]
+fn keys_expire_for_good_with_one_server_left() {
+    assert_reaches(&["expiries with no delete"], 12, |seed| {
+        let step = Fault::StepWall { millis: -3000 };
+        let mut plan = one_server_left(seed, &[(3 * SECOND, Who::AnyNode, step)]);
+        (plan.load.expiring_percent, plan.load.span) = (50, 4 * SECOND);
+        plan
+    });
+}

@@ -104,6 +104,8 @@ pub struct Log {
     trimming: Every,
     hedging: Pace,
     growth: Growth,
+    /// Paces the proposals that stand in for the deletes of expired keys while it has no room.
+    pub passing: Every,
     pub segments: Segments,
 }
 

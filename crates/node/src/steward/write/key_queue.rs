@@ -131,7 +131,12 @@ impl KeyQueue {
 
     #[inline]
     pub fn pop_write(&mut self) -> Option<Queued> {
-        self.writes.pop_front().inspect(|queued| self.bytes -= bytes(queued))
+        self.remove_write(0)
+    }
+
+    #[inline]
+    pub fn remove_write(&mut self, nth: usize) -> Option<Queued> {
+        self.writes.remove(nth).inspect(|queued| self.bytes -= bytes(queued))
     }
 
     /// The chore that a step for [`Task::Chore`] is about.

@@ -1,6 +1,7 @@
 //! One step of one key queue: find the key's record, apply the queued writes, and log the result.
 
 mod combine;
+mod unlogged;
 mod upkeep;
 
 use std::borrow::Cow;
@@ -78,7 +79,8 @@ impl WriteStep<'_> {
     }
 
     fn step_with(&mut self, task: Task, readings: Readings<'_>) -> Result<(), Pause> {
-        if !self.shard.takes_writes(self.ctx) || self.log.is_backed_up() {
+        let reads_only = self.log.is_backed_up();
+        if !self.shard.takes_writes(self.ctx) || reads_only && !self.has_unlogged_read() {
             return Err(Pause::Stalled);
         }
         let Some(found) = self.shard.index.find(self.id.of.tag()) else {
@@ -91,17 +93,21 @@ impl WriteStep<'_> {
             Task::Write => Some(self.most_bytes(&found)),
         };
         let Some(most_bytes) = most_bytes else { return Ok(()) };
-        if !self.log.admits(most_bytes) {
+        let reads_only = reads_only || !self.log.admits(most_bytes);
+        if reads_only && !self.has_unlogged_read() {
             return Err(Pause::Stalled);
         }
         self.read_records(&found, readings)?;
-        self.wait_for_window()?;
+        if !reads_only {
+            self.wait_for_window()?;
+        }
         let cached = self.shard.cache.get(self.id.of.tag()).map(|cached| cached.record.clone());
         let known = found.iter().map(|&(position, slot)| {
             let record = readings.record(slot).or(slot.is_lost().then_some(None));
             (position, slot, record.unwrap_or_else(|| cached.as_ref().map(OwnedRecord::get)))
         });
         match task {
+            _ if reads_only => self.read_unlogged(known),
             Task::Upkeep => self.relocate_or_expire(known),
             Task::Chore => self.do_chore(known),
             Task::Write => self.combine(known),

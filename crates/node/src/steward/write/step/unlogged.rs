@@ -1,0 +1,61 @@
+//! The reads that pass through a key queue, while the pool gives the log no room.
+//!
+//! A key is called expired only once no node can read it any more. Without a delete, that is so when the
+//! map says that its time has passed for all.
+
+use hotshard_format::record::{Record, Role};
+use hotshard_format::seen::Until;
+use hotshard_format::time::Moment;
+use hotshard_format::write::{Error, Write};
+use hotshard_map::Proposal;
+
+use super::{Known, Pause, WriteStep};
+use crate::steward::write::apply::{State, Terms};
+use crate::steward::write::ids::forgetting_time;
+
+impl WriteStep<'_> {
+    /// The first read that need not wait for a write. A lookup's has no limit, and no place in any order.
+    fn next_read(&self, from: usize) -> Option<usize> {
+        (from..self.queue.writes().len()).find(|&nth| {
+            let queued = &self.queue.writes()[nth];
+            matches!(queued.write, Write::Inspect | Write::Describe | Write::GetFields(_))
+                && (nth == 0 || queued.limit == Moment::NEVER)
+        })
+    }
+
+    pub(super) fn has_unlogged_read(&self) -> bool {
+        !self.ctx.map.globals.space.has_room() && self.next_read(0).is_some()
+    }
+
+    /// Answers those reads. All else that the queue has to do goes on waiting.
+    pub(super) fn read_unlogged<'r>(
+        &mut self,
+        known: impl Iterator<Item = Known<'r>> + Clone,
+    ) -> Result<(), Pause> {
+        let (records, mut from) = (known.map(|(.., record)| record), 0);
+        while let Some(nth) = self.next_read(from).filter(|_| self.ctx.may_answer()) {
+            let key = &self.queue.writes()[nth].key[..];
+            let is_own = |record: &Record<'_>| record.key == key && record.role != Role::Chunk;
+            let own = records.clone().flatten().find(is_own);
+            let (wall, passed) = (self.ctx.wall, self.ctx.map.passed_for_all());
+            let expires = own.filter(|it| it.role == Role::Value).and_then(|it| it.expires);
+            if expires.is_some_and(|at| wall.has_reached(at) && at > passed) {
+                if self.log.passing.proposal_due(self.ctx.now) {
+                    self.ctx.proposals.push(Proposal::Passed(wall.0));
+                }
+                from = nth + 1;
+                continue;
+            }
+            let mut state =
+                own.map(|it| State::of(it, forgetting_time(self.ctx))).unwrap_or_default();
+            state.expire(wall);
+            let queued = self.queue.remove_write(nth).expect("it was there a moment ago");
+            let terms = Terms { wall, from: self.ctx.expiry_from, until: Until::NEVER, room: 0 };
+            let is_lost = own.is_none() && records.clone().any(|record| record.is_none());
+            let result =
+                if is_lost { Err(Error::DataLoss) } else { state.apply(queued.write, terms) };
+            queued.asker.reply(self.ctx, result);
+        }
+        Err(Pause::Stalled)
+    }
+}
