@@ -13,6 +13,8 @@ use rustix::process::{Pid, kill_process};
 use crate::support::{Local, PROGRAM, Running, eventually, fails, fixture, succeeds};
 
 fn lose_everything(local: &mut Local) {
+    // One at a time, repair could save some keys.
+    (0..3).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
     (0..3).for_each(|nth| local.cluster.restart(Role::MemoryServer, nth).unwrap());
     assert!(local.json("accept-loss")["were_lost"].as_u64() > Some(0));
 }
