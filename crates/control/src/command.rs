@@ -1,5 +1,6 @@
 //! The entries of the replicated log.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
@@ -127,4 +128,9 @@ pub(crate) enum Step {
     Count(Uptime),
     /// Stewards are about to delete slots that have no good replica.
     AcceptDamage,
+    /// A server has answered to its name at this socket.
+    Locate {
+        server: ServerId,
+        socket: SocketAddr,
+    },
 }

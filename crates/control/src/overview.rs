@@ -176,6 +176,13 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         problems.push(format!("memory server {} is down", server.address.escape_debug()));
     }
     if let Some(leader) = leader {
+        // Giving servers up takes longer when most fail at once, and the operator should not wait for that.
+        let up = status.server_list.iter().filter(|server| server.up);
+        for server in up.filter(|server| leader.servers.probes.is_unreachable(server.id, view)) {
+            let address = server.address.escape_debug();
+            problems
+                .push(format!("memory server {address} does not answer the leading coordinator"));
+        }
         // A drained server may go on running, so once the cluster has formed, a vacancy is no problem.
         let matters = |address: &&String| !status.formed || view.state.server_at(address).is_some();
         problems.extend(view.state.roster.watched().filter(matters).filter_map(|address| {

@@ -144,10 +144,11 @@ pub struct HotKey {
 }
 
 /// The live bytes that a steward found in each segment, over the shards that it has just walked in
-/// a cleaning round. It only guides the choice of victims, so it may be lost or counted twice.
+/// a cleaning round. It may be lost, and a shard that moves may be in two.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
     pub round: MapVersion,
-    pub shards: u32,
+    /// Each shard with the live bytes that it has in all of those segments.
+    pub shards: Vec<(ShardId, u64)>,
     pub live: Vec<(SegmentId, u32)>,
 }

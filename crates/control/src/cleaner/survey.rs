@@ -1,6 +1,8 @@
 //! What the stewards' walks have found.
 
-use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
+use std::collections::BTreeSet;
+
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ShardId};
 use hotshard_map::Survey;
 
 use crate::state::{Kind, State};
@@ -13,7 +15,8 @@ pub(super) struct Findings {
     live: Vec<u32>,
     /// By segment id: the steward that reported the most at once, and how much.
     movers: Vec<(u32, Incarnation)>,
-    shards: u64,
+    /// The shards that `live_bytes` counts. One that moved is walked again by its heir.
+    shards: BTreeSet<ShardId>,
     pub live_bytes: u64,
     /// The part of that which was in the round's victims.
     pub moved_bytes: u64,
@@ -31,16 +34,17 @@ impl Findings {
             round: state.map.version,
             live: vec![0; state.map.segments.len()],
             movers: vec![Default::default(); state.map.segments.len()],
-            shards: 0,
+            shards: BTreeSet::new(),
             live_bytes,
             moved_bytes: live_bytes,
         }
     }
 
     pub fn add(&mut self, from: Incarnation, survey: &Survey) {
-        self.shards += u64::from(survey.shards);
+        for &(shard, bytes) in &survey.shards {
+            self.live_bytes += if self.shards.insert(shard) { bytes } else { 0 };
+        }
         for &(id, bytes) in &survey.live {
-            self.live_bytes += u64::from(bytes);
             if let Some(live) = self.live.get_mut(id.index()) {
                 *live = live.saturating_add(bytes);
                 self.movers[id.index()] = self.movers[id.index()].max((bytes, from));
@@ -53,7 +57,7 @@ impl Findings {
         // Tables that are out of reach count too: their records are as live as any.
         let indexed =
             state.census.count(|kind, homes| kind == Kind::Tables && homes.servers().count() > 0);
-        self.shards >= indexed - indexed / 16
+        self.shards.len() as u64 >= indexed - indexed / 16
     }
 
     /// Who would have to empty a segment. Unless shards have moved, one steward has all its records.
@@ -72,5 +76,21 @@ impl Findings {
         let live = *self.live.get(id.index())?;
         (state.sealed_at[id.index()] <= self.round)
             .then(|| live.min(state.map.settings.segment_bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_that_two_stewards_walk_counts_once() {
+        let mut findings = Findings::default();
+        for (steward, shards) in [(1, [0, 1]), (2, [1, 2])] {
+            let (round, live) = (findings.round, vec![(SegmentId(0), 200)]);
+            let shards = shards.map(|id| (ShardId(id), 100)).into();
+            findings.add(Incarnation(steward), &Survey { round, shards, live });
+        }
+        assert_eq!(findings.live_bytes, 300);
     }
 }

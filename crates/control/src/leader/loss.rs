@@ -58,12 +58,7 @@ impl Leader {
             let addresses = away.iter().map(|id| map.servers[id].address.clone());
             return Err(Refusal::MayReturn(addresses.collect()));
         }
-        let up = map.servers.iter().filter(|(_, row)| row.up);
-        let unconfirmed = up.filter(|(id, _)| !self.servers.probes.confirms(**id, waited, view));
-        let unconfirmed = Vec::from_iter(unconfirmed.map(|(_, row)| row.address.clone()));
-        if !unconfirmed.is_empty() {
-            return Err(Refusal::Unconfirmed(unconfirmed));
-        }
+        self.servers.probes.confirm(waited, view)?;
         // Servers are given up first, since a recovery may be waiting for one of them.
         if away.is_empty() {
             // A dead node's shards may yet turn out to be lost.

@@ -4,7 +4,6 @@
 //! host, so finding another process there does not prove that a server has lost its data.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
@@ -40,8 +39,6 @@ struct Target {
     asked: Moment,
     /// Since when the same process has answered.
     since: Awake,
-    /// Where the name led when the map's server last answered to it.
-    home: Option<SocketAddr>,
     /// Why the process that answers may not leave.
     refusal: Option<Refusal>,
     /// The last probe claimed the region, if it was nobody's.
@@ -82,12 +79,20 @@ impl Target {
         }
     }
 
-    /// Whether a process that the cluster has never had answers in place of this server, and if so,
+    /// Whether a process that is newer than it answers in place of a server, and if so,
     /// whether it does at the very socket where the server did.
     fn successor(&self, id: ServerId, view: View) -> Option<Successor> {
         let (known, Probed::Found { incarnation, resolved, .. }) = self.last? else { return None };
-        let place = if resolved == self.home { Successor::SamePlace } else { Successor::Elsewhere };
-        (known == Some(id) && !view.state.has_had(incarnation)).then_some(place)
+        let home = view.state.additions.sockets.get(&id);
+        let place = if resolved.is_none_or(|socket| home == Some(&socket)) {
+            Successor::SamePlace
+        } else {
+            Successor::Elsewhere
+        };
+        // A server with two addresses may have joined again under the other.
+        let has_rejoined =
+            place == Successor::SamePlace && view.state.server_with(incarnation) > known;
+        (known == Some(id) && (has_rejoined || !view.state.has_had(incarnation))).then_some(place)
     }
 
     /// Whether to give up the map's server at this address. That cannot be undone, so the more it
@@ -97,7 +102,10 @@ impl Target {
             return false;
         };
         match (successor, view.state.last_replicas(id)) {
-            (Successor::SamePlace, 0) => true,
+            // A process that the cluster knows may only have swapped addresses with the server.
+            (Successor::SamePlace, 0) if self.found().is_some_and(|it| !view.state.has_had(it)) => {
+                true
+            }
             (Successor::SamePlace, _) | (Successor::Elsewhere, 0) => self.has_lasted(view),
             (Successor::Elsewhere, _) => false,
         }
@@ -173,13 +181,9 @@ impl Probes {
         if target.found() != before {
             (target.since, target.refusal) = (view.awake, None);
         }
-        let Probed::Found { incarnation, resolved, leaving, .. } = result else { return None };
+        let Probed::Found { incarnation, leaving, .. } = result else { return None };
         target.released = probe.notice == Some((incarnation, Notice::Released));
-        let id = view.state.server_with(incarnation);
-        if id == probe.known {
-            target.home = resolved;
-        }
-        id.filter(|_| leaving)
+        view.state.server_with(incarnation).filter(|_| leaving)
     }
 
     /// Notes why the server at this address may not leave, or that it may, for the next probe to say.
@@ -224,6 +228,14 @@ impl Probes {
         })
     }
 
+    /// Whether the last probe found nothing at this server's address, or a process that replaced it.
+    pub fn is_unreachable(&self, id: ServerId, view: View) -> bool {
+        self.targets.get(&view.map.servers[&id].address).is_some_and(|target| {
+            target.last == Some((Some(id), Probed::Unreachable))
+                || target.successor(id, view) == Some(Successor::SamePlace)
+        })
+    }
+
     /// Succeeds if every server that is up has answered a probe that began no longer than `span` ago.
     pub fn confirm(&self, span: Duration, view: View) -> Result<(), Refusal> {
         let up = view.map.servers.iter().filter(|(_, row)| row.up);
@@ -233,7 +245,7 @@ impl Probes {
     }
 
     /// Whether this server has answered a probe that began no longer than `span` ago, and no other since.
-    pub fn confirms(&self, id: ServerId, span: Duration, view: View) -> bool {
+    fn confirms(&self, id: ServerId, span: Duration, view: View) -> bool {
         let target = self.targets.get(&view.map.servers[&id].address);
         target.is_some_and(|target| target.last.is_some() && target.asked + span >= view.now)
             && !self.failing(id, view)
@@ -269,9 +281,19 @@ impl Probes {
 
     /// What the last probe of an address calls for.
     fn follow(&self, address: &str, target: &Target, view: View, steps: &mut Vec<Step>) {
-        let Some((_, Probed::Found { incarnation, region_bytes, .. })) = target.last else {
+        let Some((_, Probed::Found { incarnation, region_bytes, resolved, .. })) = target.last
+        else {
             return;
         };
+        let own = view
+            .state
+            .server_with(incarnation)
+            .filter(|id| view.map.servers[id].address == address);
+        if let Some((server, socket)) = own.zip(resolved)
+            && view.state.additions.sockets.get(&server) != Some(&socket)
+        {
+            steps.push(Step::Locate { server, socket });
+        }
         if let Some(server) = self.strayed(incarnation, view) {
             let from = &view.map.servers[&server].address;
             if from != address && target.has_lasted(view) {

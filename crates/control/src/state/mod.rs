@@ -18,8 +18,9 @@ mod tests;
 mod upgrade;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
-use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_map::{Change, Delta, Globals, Map, Mark, MemberState, Proposal, Segment, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +64,8 @@ pub struct State {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Additions {
     pub drained: Drained,
+    /// Where the name of each server that has one last led to it.
+    pub sockets: BTreeMap<ServerId, SocketAddr>,
 }
 
 /// The shards of one steward.
@@ -190,6 +193,7 @@ impl State {
                 self.drain_server(server, draining, revision);
             }
             Step::ServerGone(server) => self.remove_server(server),
+            Step::Locate { server, socket } => self.locate(server, socket),
             Step::Readdress { server, from, to } => self.readdress(server, from, to),
             Step::Upgrade { pool_format } => self.upgrade(pool_format),
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),

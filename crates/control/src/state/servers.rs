@@ -1,6 +1,7 @@
 //! Memory servers coming, going down, draining and going for good.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
 use hotshard_map::{Change, Segment, Server, Tables};
@@ -107,6 +108,12 @@ impl State {
         self.change(Change::Server(id, Some(row)));
     }
 
+    pub(super) fn locate(&mut self, id: ServerId, socket: SocketAddr) {
+        if self.map.servers.contains_key(&id) {
+            self.additions.sockets.insert(id, socket);
+        }
+    }
+
     pub(super) fn readdress(&mut self, id: ServerId, from: String, to: String) {
         if self.server_at(&from) != Some(id) || !self.roster.watches(&to) {
             return;
@@ -177,6 +184,7 @@ impl State {
             stale.replica.server == id || broken_logs.iter().any(|by| stale.writers.include(*by))
         });
         self.pool.arenas.remove(&id);
+        self.additions.sockets.remove(&id);
         self.change(Change::Server(id, None));
         remember(&mut self.roster.removed, incarnation);
     }

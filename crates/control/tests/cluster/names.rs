@@ -114,3 +114,22 @@ fn servers_that_restart_together_in_place_are_used_again() {
     restarted.sort_unstable();
     assert_eq!(restarted, [1100, 1101, 1102, 1103]);
 }
+
+#[test]
+fn a_server_that_restarts_and_joins_under_its_other_address_is_given_up_under_the_first() {
+    let mut cluster = with_strangers();
+    cluster.aliases.push(("alias".into(), "server-0".into()));
+    cluster.watch("alias");
+    cluster.run(ms(1000));
+    cluster.world.servers[0].incarnation += 100;
+    cluster.run(ms(4000));
+    assert_whole_again(&mut cluster, &[1001, 1002, 1003, 1100]);
+}
+
+#[test]
+fn named_servers_that_restart_in_place_are_used_again_by_a_leader_that_never_knew_them() {
+    let mut cluster = with_strangers();
+    cluster.world.servers.iter_mut().for_each(|server| server.incarnation += 100);
+    cluster.elect(1);
+    cluster.within(ms(6000), |c| incarnations(c).iter().filter(|it| **it >= 1100).count() == 4);
+}

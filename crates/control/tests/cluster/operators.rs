@@ -288,3 +288,11 @@ fn a_drain_is_called_off_when_another_servers_loss_leaves_it_no_room() {
     cluster.within(ms(10_000), |c| !is_draining(c));
     assert_eq!(ask(&mut cluster, Request::DrainServer(ServerId(1))), Err(Refusal::NoRoom));
 }
+
+#[test]
+fn status_shows_within_half_a_second_that_most_servers_have_crashed() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.within(ms(2000), |c| c.status().healthy);
+    cluster.world.servers[..2].iter_mut().for_each(|server| server.answers = false);
+    cluster.within(ms(500), |c| !c.status().healthy);
+}

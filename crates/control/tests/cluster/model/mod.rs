@@ -108,6 +108,8 @@ pub struct Cluster {
     pub hand_overs: u32,
     pub hand_overs_fail: bool,
     config: Config,
+    /// Further addresses of servers, each with the server's own.
+    pub aliases: Vec<(String, String)>,
     /// Whether to encode each message to a node, and count that as the sender's time.
     pub encode: bool,
     pub frames: u64,
@@ -155,6 +157,7 @@ impl Cluster {
             hand_overs: 0,
             hand_overs_fail: false,
             config,
+            aliases: Vec::new(),
             encode: false,
             frames: 0,
         };
@@ -175,6 +178,16 @@ impl Cluster {
             cpu: Duration::ZERO,
             longest: Duration::ZERO,
         }
+    }
+
+    /// Restarts the coordinators with one more address in their settings.
+    pub fn watch(&mut self, address: &str) {
+        self.config.servers.push(address.into());
+        for id in 0..COORDINATORS {
+            self.coordinators[id] = self.start(id);
+            self.coordinators[id].control.caught_up(self.now);
+        }
+        self.elect(0);
     }
 
     pub fn elect(&mut self, id: usize) {
@@ -283,7 +296,9 @@ impl Cluster {
             }
             Output::Probe(probe) => {
                 let mut hosts = (1..).zip(&self.world.servers);
-                let found = hosts.find(|(_, s)| s.address == probe.address && s.answers);
+                let alias = self.aliases.iter().find(|(alias, _)| *alias == probe.address);
+                let address = alias.map_or(&probe.address, |(_, own)| own);
+                let found = hosts.find(|(_, s)| s.address == *address && s.answers);
                 let result = found.map_or(Probed::Unreachable, |(host, server)| Probed::Found {
                     incarnation: server.incarnation,
                     region_bytes: server.region_bytes,

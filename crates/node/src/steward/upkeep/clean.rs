@@ -50,6 +50,8 @@ pub struct Cleaning {
     stage: Stage,
     /// The walk found a record in a victim.
     relocates: bool,
+    /// The live bytes that the walk has found outside the victims.
+    live: u64,
     walk: Walk,
     /// The pages that the walk has asked for and not yet visited.
     awaited: FxHashSet<u32>,
@@ -75,7 +77,7 @@ pub struct Cleaner {
     found: VecDeque<(Fingerprint, u32)>,
     /// Live bytes by segment, in the shards walked since the last survey.
     live: Vec<u32>,
-    walked: u32,
+    walked: Vec<(ShardId, u64)>,
     /// The sum of the round's surveys, and the number of records in them.
     surveyed: Vec<u32>,
     records: u64,
@@ -203,7 +205,8 @@ impl Cleaner {
                 } else if shard.cleaning.awaited.is_empty()
                     && self.found.iter().all(|(of, _)| of.shard() != shard.id)
                 {
-                    (shard.cleaning.stage, self.walked) = (Stage::Relocating, self.walked + 1);
+                    shard.cleaning.stage = Stage::Relocating;
+                    self.walked.push((shard.id, shard.cleaning.live));
                 }
             }
             let (needed, stage) = (shard.needed(), &mut shard.cleaning.stage);
@@ -225,8 +228,8 @@ impl Cleaner {
         self.effort.review(ctx, left, under_way);
         // A survey is long, so it is sent in few parts. The last goes before the last clean shard is
         // reported, so that the round cannot end without it.
-        let much = repeat && self.walked as usize * 4 >= shards.ids.len();
-        if self.walked > 0 && (much || !self.unfinished) {
+        let much = repeat && self.walked.len() * 4 >= shards.ids.len();
+        if !self.walked.is_empty() && (much || !self.unfinished) {
             self.survey(ctx, round);
         }
         // Each report is a change to the map, so only the last is sent at once.
@@ -249,7 +252,7 @@ impl Cleaner {
             _ => Aim::Repair,
         });
         self.effort.begin(self.expected(), aims.max().unwrap_or_default(), backlog(ctx, shards));
-        (self.live, self.walked) = (vec![0; self.victims.len()], 0);
+        (self.live, self.walked) = (vec![0; self.victims.len()], Vec::new());
         (self.surveyed, self.records) = (self.live.clone(), 0);
         self.found.clear();
         self.unreported.clear();
@@ -271,7 +274,7 @@ impl Cleaner {
         Some(shard.cleaning.round) == self.round && shard.cleaning.stage == Stage::Unwalked
     }
 
-    fn visit(&mut self, ctx: &Context, shard: &ShardState, page: u32) {
+    fn visit(&mut self, ctx: &Context, shard: &mut ShardState, page: u32) {
         let segment_bytes = ctx.map.settings.segment_bytes;
         shard.index.used_slots(page).for_each(|slot| {
             let segment = slot.segment().index();
@@ -280,7 +283,9 @@ impl Cleaner {
                 let bytes = if self.effort.aim == Aim::Forfeit { 0 } else { slot.size() };
                 self.found.push_back((Fingerprint::new(shard.id, slot.tag()), bytes));
             } else if let Some(live) = self.live.get_mut(segment) {
-                *live = live.saturating_add(footprint(slot.size(), segment_bytes));
+                let bytes = footprint(slot.size(), segment_bytes);
+                *live = live.saturating_add(bytes);
+                shard.cleaning.live += u64::from(bytes);
                 self.records += 1;
             }
         });

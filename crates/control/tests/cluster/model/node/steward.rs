@@ -269,17 +269,20 @@ impl Steward {
 impl Walk {
     fn new(round: MapVersion, shards: Vec<ShardId>, map: &Map, world: &World) -> Self {
         let (mut live, mut to_move) = (BTreeMap::new(), Vec::new());
-        for key in shards.iter().flat_map(|id| world.records.keys_of(*id, map)) {
+        let mut sums = BTreeMap::from_iter(shards.iter().map(|id| (*id, 0)));
+        let keys = |&id| world.records.keys_of(id, map).map(move |key| (id, key));
+        for (shard, key) in shards.iter().flat_map(keys) {
             let Some((id, _)) = world.records.homes[key] else { continue };
 
             if map.segment(id).is_some_and(|row| row.state == SegmentState::Victim) {
                 to_move.push(key);
             } else {
                 *live.entry(id).or_insert(0) += world.records.bytes();
+                *sums.entry(shard).or_insert(0) += u64::from(world.records.bytes());
             }
         }
         let survey =
-            Survey { round, shards: shards.len() as u32, live: live.into_iter().collect() };
+            Survey { round, shards: sums.into_iter().collect(), live: live.into_iter().collect() };
         Self { round, left: 1.0, found: to_move.len(), shards, to_move, survey }
     }
 }
