@@ -17,7 +17,9 @@ A connection's turn was bounded by the bytes of its replies, and these replies a
 A connection now gets a slice of 1 ms for taking commands and another for building replies (`crates/redis/src/slice.rs`). It is measured by the clock, so it covers whatever makes a command
 costly. One that uses its slice up takes turns with the other bulky connections, two in a turn. Patterns are matched with a bit for each way to match, which is 64 times less work at the worst.
 
-In the tester's cases the other client now waits 0.21 s and 0.08 s.
+A tester of this fix sent that `SCAN` on 16 connections, whose pages were all matched in one turn, and the port stood still for up to 4 s. So a long pattern now gets a shorter page too.
+
+Before that, in the first tester's cases the other client now waits 0.21 s and 0.08 s.
 
 ## The test
 

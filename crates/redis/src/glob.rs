@@ -42,6 +42,11 @@ impl Glob {
         Some(glob)
     }
 
+    /// How many times as long as the shortest pattern this one can take for a byte.
+    pub fn cost(pattern: &[u8]) -> usize {
+        pattern.len() / 64 + 1
+    }
+
     /// Whether all of `text` matches.
     pub fn matches(&self, text: &[u8]) -> bool {
         let words = self.stars.len();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hotshard_client::{Job, Kind, MAX_KEY, REQUEST_LIMIT, less_hand_back};
 
 use super::{Context, Handled, SYNTAX, integer, lowercase, quoted};
+use crate::glob::Glob;
 use crate::replies::{Shape, View};
 use crate::resp::Words;
 use crate::schedule::Due;
@@ -50,6 +51,9 @@ pub fn scan(context: &mut Context<'_>, words: Words<'_>) -> Handled {
             _ => return Err(SYNTAX),
         }
     }
+    // A page is matched in one go, so a costly pattern gets a shorter one.
+    let cost = pattern.as_deref().map_or(1, Glob::cost);
+    let count = count.min((MAX_SCAN_COUNT as usize / cost) as u32);
     context.schedule.scan_or_count(Job::Scan { cursor, count }, context.deadlines.read);
     context.expect(Shape::Keys(pattern, kinds), 1);
     Ok(())

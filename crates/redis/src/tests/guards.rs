@@ -215,3 +215,11 @@ fn inline_commands_have_the_same_limits_before_authentication() {
         assert!(client.ask(&line).contains("unauthenticated") && client.is_closed());
     }
 }
+
+#[test]
+fn a_scan_with_a_costly_pattern_takes_a_shorter_page() {
+    let rig = Rig::new();
+    (0..200).for_each(|nth| _ = rig.state().keys.insert(format!("{nth}").into(), Vec::new()));
+    let reply = rig.client().ask(&format!("SCAN 0 COUNT 1000 MATCH {}", "*".repeat(4000)));
+    assert!((1..=16).contains(&reply.matches(", ").count()), "{reply}");
+}
