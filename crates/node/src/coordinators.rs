@@ -25,6 +25,8 @@ struct Coordinator {
     asked: Option<Moment>,
     renewal: Every,
     leading: bool,
+    /// The cluster and the id that it gave on this link, and when it first did.
+    named: Option<((u64, u64), Moment)>,
     out: Vec<u8>,
 }
 
@@ -39,6 +41,8 @@ impl Coordinator {
 #[derive(Debug)]
 pub struct Coordinators {
     all: Vec<Coordinator>,
+    /// The cluster that a majority of the list has named, or zero until then. It never changes.
+    pub cluster: u64,
     /// The end of each coordinator's newest grant to this life, by its id.
     grants: BTreeMap<u64, Moment>,
     /// Grants for renewals sent before this were made to an earlier life.
@@ -51,7 +55,13 @@ impl Coordinators {
     pub fn new(addresses: &[String]) -> Self {
         let one = |address: &String| Coordinator { address: address.clone(), ..Default::default() };
         let all = addresses.iter().map(one).collect();
-        Self { all, grants: BTreeMap::new(), joined: Moment::NEVER, stall: Duration::ZERO }
+        Self {
+            all,
+            cluster: 0,
+            grants: BTreeMap::new(),
+            joined: Moment::NEVER,
+            stall: Duration::ZERO,
+        }
     }
 
     pub fn find(&self, link: LinkId) -> Option<usize> {
@@ -68,8 +78,36 @@ impl Coordinators {
     pub fn close(&mut self, which: usize, now: Moment, links: &mut Links) {
         let coordinator = &mut self.all[which];
         coordinator.dial.close(now, links);
-        coordinator.leading = false;
+        (coordinator.leading, coordinator.named) = (false, None);
         coordinator.out.clear();
+    }
+
+    /// Notes who a grant says it is from, and chooses the cluster once a majority agrees on it.
+    pub fn identify(&mut self, which: usize, grant: &Grant, now: Moment) {
+        let (coordinator, name) = (&mut self.all[which], (grant.cluster, grant.coordinator));
+        if coordinator.named.is_none_or(|(before, _)| before != name) {
+            coordinator.named = Some((name, now));
+        }
+        if self.cluster != 0 {
+            return;
+        }
+        coordinator.dial.works();
+        coordinator.asked = None;
+        let names = self.all.iter().filter_map(|one| Some(one.named?.0));
+        let agreeing = names.filter(|(cluster, _)| *cluster == grant.cluster).count();
+        if grant.cluster != 0 && agreeing > self.all.len() / 2 {
+            self.cluster = grant.cluster;
+            self.all.iter_mut().for_each(|coordinator| coordinator.renewal.reset());
+        }
+    }
+
+    /// Whether this link has long led to a coordinator that another link leads to, and is out of its
+    /// place in the list. Its name may have been set right since.
+    fn is_astray(&self, which: usize, now: Moment) -> bool {
+        self.all[which].named.is_some_and(|(name, since)| {
+            let same = self.all.iter().filter(|one| one.named.is_some_and(|(it, _)| it == name));
+            name.1 != which as u64 && now - since > SILENCE && same.count() > 1
+        })
     }
 
     /// Forgets all grants. Only renewals sent from `joined` on can earn new ones.
@@ -127,13 +165,17 @@ impl Coordinators {
     /// Dials, renews and sends.
     pub fn poll(&mut self, renewal: Renewal, local: Identity, links: &mut Links, io: &mut impl Io) {
         let now = renewal.sent;
+        // A coordinator sends its map to nobody who names another cluster or has every version.
+        let have = if self.cluster == 0 { MapVersion(u64::MAX) } else { renewal.have };
+        let renewal = Renewal { cluster: self.cluster, have, ..renewal };
         for which in 0..self.all.len() {
+            let is_astray = self.is_astray(which, now);
             let coordinator = &mut self.all[which];
             let Some(link) = coordinator.dial.open() else {
                 coordinator.dial.poll(now, &coordinator.address, local, links, io);
                 continue;
             };
-            if now - coordinator.heard > SILENCE {
+            if now - coordinator.heard > SILENCE || is_astray {
                 self.close(which, now, links);
                 continue;
             }

@@ -27,11 +27,14 @@ impl Touched {
 
 impl Node {
     pub(super) fn coordinator_frame(&mut self, which: usize, body: &[u8]) -> Option<()> {
-        let cluster = self.ctx.map.settings.cluster;
-        match postcard::from_bytes(body).ok()? {
-            ToNode::Grant(grant)
-                if cluster != 0 && grant.cluster != 0 && grant.cluster != cluster =>
-            {
+        let message = postcard::from_bytes(body).ok()?;
+        if let ToNode::Grant(grant) = &message {
+            self.coordinators.identify(which, grant, self.ctx.now);
+        }
+        let cluster = self.coordinators.cluster;
+        match message {
+            _ if cluster == 0 => {}
+            ToNode::Grant(grant) if grant.cluster != 0 && grant.cluster != cluster => {
                 if !std::mem::replace(&mut self.met_other_cluster, true) {
                     tracing::error!("{}", Trouble::OtherCluster);
                 }
@@ -46,7 +49,7 @@ impl Node {
                 self.wall_clocks.granted(&grant, self.ctx.now);
             }
             ToNode::Deltas(deltas) => deltas.into_iter().for_each(|delta| self.apply(delta)),
-            ToNode::Map(map) if cluster != 0 && map.settings.cluster != cluster => return None,
+            ToNode::Map(map) if map.settings.cluster != cluster => return None,
             ToNode::Map(map) if map.version > self.ctx.map.version => {
                 self.ctx.map = *map;
                 self.follow(Touched::everything(&self.ctx.map));

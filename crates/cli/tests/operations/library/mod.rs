@@ -3,6 +3,7 @@
 mod batches;
 mod hashes;
 mod ids;
+mod lists;
 
 use hotshard_client::{Entry, Store};
 
