@@ -1,0 +1,16 @@
+# Two of three coordinators were both called safe to stop
+
+Date: 2027-01-07
+
+A tester of the coordinators drained both followers, one right after the other. Both commands succeeded, and with both stopped nothing was served.
+
+Each coordinator counted the others by their last roll call, up to 60 ms old, or 500 ms for one that had hung. It set its own flag only afterwards.
+
+It now shows as drained first, and then believes only answers to roll calls that it sent later (`leadership::stand_down`). Of two drains at once, at least
+one so sees the other. A refused drain takes its flag back. An entry in the log would also order two drains, but would need a second entry to undo it at
+each restart, and would say nothing of who is alive.
+
+The tests are `two_drains_at_once_do_not_count_on_each_other` and `a_drain_does_not_count_on_one_that_has_just_hung`, in
+`crates/coordinator/tests/processes/leadership.rs`.
+
+A drain takes one more round trip, or up to 0.9 s if it is refused because another is silent. Two at the same moment may both be refused.
