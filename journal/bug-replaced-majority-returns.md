@@ -42,6 +42,9 @@ only to processes that count, and is raised only after the pool has been asked, 
 The first test of the refusal failed: a new, empty coordinator that had not yet heard of the cluster took itself for a founder, and so for a witness.
 It now needs that word from all the others.
 
+At first, newcomers proposed nothing until they had marked the pool. If the servers had new addresses too, as after renumbering a network, they could then never
+be told where the pool was. They now only keep from the nodes, which is enough: every majority of leases includes one of them.
+
 Three leads from the same tester were closed with it. Empty coordinators that have heard of a cluster store its id, and never lower their floor to an empty log.
 `status` drops the old process's phase when the address changes. One that was down [learns of a move](bug-replace-not-agreed.md).
 

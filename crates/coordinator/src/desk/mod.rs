@@ -200,15 +200,15 @@ impl Desk {
         self.shared.monitor.edit().health.node_links = self.links.len() as u64;
     }
 
-    /// A coordinator in doubt may have a map that has forked, so no node hears of that. One that only
-    /// lacks assurance still tends the servers, since adding a restarted one may be its way to get it.
+    /// A coordinator in doubt may have a map that has forked, so no node hears of that. Unless it is known
+    /// to be outdated it still tends the servers, since adding one may be its only way to reach the pool.
     fn carry_out(&mut self, output: Output, doubt: Option<Doubt>, now: Now) {
         match output {
             Output::Send(id, ToNode::Grant(grant)) if doubt.is_some() => {
                 self.send(id, &ToNode::Grant(Grant { lease_from: None, leading: false, ..grant }));
             }
             Output::Send(id, _) if doubt.is_some() => self.close(id),
-            _ if matches!(doubt, Some(Doubt::Outdated | Doubt::TakingOver)) => {}
+            _ if doubt == Some(Doubt::Outdated) => {}
             Output::Send(id, ToNode::Grant(grant)) => {
                 let grant = cap(grant, self.shared.roster.unconfirmed_for(now.moment));
                 self.shared.monitor.edit().counters.leases_granted +=

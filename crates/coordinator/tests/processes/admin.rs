@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use crate::group::{Group, PATIENCE, eventually};
 use crate::node::{Link, Node, Witness};
 
-fn memory_server(address: &str) -> Running {
+pub fn memory_server(address: &str) -> Running {
     let config = hotshard_memory_server::Config::new(address.parse().unwrap(), 256 << 20);
     Server::bind(config).unwrap().spawn().unwrap()
 }

@@ -8,7 +8,7 @@ use hotshard_coordinator::admin::{Client, Error};
 use hotshard_memory_server::Running;
 use rustix::process::Signal;
 
-use crate::admin::with_servers;
+use crate::admin::{memory_server, with_servers};
 use crate::group::{A_WHILE, Group, Launch, Process, eventually};
 use crate::node::{Node, Witness};
 
@@ -143,5 +143,22 @@ fn two_folders_that_are_lost_in_place_need_no_flag() {
         group.wipe(id);
     }
     group.start_all();
+    witness.commit(&group);
+}
+
+#[test]
+fn all_that_move_with_their_folders_can_be_told_where_the_pool_is() {
+    let ((mut group, servers), mut witness) = (with_servers(3), Witness::default());
+    witness.commit(&group);
+    eventually("the pool is claimed", || {
+        (0..3).all(|id| group.view(id).status.memory_servers == 2).then_some(())
+    });
+    group.kill_all();
+    drop(servers);
+    (0..3).for_each(|id| group.addresses[id] = group.spare_address(2 + id as u16));
+    (0..3).for_each(|id| group.start(id));
+    let _server = memory_server(&group.spare_address(5));
+    group.client().add_server(&group.spare_address(5)).unwrap();
+    group.all_serve();
     witness.commit(&group);
 }
