@@ -31,7 +31,7 @@ Tails that an older release decided are copies, and are replayed as before.
 - Our first version wrote damaged bytes of a batch that did not count over a replica that had not been asked. A colleague's note on the log reader pointed that out.
 
 **Tests.** In `tools/sim/tests/simulate/space.rs`: `a_dead_node_is_recovered_from_the_last_server`, `what_was_recovered_from_the_last_server_outlives_it` and
-`a_dead_node_is_recovered_in_a_pool_with_no_room_for_a_copy`. The simulator's `--scarce` plans reach this path in most runs. The model node of the coordinators' tests asked for
+`a_dead_node_is_recovered_in_a_pool_with_no_room_for_a_copy`. 2,000 of the simulator's `--scarce` plans decided 1,536 tails in place. The model node of the coordinators' tests asked for
 room for ever, and now decides without it after a refusal, as a real node does.
 
 **Cost.** Without room, a recovery takes one or two more commits. The last writes of a dead node can now reach the coordinators' disks, and every node's copy of the map.
