@@ -19,7 +19,7 @@ use crate::{Output, Probe, Probed, Refusal};
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// A server that was removed may come back, and then needs to hear that it can stop.
 const PROBE_REMOVED_EVERY: Duration = Duration::from_secs(2);
-/// An address that an operator wants to add is probed for this long after each request.
+/// An operator's wish to add or remove a server stands for this long after each request.
 const WANTED_FOR: Duration = Duration::from_millis(500);
 /// A probe that has not come back by then is taken for lost.
 const PROBE_LOST: Duration = Duration::from_millis(1500);
@@ -124,11 +124,14 @@ pub(crate) struct Probes {
     /// Addresses that operators are asking to add, and until when. The log gets one only together
     /// with its server, so a request that fails leaves nothing behind.
     wanted: BTreeMap<String, Awake>,
+    /// Servers that operators are asking to remove: since when, and until when that request stands.
+    removals: BTreeMap<ServerId, (Moment, Awake)>,
 }
 
 impl Probes {
     pub fn probe(&mut self, view: View, out: &mut Vec<Output>) {
         let roster = &view.state.roster;
+        self.removals.retain(|_, (_, until)| view.awake < *until);
         self.wanted.retain(|address, until| view.awake < *until && !roster.watches(address));
         self.targets
             .retain(|at, _| roster.addresses.contains_key(at) || self.wanted.contains_key(at));
@@ -236,6 +239,20 @@ impl Probes {
         })
     }
 
+    /// An operator asks to remove this server. Returns whether all the others that are up have
+    /// answered since the first request, so that their replicas can be counted on.
+    pub fn others_confirm(&mut self, id: ServerId, view: View) -> bool {
+        let (since, until) = self.removals.entry(id).or_insert_with(|| {
+            let idle = self.targets.values_mut().filter(|target| target.waiting_since.is_none());
+            idle.for_each(|target| target.next = view.awake);
+            (view.now, view.awake)
+        });
+        *until = view.awake + WANTED_FOR;
+        let span = view.now - *since;
+        let mut others = view.map.servers.iter().filter(|(other, row)| row.up && **other != id);
+        others.all(|(other, _)| self.confirms(*other, span, view))
+    }
+
     /// Succeeds if every server that is up has answered a probe that began no longer than `span` ago.
     pub fn confirm(&self, span: Duration, view: View) -> Result<(), Refusal> {
         let up = view.map.servers.iter().filter(|(_, row)| row.up);
@@ -313,6 +330,12 @@ impl Probes {
             }
             warn!(%server, ?address, "a memory server has restarted and lost its replicas");
             steps.push(Step::ServerGone(server));
+            // If only its name has moved on, it may come back, and must then hear that it can stop.
+            let home =
+                view.state.additions.sockets.get(&server).filter(|it| Some(**it) != resolved);
+            let home = home.map(ToString::to_string).filter(|it| !view.state.roster.watches(it));
+            let revision = view.state.roster.revision;
+            steps.extend(home.map(|address| Step::Watch { address, watched: false, revision }));
         }
         if view.state.objection(incarnation, region_bytes).is_none() {
             info!(?address, region_bytes, "adding a memory server");

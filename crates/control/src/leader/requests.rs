@@ -83,6 +83,9 @@ impl Leader {
         if let Some(last_replicas @ 1..) = server.map(|server| view.state.last_replicas(server)) {
             return Err(Refusal::LastReplicas(last_replicas));
         }
+        if server.is_some_and(|server| !self.servers.probes.others_confirm(server, view)) {
+            return Ok(Progress::Pending(0));
+        }
         let revision = view.state.roster.revision;
         self.batcher.push(Step::Watch { address, watched: false, revision });
         Ok(Progress::Pending(0))

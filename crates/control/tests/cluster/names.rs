@@ -133,3 +133,13 @@ fn named_servers_that_restart_in_place_are_used_again_by_a_leader_that_never_kne
     cluster.elect(1);
     cluster.within(ms(6000), |c| incarnations(c).iter().filter(|it| **it >= 1100).count() == 4);
 }
+
+#[test]
+fn a_server_whose_name_went_to_a_new_host_is_released_when_it_is_back() {
+    let mut cluster = with_strangers();
+    cluster.world.servers[0].answers = false;
+    swap_names(&mut cluster, &[[0, 4]]);
+    cluster.within(ms(20_000), |c| !incarnations(c).contains(&1000));
+    cluster.world.servers[0].answers = true;
+    cluster.within(ms(5000), |c| c.released.contains(&1000));
+}

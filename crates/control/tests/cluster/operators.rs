@@ -296,3 +296,13 @@ fn status_shows_within_half_a_second_that_most_servers_have_crashed() {
     cluster.world.servers[..2].iter_mut().for_each(|server| server.answers = false);
     cluster.within(ms(500), |c| !c.status().healthy);
 }
+
+#[test]
+fn a_server_is_not_removed_on_the_strength_of_one_that_has_just_crashed() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.load(50);
+    cluster.world.servers[..2].iter_mut().for_each(|server| server.answers = false);
+    let remove = Request::RemoveServer { address: "server-0".into(), lose_data: false };
+    cluster.within(ms(3000), |c| !matches!(ask(c, remove.clone()), Ok(Progress::Pending(_))));
+    assert!(matches!(ask(&mut cluster, remove), Err(Refusal::LastReplicas(_))));
+}

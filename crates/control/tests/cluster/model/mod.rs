@@ -6,11 +6,11 @@ pub mod recording;
 mod records;
 pub mod traffic;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use hotshard_control::{
-    Command, Config, Control, LinkId, Output, Policy, Probed, Seed, State, Status,
+    Command, Config, Control, LinkId, Notice, Output, Policy, Probed, Seed, State, Status,
 };
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Map;
@@ -108,6 +108,8 @@ pub struct Cluster {
     pub hand_overs: u32,
     pub hand_overs_fail: bool,
     config: Config,
+    /// The servers that have been told that they may stop.
+    pub released: BTreeSet<u64>,
     /// Further addresses of servers, each with the server's own.
     pub aliases: Vec<(String, String)>,
     /// Whether to encode each message to a node, and count that as the sender's time.
@@ -158,6 +160,7 @@ impl Cluster {
             hand_overs_fail: false,
             config,
             aliases: Vec::new(),
+            released: BTreeSet::new(),
             encode: false,
             frames: 0,
         };
@@ -295,10 +298,15 @@ impl Cluster {
                 }
             }
             Output::Probe(probe) => {
+                if let Some((incarnation, Notice::Released)) = probe.notice {
+                    self.released.insert(incarnation);
+                }
                 let mut hosts = (1..).zip(&self.world.servers);
                 let alias = self.aliases.iter().find(|(alias, _)| *alias == probe.address);
                 let address = alias.map_or(&probe.address, |(_, own)| own);
-                let found = hosts.find(|(_, s)| s.address == *address && s.answers);
+                let found = hosts.find(|(host, s)| {
+                    [&s.address, &format!("127.0.0.{host}:7200")].contains(&address) && s.answers
+                });
                 let result = found.map_or(Probed::Unreachable, |(host, server)| Probed::Found {
                     incarnation: server.incarnation,
                     region_bytes: server.region_bytes,
