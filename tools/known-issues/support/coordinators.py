@@ -20,18 +20,6 @@ def flag(process, name, value=None):
     return process.argv[at]
 
 
-def listing(coordinators):
-    return ",".join(p.address for p in coordinators)
-
-
-def spare(c, id, port, coordinators=None):
-    """A coordinator with this id and an empty folder, not yet started."""
-    process = c.process(f"c{id}-{port}", port, *c.coordinators[id].argv[:-4])
-    flag(process, "--data", f"{c.folder}/c{id}-{port}")
-    flag(process, "--coordinators", coordinators)
-    return process
-
-
 def healths(status):
     return [it["health"] or {} for it in status.get("coordinators", [])]
 
@@ -115,23 +103,6 @@ class Hosts:
 
 def on_host(process, ip, port):
     process.address = flag(process, "--listen", f"{ip}:{port}")
-
-
-def name_coordinators(c):
-    """Puts coordinator i on 127.0.1.(i+1):7100, and lists it everywhere as coordI:7100."""
-    hosts = Hosts(c)
-    c.list = ",".join(f"coord{i}:7100" for i in range(len(c.coordinators)))
-    for i, process in enumerate(c.coordinators):
-        hosts.point(**{f"coord{i}": f"127.0.1.{i + 1}"})
-        on_host(process, f"127.0.1.{i + 1}", 7100)
-    for process in c.coordinators + c.nodes:
-        flag(process, "--coordinators", c.list)
-    return hosts
-
-
-def ready(coordinators, seconds=15):
-    """Whether each of them answers 200 on /health in time."""
-    return wait(lambda: all(http(p, "/health")[0] == 200 for p in coordinators), seconds)
 
 
 def hanging_disks(c):

@@ -6,7 +6,6 @@ import subprocess
 HERE = os.path.dirname(os.path.abspath(__file__))
 import itertools
 
-import rig
 from rig import need
 
 KINDS = ("ok", "TRYAGAIN", "OOM", "UNKNOWN", "other")
@@ -57,13 +56,6 @@ def fill(c, prefix, keys, size, until_oom=False):
     return replies["ok"]
 
 
-def churn(c, prefix, keys, size, count):
-    """Overwrites `count` random keys, so that the pool is laid out like one that has been in use."""
-    traffic = Traffic(c, "SET", c.nodes, prefix, keys, size, depth=max(1, min(60, (1 << 20) // size)))
-    need(rig.wait(lambda: traffic.replies()["ok"] >= count, 100), f"the overwrites stalled at {traffic.replies()}")
-    traffic.stop()
-
-
 def refused(node, commands):
     """Sends the commands at once, and returns how many ended with each error."""
     pipeline = node.redis().pipeline(transaction=False)
@@ -84,16 +76,3 @@ def show(c, label):
         f" under-replicated {s.get('under_replicated')}, evictions {s.get('evictions')}, {s.get('problems')}"
     )
     return s
-
-
-def tries(count, attempt):
-    """A case that runs `attempt` until it shows the bug, for those in which a race decides."""
-
-    def case(control):
-        for number in range(1, count + 1):
-            showed, figure = attempt(control)
-            if showed or control:
-                break
-        return showed, f"in try {number}, {figure}"
-
-    return case

@@ -17,11 +17,9 @@ fn main() {
         "stalled-batches" => stalled_batches(),
         "short-writes" => short_writes(),
         "large-batch" => large_batch(),
-        "resubmit" => resubmit(),
         "large-puts" => large_puts(),
         "trouble" => trouble(),
         "await" => awaited(),
-        "panics" => panics(),
         other => panic!("no subcommand {other}"),
     }
     std::process::exit(0);
@@ -298,35 +296,6 @@ fn large_batch() {
     );
 }
 
-fn resubmit() {
-    let store = join();
-    let keys = fill(&store, "user", 200, 8);
-    let mut pipeline = pipeline(&store);
-    let mut run = |lookups, within| {
-        let mut found = None;
-        pipeline.submit(0, Job::Lookups(lookups), within);
-        collect(&mut pipeline, 1, |done| found = Some(done));
-        let Some(Done::Lookups(found)) = found else { unreachable!() };
-        found
-    };
-    // Traffic makes the shards owned.
-    let began = Instant::now();
-    while began.elapsed() < ms(3000) {
-        run(batch(names("other", 200)), LONG);
-        sleep(ms(1));
-    }
-    step("stored=1");
-    run(batch(names("other", 200)), ms(150));
-    let mut found = run(batch(&keys), ms(number("within")));
-    step(&format!("try_again={}", late(&found)));
-    until("recovery", || late(&run(batch(&keys), LONG)) == 0);
-    for _ in 0..20 {
-        found = run(found, LONG);
-        sleep(ms(50));
-    }
-    println!("try_again={}", late(&found));
-}
-
 fn large_puts() {
     let store = join();
     let (mut pipeline, mut ends, mut early, mut first) = (pipeline(&store), Ends::default(), 0, 0);
@@ -418,42 +387,4 @@ fn awaited() {
             .join(" ")
     });
     println!("{line}");
-}
-
-fn panics() {
-    static WAKES: AtomicU64 = AtomicU64::new(0);
-    let store = join();
-    step("joined=1");
-    // The script has paused the stewards, so all these are in flight together.
-    let mut pipelines = Vec::new();
-    for index in 0..number("wakes") {
-        let (sender, _) = mpsc::channel();
-        let mut pipeline =
-            store.pipeline(move || (WAKES.fetch_add(1, Relaxed), sender.send(()).unwrap()).1);
-        pipeline.arm();
-        pipeline.submit(0, Job::Lookups(batch(["user:1"])), ms(100 + 400 * index));
-        pipeline.flush();
-        pipelines.push(pipeline);
-    }
-    let callers = Vec::from_iter(names("user", 16).into_iter().enumerate().map(|(index, key)| {
-        let store = store.clone();
-        thread::spawn(move || {
-            if index % 2 == 0 {
-                drop(store.put(key, "1").wait())
-            } else {
-                drop(store.get(key).wait())
-            }
-        })
-    }));
-    sleep(ms(200));
-    step("sent=1");
-    sleep(ms(10_000));
-    let (hung, status) =
-        (callers.iter().filter(|caller| !caller.is_finished()).count(), store.status());
-    let (wakes, failed) = (WAKES.load(Relaxed), store.has_failed() as u8);
-    println!(
-        "wakes={wakes} hung={hung} failed={failed} ({:?}, {:?})",
-        status.phase, status.trouble
-    );
-    std::process::exit(0);
 }
