@@ -22,7 +22,7 @@ pub struct Config {
     /// The most bytes for index, ids, value cache and copies together. The default is 1 GiB.
     pub memory_budget: u64,
     /// Steward no shards, and use the memory only for copies. Other nodes then never wait for this
-    /// one, except that a write may wait for its copy to be dropped.
+    /// one.
     // It is off because some nodes must hold the shards, and suits a bidder whose cores are
     // crowded. See journal/cores.md.
     pub no_shards: bool,

@@ -21,7 +21,7 @@ impl Store {
         fn take(lookups: &mut Lookups) -> Result<FieldsBuf, Error> {
             lookups.fields(0).map(FieldsBuf::from)
         }
-        self.read_one(key.as_ref(), take, |done| take(&mut unwrap_done!(done, Lookups)))
+        self.read_one(key.as_ref(), |done| take(&mut unwrap_done!(done, Lookups)))
     }
 
     /// Replaces whatever the key holds with a hash of just these fields.

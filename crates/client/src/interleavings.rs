@@ -30,7 +30,7 @@ impl<T> Mutex<T> {
 fn start() -> (Arc<Shared>, mio::Poll) {
     let poll = mio::Poll::new().unwrap();
     let waker = mio::Waker::new(poll.registry(), mio::Token(0)).unwrap();
-    (Shared::new(Copies::new(0).into(), waker.into(), Status::default()).into(), poll)
+    (Shared::new(Copies::default().into(), waker.into(), Status::default()).into(), poll)
 }
 
 fn was_woken(mut poll: mio::Poll) -> bool {

@@ -78,7 +78,7 @@ impl Subject for Metrics {
         }
         samples.histogram(
             "node_lookup_seconds",
-            "The time of gets and batches that local copies did not answer in full",
+            "The time of gets and batches",
             &latencies.lookups,
         );
         samples.histogram("node_write_seconds", "The time of writes", &latencies.writes);

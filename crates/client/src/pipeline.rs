@@ -118,7 +118,7 @@ impl Pipeline {
     #[inline]
     fn queue(&mut self, token: u64, mut job: Job, now: Moment, within: Duration) {
         if let Job::Lookups(lookups) = &mut job
-            && self.store.shared().answer_locally(lookups, clock::at(now))
+            && self.store.shared().prepare(lookups, clock::at(now))
         {
             return self.answered.push((token, Done::Lookups(std::mem::take(lookups))));
         }
@@ -131,12 +131,6 @@ impl Pipeline {
             token,
             mailbox: self.mailbox.clone(),
         });
-    }
-
-    /// For benchmarks: does the local part of `submit` early, so that they can see what it answers.
-    #[cfg(feature = "comparisons")]
-    pub fn answer_locally(&self, lookups: &mut hotshard_node::Lookups) {
-        self.store.shared().answer_locally(lookups, clock::now());
     }
 
     /// Hands the queued jobs to the node. Jobs that are never flushed never run.

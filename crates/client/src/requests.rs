@@ -1,9 +1,8 @@
 //! The requests that a [`Store`] takes one at a time.
 
-use std::cell::RefCell;
+use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{iter, mem};
 
 use hotshard_format::time::Moment;
 use hotshard_link::clock;
@@ -25,11 +24,6 @@ pub fn less_hand_back(within: Duration) -> Duration {
     within - (within / 10).clamp(HAND_BACK.0, HAND_BACK.1).min(within / 4)
 }
 
-thread_local! {
-    /// Lets a `get` that a local copy answers allocate nothing but the value.
-    static SCRATCH: RefCell<Lookups> = RefCell::default();
-}
-
 /// Unwraps the [`Done`] that belongs to a kind of job.
 macro_rules! unwrap_done {
     ($done:expr, $kind:ident) => {
@@ -44,31 +38,18 @@ pub(crate) use unwrap_done;
 impl Store {
     /// Reads one key that holds a string. `None` means that it does not exist.
     pub fn get(&self, key: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
-        self.read_one(key.as_ref(), Lookups::take_only, |done| {
-            unwrap_done!(done, Lookups).take_only()
-        })
+        self.read_one(key.as_ref(), |done| unwrap_done!(done, Lookups).take_only())
     }
 
-    /// Looks up one key. `take` reads the answer of a local copy, and `convert` any other.
+    /// Looks up one key.
     #[inline]
-    pub(crate) fn read_one<T>(
-        &self,
-        key: &[u8],
-        take: impl FnOnce(&mut Lookups) -> Result<T, Error>,
-        convert: Convert<T>,
-    ) -> Pending<T> {
-        SCRATCH.with_borrow_mut(|lookups| {
-            lookups.clear();
-            if let Err(error) = lookups.push(key) {
-                return Pending::ready(Err(error));
-            }
-            let now = clock::now();
-            if self.shared().answer_locally(lookups, now) {
-                return Pending::ready(take(lookups));
-            }
-            let mailbox = self.send(Job::Lookups(mem::take(lookups)), now.moment, REQUEST_LIMIT);
-            Pending::sent(mailbox, convert, None)
-        })
+    pub(crate) fn read_one<T>(&self, key: &[u8], convert: Convert<T>) -> Pending<T> {
+        let (mut lookups, now) = (Lookups::new(), clock::now());
+        if let Err(error) = lookups.push(key) {
+            return Pending::ready(Err(error));
+        }
+        self.shared().prepare(&mut lookups, now);
+        Pending::sent(self.send(Job::Lookups(lookups), now.moment, REQUEST_LIMIT), convert, None)
     }
 
     /// Reads a batch of keys, and ends after `within` at the latest. Each key has its own answer,
@@ -105,7 +86,7 @@ impl Store {
     /// used again. Keys that this cluster has answered keep their answers, and all others are tried again.
     pub fn look_up(&self, mut lookups: Lookups, within: Duration) -> Pending<Lookups> {
         let now = clock::now();
-        if self.shared().answer_locally(&mut lookups, now) {
+        if self.shared().prepare(&mut lookups, now) {
             return Pending::ready(Ok(lookups));
         }
         let within = within.min(REQUEST_LIMIT);

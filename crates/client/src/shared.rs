@@ -96,12 +96,12 @@ impl Shared {
         self.stopped.load(Ordering::Relaxed)
     }
 
-    /// Begins an attempt at a batch. Answers what local copies can, and returns whether that was everything.
+    /// Begins an attempt at a batch, and returns whether every key has its answer already.
     #[inline]
-    pub fn answer_locally(&self, lookups: &mut Lookups, now: Now) -> bool {
+    pub fn prepare(&self, lookups: &mut Lookups, now: Now) -> bool {
         lookups.begin(self.cluster.load(Ordering::Relaxed));
         if !self.is_stopped() {
-            self.copies.answer(lookups, now);
+            self.copies.prepare(lookups, now);
         }
         lookups.unanswered() == 0
     }

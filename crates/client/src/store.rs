@@ -44,7 +44,7 @@ impl Store {
             remember_ids_for: config.remember_ids_for,
             tuning: config.tuning,
         };
-        let copies = Arc::new(Copies::new(config.memory_budget));
+        let copies = Arc::new(Copies::default());
         let node = Node::new(node_config, copies.clone(), u64::from_le_bytes(random()));
         let (engine, shared) = Engine::new(node, copies, listener, config.secret, config.threads)?;
         let helm = Arc::new(Helm::new(engine));

@@ -8,7 +8,7 @@ use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 pub use crate::cursor::Cursor;
-use crate::ids::{Epoch, RequestId, ShardId};
+use crate::ids::{Epoch, MapVersion, RequestId, ShardId};
 use crate::record::Kind;
 use crate::slot::{Fingerprint, Slot};
 use crate::time::{Moment, UnixMillis};
@@ -110,6 +110,10 @@ pub enum Message<'a> {
     Used(Fingerprint, u32),
     /// The old steward has seen this epoch of the shard, and answers for it no more.
     Released(ShardId, Epoch),
+    /// Asks a steward to show that it is still one. Its reply follows all invalidations so far.
+    Vouch(u64),
+    /// With the version in which it last saw a shard's row change, or with none if it cannot vouch.
+    Vouched(u64, Option<MapVersion>),
 }
 
 /// Nine messages in ten are these two, so they have fixed layouts, under codes that postcard's

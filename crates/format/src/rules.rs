@@ -21,12 +21,12 @@ pub enum Rule {
     WriteThrough,
     /// A new steward or table takes no write until the old readers have let go.
     Barrier,
-    /// A write is visible only once its key's copies are recalled.
+    /// A write is visible only once invalidations of its key's copies are queued.
     Recall,
-    /// A sharer uses copies only while its pair lease holds.
-    PairLease,
-    /// A pair lease never outlasts the owner's own lease.
-    PairLeaseCap,
+    /// A steward answers from its memory only once something that it sent later shows that it may.
+    Proof,
+    /// A direct read counts only once the steward has vouched for it.
+    VouchForTables,
     /// A reshape is proposed only once the shard's writes are in all its tables.
     FlushBeforeReshape,
     /// The trim mark passes a batch only when all tables have it.
@@ -75,8 +75,6 @@ pub enum Rule {
     RefuseLostIds,
     /// Ids are dated and forgotten by the map's count of seconds, and not by a wall clock.
     SharedClock,
-    /// A pair lease counts only once every frame that was sent before it has been acted on.
-    LeaseInOrder,
 }
 
 /// Whether `rule` is in force.

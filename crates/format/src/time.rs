@@ -93,7 +93,7 @@ pub const LEAST_WRITE_TIME: Duration = Duration::from_millis(500);
 /// For how long at least the id of a write is remembered, unless a node is told otherwise.
 pub const REMEMBER_IDS_FOR: Duration = Duration::from_secs(60);
 
-/// How long a pair lease lasts, and so the longest that a dead sharer can delay a write.
+/// How long a pair lease lasts, and so for how long direct reads can go on once a steward gives no more.
 pub const PAIR_LEASE: Duration = Duration::from_millis(100);
 
 /// The least that any other clock advances while one advances by `span`. So it is also what a

@@ -12,7 +12,9 @@ use crate::Config;
 use crate::channel::peers::Peers;
 use crate::channel::pool::{Pool, Unreadable};
 use crate::channel::scheduler::Scheduler;
+use crate::copies::Sharer;
 use crate::damage::Damage;
+use crate::proof::Proofs;
 use crate::purpose::{Purpose, Reader};
 
 pub struct Context {
@@ -30,10 +32,14 @@ pub struct Context {
     pub seat: Seat,
     pub lease: Moment,
     pub map: Map,
+    /// The version that last changed a shard's row, or a later one.
+    pub shards_changed: MapVersion,
     pub checksums: Checksums,
     pub pool: Pool<Purpose>,
     pub damage: Damage,
     pub peers: Peers,
+    pub proofs: Proofs,
+    pub sharer: Sharer,
     /// By how many bytes the live data has grown here in this life.
     pub grown: i64,
     pub proposals: Vec<Proposal>,
@@ -50,6 +56,7 @@ impl Context {
     pub fn new(config: Config) -> Self {
         Self {
             scheduler: Scheduler::new(config.tuning.gather),
+            sharer: Sharer::new(config.memory_budget),
             config,
             now: Moment::default(),
             last_pool_round: Moment::default(),
@@ -59,10 +66,12 @@ impl Context {
             seat: Seat::default(),
             lease: Moment::default(),
             map: Map::default(),
+            shards_changed: MapVersion::default(),
             checksums: Checksums::new(0),
             pool: Pool::default(),
             damage: Damage::default(),
             peers: Peers::default(),
+            proofs: Proofs::default(),
             grown: 0,
             proposals: Vec::new(),
             surveys: Vec::new(),

@@ -143,6 +143,11 @@ impl Coordinators {
         self.all.iter_mut().filter(|one| one.leading).for_each(|leader| leader.renewal.reset());
     }
 
+    /// Makes the next poll renew with each coordinator that owes no answer.
+    pub fn renew_with_all(&mut self) {
+        self.all.iter_mut().filter(|one| one.asked.is_none()).for_each(|one| one.renewal.reset());
+    }
+
     /// Asks whoever leads to admit this node, unless that link seems to work only one way: the node
     /// would be evicted again.
     pub fn apply(&mut self, applicant: &Applicant, have: MapVersion, now: Moment) {

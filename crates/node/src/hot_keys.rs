@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::Lookups;
+use crate::copies::{Copies, Sharer};
 
 /// Rates are counted over this long.
 const WINDOW: Duration = Duration::from_secs(1);
@@ -128,6 +129,12 @@ pub struct HotKeys {
 }
 
 impl HotKeys {
+    /// The keys that this node's callers ask for most.
+    pub fn report(&mut self, copies: &Copies, sharer: &Sharer, now: Moment) -> Vec<HotKey> {
+        let hottest = self.collect(&copies.sampler, now).iter();
+        hottest.map(|hot| HotKey { has_copy: sharer.has(hot.of), ..hot.clone() }).collect()
+    }
+
     /// Takes in the samples since the last call, which should be a small part of a window ago.
     pub fn collect(&mut self, sampler: &Sampler, now: Moment) -> &[HotKey] {
         if let Some(mut waiting) = sampler.waiting.0.try_lock() {

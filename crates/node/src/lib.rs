@@ -22,6 +22,7 @@ mod node;
 mod origin;
 mod owned_record;
 mod pace;
+mod proof;
 mod purpose;
 mod recovery;
 mod steward;

@@ -34,6 +34,8 @@ pub struct Lookups {
     bytes: Vec<u8>,
     large: Vec<Vec<u8>>,
     items: Vec<Item>,
+    /// The keys that copies answered.
+    copied: Vec<u16>,
     open: usize,
     last_key_length: usize,
     /// How much of `bytes` the node's core has asked for.
@@ -129,6 +131,7 @@ impl Lookups {
         self.bytes.clear();
         self.large.clear();
         self.items.clear();
+        self.copied.clear();
         self.reserved.clear();
         self.was_begun = false;
         (self.open, self.claimed, self.allowance, self.was_fetched) = (0, 0, None, false);
@@ -147,6 +150,7 @@ impl Lookups {
 
     #[cold]
     fn reopen(&mut self, keeps_answers: bool) {
+        self.copied.clear();
         for item in &mut self.items {
             let is_final = !matches!(
                 item.state,
@@ -317,6 +321,17 @@ impl Lookups {
                 })
             }
         };
+    }
+
+    /// For benchmarks: the places of the keys that copies answered in the last attempt.
+    #[doc(hidden)]
+    pub fn copied(&self) -> impl Iterator<Item = usize> {
+        self.copied.iter().map(|&index| index.into())
+    }
+
+    #[inline]
+    pub(crate) fn note_copied(&mut self, index: usize) {
+        self.copied.push(index as u16);
     }
 
     /// Whether nothing has answered the key at `index` yet.

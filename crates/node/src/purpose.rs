@@ -18,6 +18,8 @@ pub enum Purpose {
     Nothing,
     /// The fence word.
     Heartbeat,
+    /// The same, for the probe with this number.
+    Proof(u64),
     /// Bytes of a segment, which either replica can give.
     Segment(Address, Reader),
     /// A part of one replica of a log.

@@ -123,6 +123,9 @@ pub struct Clock {
     /// Its ticks in `UNIT` true ones.
     rate: u64,
     pub wall_error_millis: i64,
+    /// The true time that the boot clock has missed, and what it had counted when it last stopped.
+    pub missed: Nanos,
+    stopped_at: Nanos,
 }
 
 const UNIT: u64 = 1000;
@@ -135,16 +138,38 @@ impl Clock {
     pub fn new(dice: &mut Dice, drifts: bool) -> Self {
         let ([slow, fast], any) = (RATES, dice.between(RATES[0], RATES[1]));
         let rate = if drifts { dice.pick(&[slow, slow, fast, fast, any]) } else { UNIT };
-        Self { boot: dice.spread(SECOND, 100_000 * SECOND), rate, wall_error_millis: 0 }
+        Self {
+            boot: dice.spread(SECOND, 100_000 * SECOND),
+            rate,
+            wall_error_millis: 0,
+            missed: 0,
+            stopped_at: 0,
+        }
+    }
+
+    pub fn freeze(&mut self, time: Nanos, span: Nanos) {
+        (self.stopped_at, self.missed) = (self.counted(time), self.missed + span);
+    }
+
+    fn counted(&self, time: Nanos) -> Nanos {
+        time.saturating_sub(self.missed).max(self.stopped_at)
     }
 
     pub fn read(&self, time: Nanos) -> Now {
         let wall = (FIRST_WALL + time / MILLI).saturating_add_signed(self.wall_error_millis);
-        Now { moment: Moment(self.boot + time * self.rate / UNIT), wall: UnixMillis(wall) }
+        Now {
+            moment: Moment(self.boot + self.counted(time) * self.rate / UNIT),
+            wall: UnixMillis(wall),
+        }
     }
 
     /// The true time at which this clock reaches `moment`.
     pub fn when(&self, moment: Moment) -> Nanos {
-        moment.0.saturating_sub(self.boot).saturating_mul(UNIT).div_ceil(self.rate)
+        moment
+            .0
+            .saturating_sub(self.boot)
+            .saturating_mul(UNIT)
+            .div_ceil(self.rate)
+            .saturating_add(self.missed)
     }
 }

@@ -96,14 +96,16 @@ impl World {
         let deadline = self.clocks[n].read(open.deadline).moment;
         open.deadline = open.deadline.max(self.queue.now());
         if let (Job::Lookups(lookups), Some(process)) = (&mut job, &self.nodes[n]) {
-            process.copies.answer(lookups, now);
-            self.tally
-                .add("lookups on a caller's thread", (lookups.len() - lookups.unanswered()) as u64);
-            if lookups.unanswered() == 0 {
-                return self.job_ended(ticket, Done::Lookups(std::mem::take(lookups)));
-            }
+            process.copies.prepare(lookups, now);
         }
         self.give_node(n, Input::Job(ticket, job, deadline));
+    }
+
+    /// A node's jobs end by its own clock, which is about to stand still.
+    pub(crate) fn prolong_jobs(&mut self, n: usize, span: Nanos) {
+        for open in self.ledger.jobs.iter_mut().flatten().filter(|open| open.node == n) {
+            open.deadline += span;
+        }
     }
 
     /// A thread that has the job does nothing for this long.

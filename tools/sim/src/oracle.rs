@@ -11,8 +11,11 @@ use crate::world::World;
 impl World {
     /// While one node takes a shard's writes, no other may serve it in any way.
     pub(crate) fn check_exclusive(&mut self, n: usize) {
-        let serves =
-            |n: usize, shard| self.nodes[n].as_ref()?.node.serves(shard, self.clock(Host::Node(n)));
+        // One whose clock has stood still believes in its lease. Only the history shows what it answers.
+        let serves = |n: usize, shard| {
+            let process = self.nodes[n].as_ref().filter(|_| self.clocks[n].missed == 0)?;
+            process.node.serves(shard, self.clock(Host::Node(n)))
+        };
         let conflict = (0..self.setup.shards).map(ShardId).find_map(|shard| {
             let (epoch, writes) = serves(n, shard)?;
             (0..self.setup.nodes).filter(|&other| other != n).find_map(|other| {

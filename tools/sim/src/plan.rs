@@ -218,6 +218,8 @@ pub enum Fault {
     /// A node stops before a turn, after reading its clock, or partway through sending its output.
     /// Its callers' threads go on.
     Pause(Nanos),
+    /// A pause in which the boot clock stands still too, as in a virtual machine.
+    Freeze(Nanos),
     /// A partition.
     Cut {
         others: Hosts,

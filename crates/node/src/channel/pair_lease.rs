@@ -1,16 +1,14 @@
 //! The leases that two members give each other, and what each knows of the other's clock.
 //!
-//! A pair lease covers all copies that its holder has from the giver, and all direct reads of the
-//! giver's pooled shards. It rides on the heads of their frames.
+//! A pair lease covers all its holder's direct reads of the giver's pooled shards. It rides on the heads of their frames.
 
 use std::time::Duration;
 
 use hotshard_format::peer::Head;
-use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, PAIR_LEASE, less_drift};
 
 /// Pair leases are asked for until this long after the last use of one.
-pub const KEEP_LEASED: Duration = Duration::from_millis(500);
+const KEEP_LEASED: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub struct PairLeases {
@@ -47,8 +45,7 @@ impl PairLeases {
     /// Meets the peer's request, with a lease that ends before our own does. Returns its end on the
     /// peer's clock, or zero.
     pub fn give(&mut self, now: Moment, own_lease: Moment) -> Moment {
-        let left = if upheld(Rule::PairLeaseCap) { own_lease - now } else { PAIR_LEASE };
-        let (asked, length) = (std::mem::take(&mut self.asked), left.min(PAIR_LEASE));
+        let (asked, length) = (std::mem::take(&mut self.asked), (own_lease - now).min(PAIR_LEASE));
         if asked == Moment::default() || length.is_zero() {
             return Moment::default();
         }

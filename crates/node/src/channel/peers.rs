@@ -148,20 +148,14 @@ impl Peers {
         }
     }
 
-    /// Queues an invalidation for the next frame to whoever sits in `seat`.
-    ///
-    /// The receipt runs out with the pair lease held now: any later renewal follows the
-    /// invalidation. An evicted sharer confirms nothing, but its pair lease may still be running.
-    pub fn invalidate(&mut self, seat: Seat, of: Fingerprint, alone: bool) -> [Receipt; 2] {
-        let departed = Receipt { peer: Peer::default(), number: 0, until: self.departed_lease };
-        let Some(Some(session)) = self.by_seat.get_mut(seat.index()) else { return [departed; 2] };
+    /// Queues an invalidation for the next frame to whoever sits in `seat`. Nothing need wait for it,
+    /// since the sharer uses no copy before it has had a later message.
+    pub fn invalidate(&mut self, seat: Seat, of: Fingerprint, alone: bool) {
+        let Some(Some(session)) = self.by_seat.get_mut(seat.index()) else { return };
         session.send_patiently(&Message::Invalidate(of));
-        session.urge();
         if alone {
             session.send_alone();
         }
-        let (peer, number, until) = (session.peer, session.last_number(), session.leases.given);
-        [Receipt { peer, number, until }, departed]
     }
 
     /// Receipts for everything sent so far.
@@ -170,15 +164,10 @@ impl Peers {
         self.all().map(receipt).collect()
     }
 
-    /// Whether a sharer may still use the copy that this receipt's frame invalidates.
-    pub fn awaits_sharer(&self, receipt: &Receipt, now: Moment) -> bool {
-        let confirmed = |session: &Session| session.confirmed >= receipt.number;
-        now < receipt.until && !self.get(receipt.peer).is_some_and(confirmed)
-    }
-
     /// Whether an origin may still need a reply up to this receipt's frame.
     pub fn awaits_origin(&self, receipt: &Receipt, now: Moment) -> bool {
-        self.get(receipt.peer).is_some() && self.awaits_sharer(receipt, now)
+        now < receipt.until
+            && self.get(receipt.peer).is_some_and(|it| it.confirmed < receipt.number)
     }
 
     /// The end of the last pair lease that this life gave.
@@ -215,10 +204,9 @@ impl Peers {
     }
 
     /// Asks for each pair lease that is in use and that no recent frame has asked for.
-    pub fn renew(&mut self, now: Moment, uses_copies_of: impl Fn(Seat) -> bool) {
+    pub fn renew(&mut self, now: Moment) {
         for session in self.by_seat.iter_mut().flatten() {
-            let used = session.leases.reads_directly(now) || uses_copies_of(session.peer.seat);
-            if used && now - session.last_sent >= PAIR_LEASE / 4 {
+            if session.leases.reads_directly(now) && now - session.last_sent >= PAIR_LEASE / 4 {
                 session.urge();
             }
         }

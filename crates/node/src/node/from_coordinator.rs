@@ -87,7 +87,7 @@ impl Node {
 
     /// Brings every part in line with the map. No verb is issued between the two.
     fn follow(&mut self, mut touched: Touched) {
-        self.sharer.follow_passed(self.ctx.map.additions.passed.time);
+        self.copies.follow_passed(self.ctx.map.additions.passed.time);
         self.loss.follow(&self.ctx.map, &touched.shards, &touched.segments);
         if self.ctx.is_member() && !self.ctx.map.members.contains_key(&self.ctx.me) {
             return self.end_life();
@@ -102,6 +102,7 @@ impl Node {
         ctx.pool.follow(&ctx.map, ctx.now, &mut self.links);
         let gone = ctx.peers.follow(&ctx.map, ctx.now, &mut self.links);
         if !touched.shards.is_empty() {
+            ctx.shards_changed = ctx.map.version;
             self.origin.nudge();
         }
         touched.shards.into_iter().for_each(|id| steward.follow_shard(ctx, id));
@@ -127,7 +128,10 @@ impl Node {
         (ctx.me, ctx.seat, ctx.checksums) = (me, member.seat, Checksums::new(settings.seed));
         (ctx.pool, ctx.peers) =
             (Pool::new(ctx.seat, me), Peers::new(Peer { seat: ctx.seat, incarnation: me }));
-        self.sharer.set_settings(settings);
+        self.copies.set_settings(settings);
+        if ctx.counters.rejoins > 0 {
+            self.origin.refuse_unsent_writes(ctx);
+        }
         self.coordinators.restart_lease(ctx.now);
         Some(())
     }

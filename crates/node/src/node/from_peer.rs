@@ -5,12 +5,12 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::record::{Content, Record};
-use hotshard_format::time::Moment;
 use hotshard_wire::frame;
 use zerocopy::FromBytes;
 
 use super::Node;
 use crate::channel::session::{Peer, Way};
+use crate::proof::Held;
 use crate::steward::Asker;
 
 /// The messages whose cache misses overlap.
@@ -28,9 +28,6 @@ impl Node {
         while !messages.is_empty() && !head.has(Head::BARE) {
             messages = self.decode_some(messages, &mut stride);
             stride.drain(..).for_each(|message| self.message(peer, message));
-        }
-        if head.lease_until != 0 {
-            self.sharer.renewed(peer, Moment(head.lease_until.get()));
         }
         Some(())
     }
@@ -60,7 +57,9 @@ impl Node {
     fn message(&mut self, peer: Peer, message: Message<'_>) {
         let (ctx, steward) = (&mut self.ctx, &mut self.life.steward);
         match message {
-            Message::Lookup(request, of) => steward.lookup(Asker { peer, request }, of),
+            Message::Lookup(request, of) => {
+                ctx.proofs.hold(Held::Lookup(Asker { peer, request }, of), ctx.now)
+            }
             Message::Found(request, slot) if !self.origin.is_shared(request) => {
                 self.origin.found(ctx, request, slot)
             }
@@ -74,24 +73,26 @@ impl Node {
                 );
             }
             Message::Scan { request, cursor, count } => {
-                steward.scan(ctx, Asker { peer, request }, cursor, count)
+                ctx.proofs.hold(Held::Scan(Asker { peer, request }, cursor, count), ctx.now)
             }
             Message::Survey(request, shards) => {
-                steward.survey(ctx, Asker { peer, request }, shards)
+                ctx.proofs.hold(Held::Survey(Asker { peer, request }, shards), ctx.now)
             }
+            Message::Vouch(number) => ctx.proofs.hold(Held::Vouch(peer, number), ctx.now),
+            Message::Vouched(number, version) => self.origin.vouched(ctx, number, version),
             Message::Empty(request, shards) => self.origin.surveyed(request, &shards),
             Message::Released(shard, epoch) => steward.released(shard, epoch),
             Message::Used(of, lookups) => steward.copy_used(ctx, of, lookups),
             Message::Invalidate(of) => {
                 if let (lookups @ 1.., Some(session)) =
-                    (self.sharer.drop_copy(of), ctx.peers.session(peer))
+                    (ctx.sharer.drop_copy(of), ctx.peers.session(peer))
                 {
                     session.send_patiently(&Message::Used(of, lookups));
                 }
             }
             Message::Value { request, key, kind, value, expires, grant: Some(of) } => {
                 let record = Record::new(key, Content { kind, value, expires });
-                self.sharer.keep(of, peer, record, steward.copy_budget());
+                ctx.sharer.keep(of, peer.incarnation, record, steward.copy_budget());
                 self.origin.replied(ctx, request, message);
             }
             Message::Absent(request)

@@ -63,6 +63,10 @@ impl Node {
         let (ctx, life) = (&mut self.ctx, &mut self.life);
         let mut record = |at| ctx.check_record(server, at, result);
         match purpose {
+            Purpose::Proof(number) => {
+                let passes = result.is_some_and(|word| ctx.pool.passes_fence(word));
+                ctx.proofs.answered(server, number, passes);
+            }
             Purpose::Heartbeat => drop(result.map(|word| ctx.pool.passes_fence(word))),
             Purpose::Segment(at, Reader::Write(id, slot)) => {
                 let record = record(at);

@@ -4,6 +4,7 @@ mod audit;
 mod from_coordinator;
 mod from_peer;
 mod from_pool;
+mod proving;
 mod report;
 mod rounds;
 
@@ -18,12 +19,11 @@ use hotshard_wire::{Identity, Role};
 
 use self::report::Reporter;
 use crate::channel::dial::Links;
-use crate::channel::pair_lease::KEEP_LEASED;
 use crate::channel::session::{Peer, Terms, Way};
 use crate::context::Context;
 use crate::coordinators::Coordinators;
-use crate::copies::Sharer;
 use crate::departure::{Departure, Stage};
+use crate::hot_keys::HotKeys;
 use crate::origin::Origin;
 use crate::pace::Every;
 use crate::recovery::Recoverer;
@@ -61,8 +61,8 @@ pub struct Node {
     joining: Every,
     life: Life,
     origin: Origin,
-    sharer: Sharer,
-    copies_used: Moment,
+    copies: Arc<Copies>,
+    hot_keys: HotKeys,
     departure: Departure,
     loss: Loss,
     /// A coordinator has been found to belong to another cluster.
@@ -87,8 +87,8 @@ impl Node {
             joining: Every::default(),
             life: Life::default(),
             origin: Origin::default(),
-            sharer: Sharer::new(copies),
-            copies_used: Moment::default(),
+            copies,
+            hot_keys: HotKeys::default(),
             departure: Departure::default(),
             loss: Loss::default(),
             met_other_cluster: false,
@@ -118,7 +118,7 @@ impl Node {
     /// write with much less than [`hotshard_format::time::LEAST_WRITE_TIME`] is refused.
     pub fn submit(&mut self, ticket: Ticket, job: Job, deadline: Moment, now: Now) {
         if let Job::Write { key, .. } | Job::BulkWrite { key, .. } = &job {
-            self.sharer.written(key);
+            self.copies.written(key, self.ctx.counters.writes);
         }
         self.input_at(now);
         self.origin.submit(&mut self.ctx, ticket, job, deadline, self.departure.takes_jobs());
@@ -237,18 +237,13 @@ impl Node {
         if steward.is_stranded(ctx) {
             self.departure.start_over(ctx);
         }
-        self.departure.poll(ctx, steward.has_shards(), steward.is_idle() && self.origin.is_idle());
-        if std::mem::replace(&mut ctx.counters.lookups_local, self.sharer.hits())
-            != self.sharer.hits()
-        {
-            self.copies_used = ctx.now;
-        }
+        let is_idle = steward.is_idle() && self.origin.is_idle() && ctx.proofs.is_empty();
+        self.departure.poll(ctx, steward.has_shards(), is_idle);
         if self.departure.takes_jobs() {
-            let used = ctx.now - self.copies_used < KEEP_LEASED;
-            ctx.peers.renew(ctx.now, |seat| used && self.sharer.holds_copies_of(seat));
+            ctx.peers.renew(ctx.now);
         }
         ctx.peers.watch(ctx.now);
-        self.sharer.age(ctx.now, steward.copy_budget());
+        ctx.sharer.age(ctx.now, steward.copy_budget());
         self.life.sweeper.poll(ctx);
         if ctx.is_member() {
             ctx.report_damage();
@@ -258,13 +253,11 @@ impl Node {
     }
 
     fn terms(&self) -> Terms {
-        let open = self.departure.takes_jobs();
         let withheld =
             self.life.steward.has_overdue_write(self.ctx.now) && upheld(Rule::WithholdLease);
         Terms {
             now: self.ctx.now,
             lease: if withheld { Moment::default() } else { self.ctx.lease },
-            wants_lease: open && self.sharer.has_copies(),
             period: self.ctx.scheduler.own_period(self.ctx.now),
             needed_period: self.ctx.scheduler.needed_period(),
             patience: self.ctx.scheduler.patience(self.ctx.now),
@@ -289,7 +282,8 @@ impl Node {
         ctx.proposals.clear();
         ctx.surveys.clear();
         ctx.counters.rejoins += u64::from(self.departure.stage == Stage::Staying);
-        self.sharer.clear();
+        ctx.sharer.clear();
+        ctx.proofs = Default::default();
         self.coordinators.restart_lease(Moment::NEVER);
         (self.life, self.nonce) = (Life::default(), next_nonce(self.nonce));
     }
@@ -326,12 +320,12 @@ impl Node {
             trouble: self.trouble(phase),
             incarnation: ctx.is_member().then_some(ctx.me),
             shards: ctx.map.shards.len() as u32,
-            counters: hotshard_map::Counters { lookups_local: self.sharer.hits(), ..ctx.counters },
+            counters: ctx.counters,
             index_bytes: steward.index_bytes(),
             id_bytes: steward.id_bytes(),
             cache_bytes: steward.cache_bytes(),
-            copy_bytes: self.sharer.bytes(),
-            has_copies: self.sharer.has_copies(),
+            copy_bytes: ctx.sharer.bytes(),
+            has_copies: ctx.sharer.has_copies(),
         }
     }
 

@@ -119,8 +119,8 @@ impl Node {
                 .collect(),
             counters: ctx.counters,
             has_young_ids: self.life.steward.has_young_ids(ctx),
-            hot_keys: self.sharer.hot_keys(ctx.now),
-            copy_bytes: self.sharer.bytes(),
+            hot_keys: self.hot_keys.report(&self.copies, &ctx.sharer, ctx.now),
+            copy_bytes: ctx.sharer.bytes(),
             ..Report::default()
         };
         self.life.steward.report(&mut report);

@@ -17,10 +17,11 @@ impl Node {
     /// Runs the timers and gives out all output. Returns when to call it again at the latest.
     pub fn poll(&mut self, now: Now, io: &mut impl Io) -> Moment {
         self.set_time(now);
-        self.sharer.follow_wall(now, self.ctx.wall);
+        self.copies.follow_wall(now, self.ctx.wall);
         self.origin.poll(&mut self.ctx);
         let began = self.round_due() <= self.ctx.now && self.start_round();
         self.deliver_own();
+        self.release_proven();
         self.life.steward.answer_all(&mut self.ctx);
         if self.life.steward.is_behind() {
             self.life.steward.serve(&mut self.ctx);
@@ -43,6 +44,7 @@ impl Node {
             self.pool_round(io);
             peers = self.send_to_peers(io);
         }
+        self.seek_proof(io);
         self.origin.done.drain(..).for_each(|(ticket, done)| io.complete(ticket, done));
         self.next_poll(peers)
     }
@@ -97,6 +99,7 @@ impl Node {
             .min(located.unwrap_or(Moment::NEVER))
             .min(self.origin.wake())
             .min(peers.due)
+            .min(self.ctx.proofs.appeal_due())
             .min(self.pool_round_due(peers))
     }
 
@@ -106,7 +109,9 @@ impl Node {
 
     fn start_round(&mut self) -> bool {
         let (ctx, jobs) = (&mut self.ctx, self.origin.jobs());
-        let asked = |ctx: &Context| ctx.counters.lookups_owner + ctx.counters.lookups_direct;
+        let asked = |ctx: &Context| {
+            ctx.counters.lookups_owner + ctx.counters.lookups_direct + ctx.sharer.sought
+        };
         let before = asked(ctx);
         ctx.scheduler.jobs_started();
         let began = self.origin.start_round(ctx, self.life.steward.is_behind());

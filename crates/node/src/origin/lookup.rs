@@ -1,4 +1,4 @@
-//! A lookup that no copy answered: get the slot from the owner or the pool, then read the record.
+//! A lookup: take a copy, or else get the slot from the owner or the pool, and then read the record.
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
 use super::shared_reads::SharedReads;
+use super::vouchers::{Claim, Vouchers};
 use super::{LARGE, Locating, Origin, Running, Work, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
@@ -28,7 +29,7 @@ use crate::{Answer, Done, Lookups};
 #[inline]
 pub fn ask(
     ctx: &mut Context,
-    shared: &mut SharedReads,
+    (shared, vouchers): (&mut SharedReads, &mut Vouchers),
     direct: &mut FxHashMap<ShardId, u32>,
     lookups: &mut Lookups,
     request: RequestId,
@@ -41,6 +42,15 @@ pub fn ask(
         return false;
     }
     let of = lookups.fingerprint(part, &ctx.map.settings);
+    let steward = ctx.shard(of.shard()).placement.steward;
+    if ctx.sharer.holds(of, lookups.key(part), steward) {
+        if !vouchers.ask(ctx, steward, (request, Claim::Copy)) {
+            return false;
+        }
+        ctx.sharer.sought += 1;
+        lookups.asked(part).expect("the key is open").steward = steward;
+        return true;
+    }
     let shard = &ctx.map.shards[of.shard().index()];
     let primary = shard.tables.replicas.first().filter(|_| {
         !shard.placement.owned
@@ -78,7 +88,7 @@ fn ask_steward(
     if shared.joins(of, (steward, session.open_number()), request) {
         ctx.counters.lookups_shared += 1;
     } else {
-        session.ask(request, of);
+        session.ask(&Message::Lookup(request, of));
         ctx.counters.lookups_owner += 1;
     }
     *lookups.asked(part).expect("the key is open") = Asked { version: ctx.map.version, steward };
@@ -120,7 +130,7 @@ pub fn inspect(
 impl Origin {
     /// The batch and the place in it of a lookup that still wants an answer.
     #[inline]
-    fn open(&mut self, request: RequestId) -> Option<(&mut Lookups, usize)> {
+    pub(super) fn open(&mut self, request: RequestId) -> Option<(&mut Lookups, usize)> {
         let (id, part) = split(request);
         let Running { work: Work::Lookups(lookups), .. } = self.jobs.get_mut(id)? else {
             return None;
@@ -176,21 +186,23 @@ impl Origin {
             return self.leave_to_steward(ctx, request);
         }
         let slots = Cell::all_in(buckets).map(Cell::unchecked);
-        let mut slots = slots.filter(|slot| slot.tag() == of.tag() && slot.is_visible());
-        match (slots.next(), slots.next()) {
-            (None, _) => self.answer(request, Answer::Absent),
-            (Some(slot), None) => self.found(ctx, request, slot),
-            (Some(first), Some(second)) => {
-                self.found_among(ctx, request, [first, second].into_iter().chain(slots).collect());
-            }
+        let slots = slots.filter(|slot| slot.tag() == of.tag() && slot.is_visible()).collect();
+        if !upheld(Rule::VouchForTables) {
+            return self.found_among(ctx, request, slots);
+        }
+        let (steward, claim) = (shard.placement.steward, Claim::Slots(slots, ctx.map.version));
+        lookups.asked(part).expect("the key is open").steward = steward;
+        if !self.vouchers.ask(ctx, steward, (request, claim)) {
+            self.retry(ctx, request);
         }
     }
 
-    /// Only the steward can tell damage in one table from a change that has not reached the other.
-    #[cold]
-    fn leave_to_steward(&mut self, ctx: &mut Context, request: RequestId) {
+    /// Only the steward can tell damage in one table from a change that has not reached the other, or
+    /// say what has replaced a copy.
+    pub(super) fn leave_to_steward(&mut self, ctx: &mut Context, request: RequestId) {
         if let Some(Running { work: Work::Lookups(lookups), .. }) =
             self.jobs.get_mut(split(request).0)
+            && lookups.is_open(split(request).1)
             && !ask_steward(ctx, &mut self.shared, lookups, request)
         {
             self.retry(ctx, request);

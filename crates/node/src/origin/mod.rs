@@ -11,6 +11,7 @@ mod ring;
 mod scan;
 mod shared_reads;
 mod shedding;
+mod vouchers;
 mod write;
 
 use std::time::Duration;
@@ -34,6 +35,7 @@ use self::ring::Ring;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
 use self::shedding::Shedding;
+use self::vouchers::Vouchers;
 use self::write::Writing;
 use crate::channel::scheduler::Jobs;
 use crate::context::Context;
@@ -92,6 +94,7 @@ pub struct Origin {
     parked: Vec<RequestId>,
     unpark: Every,
     shared: SharedReads,
+    vouchers: Vouchers,
     large: LargeReads,
     pub hand_off: HandOff,
     /// For a lookup whose tag several slots have, those still to try.
@@ -266,7 +269,13 @@ impl Origin {
                 }
                 for part in 0..lookups.len() {
                     let request = request_of(id, part);
-                    if !lookup::ask(ctx, &mut self.shared, &mut self.direct, lookups, request) {
+                    if !lookup::ask(
+                        ctx,
+                        (&mut self.shared, &mut self.vouchers),
+                        &mut self.direct,
+                        lookups,
+                        request,
+                    ) {
                         self.parked.push(request);
                     }
                 }
@@ -285,7 +294,13 @@ impl Origin {
         let sent = match &mut running.work {
             Work::Lookups(lookups) => {
                 self.candidates.remove(&request);
-                lookup::ask(ctx, &mut self.shared, &mut self.direct, lookups, request)
+                lookup::ask(
+                    ctx,
+                    (&mut self.shared, &mut self.vouchers),
+                    &mut self.direct,
+                    lookups,
+                    request,
+                )
             }
             Work::Write(writing) => {
                 match writing.send(ctx, request, (running.arrived, running.deadline)) {
@@ -398,6 +413,7 @@ impl Origin {
     /// The session with `steward` has ended, so no more replies will come from it.
     pub fn steward_gone(&mut self, ctx: &mut Context, steward: Incarnation) {
         self.shared.forget(steward);
+        self.vouchers.forget(steward);
         for (id, running) in self.jobs.iter_mut() {
             for part in running.work.parts_sent_to(steward) {
                 if running.work.may_have_applied() {
@@ -410,6 +426,17 @@ impl Origin {
         }
         self.nudge();
         self.poll_orphans(ctx);
+    }
+
+    /// Ends the writes that have waited through an eviction. If the node's clock stood still meanwhile,
+    /// they are much older than their deadlines say, and their callers have gone on without them.
+    pub fn refuse_unsent_writes(&mut self, ctx: &mut Context) {
+        let is_unsent = |work: &Work| matches!(work, Work::Write(_)) && !work.may_have_applied();
+        let unsent = self.jobs.iter_mut().filter(|(_, running)| is_unsent(&running.work));
+        for id in Vec::from_iter(unsent.map(|(id, _)| id)) {
+            self.finish(id, |work| failed(ctx, work, Error::TryAgain));
+        }
+        self.admissions.iter_mut().for_each(|one| one.retain(|id| self.jobs.contains_key(id)));
     }
 
     /// This life is over. A write that it sent can be neither traced nor repeated by the next, so it

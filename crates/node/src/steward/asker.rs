@@ -9,6 +9,7 @@ use hotshard_format::write::{Error, Outcome};
 use crate::channel::pool::Unreadable;
 use crate::channel::session::Peer;
 use crate::context::Context;
+use crate::proof::Held;
 
 /// Whom to reply to.
 #[derive(Clone, Copy, Debug)]
@@ -18,7 +19,7 @@ pub struct Asker {
 }
 
 impl Asker {
-    pub(super) fn reply(self, ctx: &mut Context, result: Result<Outcome, Error>) {
+    pub fn reply(self, ctx: &mut Context, result: Result<Outcome, Error>) {
         let message = match result {
             Ok(outcome) => Message::Written(self.request, Cow::Owned(outcome)),
             Err(error) => Message::Failed(self.request, error),
@@ -26,7 +27,12 @@ impl Asker {
         ctx.peers.send_patiently(self.peer, &message);
     }
 
-    pub(super) fn turn_away(self, ctx: &mut Context, why: Unreadable) {
+    /// For a result that no commit stands behind.
+    pub(super) fn reply_with_proof(self, ctx: &mut Context, result: Result<Outcome, Error>) {
+        ctx.proofs.hold(Held::Reply(self, Box::new(result)), ctx.now);
+    }
+
+    pub fn turn_away(self, ctx: &mut Context, why: Unreadable) {
         match why {
             Unreadable::ForNow => ctx.peers.send(self.peer, &Message::Refused(self.request)),
             Unreadable::Lost => self.reply(ctx, Err(Error::DataLoss)),

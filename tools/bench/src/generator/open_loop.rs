@@ -25,8 +25,6 @@ const MOST_UNDER_WAY: usize = 1 << 19;
 /// Requests started in one turn, so that a backlog does not keep answers waiting.
 const MOST_IN_A_TURN: usize = 64;
 const MOST_EVENTS: usize = 1 << 20;
-/// One auction in so many shows which of its keys had a local copy.
-const LOCAL_SAMPLE: u64 = 16;
 /// How long after the last start a request may still end.
 const DRAIN_NANOS: u64 = 3_000_000_000;
 
@@ -68,6 +66,7 @@ struct Asked {
 }
 
 /// A request that is due and has not started.
+#[expect(clippy::large_enum_variant, reason = "a box would cost each auction an allocation")]
 enum Drawn {
     Auction(Lookups, Asked),
     Update(Pick),
@@ -101,7 +100,6 @@ struct Loop<'a, T> {
     flights: Slab<Flight>,
     keys_under_way: usize,
     spare: Vec<(Lookups, Asked)>,
-    auctions: u64,
     found: Offered,
 }
 
@@ -120,7 +118,6 @@ impl<'a> Run<'a> {
             flights: Slab::new(),
             keys_under_way: 0,
             spare: Vec::new(),
-            auctions: 0,
             found: Offered::default(),
         };
         state.go();
@@ -213,10 +210,9 @@ impl<T: Target> Loop<'_, T> {
         let (late, plan) = (Duration::from_nanos(now - at), self.run.plan);
         let has_room = self.keys_under_way < MOST_UNDER_WAY;
         let (cargo, job, within) = match request {
-            Drawn::Auction(mut lookups, mut asked) if has_room => {
+            Drawn::Auction(lookups, mut asked) if has_room => {
                 asked.floors.clear();
                 asked.floors.extend(asked.picks.iter().map(|pick| self.run.judge.floor(pick.key)));
-                self.sample_copies(at, &mut lookups, &asked.picks);
                 self.keys_under_way += asked.picks.len();
                 // The store must leave time for the answer to be collected.
                 let left = plan.deadline.saturating_sub(late + plan.cadence);
@@ -237,20 +233,6 @@ impl<T: Target> Loop<'_, T> {
         };
         let token = self.flights.insert(Flight { at, cargo });
         self.target.submit(token as u64, job, within);
-    }
-
-    #[inline]
-    fn sample_copies(&mut self, at: u64, lookups: &mut Lookups, picks: &[Pick]) {
-        self.auctions += 1;
-        if self.auctions.is_multiple_of(LOCAL_SAMPLE) {
-            self.target.answer_locally(lookups);
-            let counts = &mut self.ticks.at(at).counts;
-            for (index, pick) in picks.iter().enumerate() {
-                let counted = pick.hot && pick.key.kind == Kind::Feature;
-                counts.hot_features += u64::from(counted);
-                counts.hot_features_local += u64::from(counted && !lookups.is_open(index));
-            }
-        }
     }
 
     fn finish_all(&mut self, ended: &mut Vec<(u64, Done)>) {
@@ -275,6 +257,11 @@ impl<T: Target> Loop<'_, T> {
                     let verdict = self.run.judge.read(pick.key, floor, lookups.content(index));
                     answered += usize::from(self.enter(pick, verdict, at, None));
                 }
+                let is_hot = |pick: &&Pick| pick.hot && pick.key.kind == Kind::Feature;
+                let copied = lookups.copied().map(|index| &asked.picks[index]);
+                let counts = &mut self.ticks.at(at).counts;
+                counts.hot_features += asked.picks.iter().filter(is_hot).count() as u64;
+                counts.hot_features_local += copied.filter(is_hot).count() as u64;
                 self.ticks.at(at).end(true, now - at, answered < asked.picks.len());
                 self.ticks.at(now).counts.lookups_answered += answered as u64;
                 self.keys_under_way -= asked.picks.len();

@@ -73,7 +73,7 @@ pub struct Tick {
     /// By the tick in which they ended, so that a backlog does not pass for throughput.
     pub lookups_answered: u64,
     pub updates_acknowledged: u64,
-    /// In a sample of the auctions: lookups of hot features, and those that a local copy answered.
+    /// Lookups of hot features, and those that a local copy answered.
     pub hot_features: u64,
     pub hot_features_local: u64,
 }

@@ -232,7 +232,7 @@ impl Timer<'_> {
     /// Reads a few keys until they have copies here, and then times reads that the node's counter
     /// shows to have been local. Several are tried, since this node may own some.
     fn local_copy_ns(&self) -> Result<Option<f64>> {
-        const READS: u64 = 200_000;
+        const READS: u64 = 1000;
         let keys: Vec<String> = (0..8).map(|key| format!("hot:{key}")).collect();
         self.fill(&keys, &[b'v'; 375])?;
         let mut lookups = Lookups::new();

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use hotshard_client::{Done, Job, Lookups, Outcome, Pending, Pipeline, Store};
+use hotshard_client::{Done, Job, Lookups, Outcome, Pending, Store};
 use tokio::runtime::{Builder, Runtime};
 
 use super::Target;
@@ -59,8 +59,6 @@ pub trait Dispatch {
 pub struct Callers<D> {
     dispatch: D,
     store: Store,
-    /// Only for seeing which keys have a local copy.
-    pipeline: Pipeline,
     /// Auctions and updates are kept apart, so that no auction waits behind an update.
     calls: [Vec<Call>; 2],
     ends: (Sender<End>, Receiver<End>),
@@ -69,8 +67,8 @@ pub struct Callers<D> {
 
 impl<D> Callers<D> {
     pub fn new(store: &Store, dispatch: D) -> Self {
-        let (pipeline, calls, ends) = (store.pipeline(|| {}), Default::default(), mpsc::channel());
-        Self { dispatch, store: store.clone(), pipeline, calls, ends, woken_by: None }
+        let (calls, ends) = (Default::default(), mpsc::channel());
+        Self { dispatch, store: store.clone(), calls, ends, woken_by: None }
     }
 }
 
@@ -88,10 +86,6 @@ impl<D: Dispatch> Target for Callers<D> {
 
     fn sleep(&mut self, most: Duration) {
         self.woken_by = self.woken_by.take().or_else(|| self.ends.1.recv_timeout(most).ok());
-    }
-
-    fn answer_locally(&mut self, lookups: &mut Lookups) {
-        self.pipeline.answer_locally(lookups);
     }
 }
 

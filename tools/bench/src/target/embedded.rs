@@ -6,9 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use hotshard_client::{
-    Config, Done, Job, Lookups, Pipeline, Secret, Store, Tuning, less_hand_back,
-};
+use hotshard_client::{Config, Done, Job, Pipeline, Secret, Store, Tuning, less_hand_back};
 use serde::{Deserialize, Serialize};
 
 use super::Target;
@@ -128,9 +126,5 @@ impl Target for Embedded {
             self.pipeline.drive(left);
             self.pipeline.drain(ended);
         }
-    }
-
-    fn answer_locally(&mut self, lookups: &mut Lookups) {
-        self.pipeline.answer_locally(lookups);
     }
 }

@@ -9,7 +9,7 @@ mod sink;
 
 use std::time::Duration;
 
-use hotshard_client::{Done, Job, Lookups};
+use hotshard_client::{Done, Job};
 
 pub use callers::{Callers, Tasks, Threads};
 pub use embedded::{Caller, Embedded, NodeSetup};
@@ -29,9 +29,6 @@ pub trait Target {
     fn nap(&mut self, span: Duration, _ended: &mut Vec<(u64, Done)>) {
         std::thread::sleep(span);
     }
-
-    /// Answers the keys that have a local copy, so that the caller can see which do.
-    fn answer_locally(&mut self, _lookups: &mut Lookups) {}
 
     /// The first error that the store gave in words.
     fn complaint(&self) -> Option<String> {

@@ -131,7 +131,7 @@ impl World {
             remember_ids_for: Duration::from_nanos(self.setup.id_memory),
             tuning: self.setup.tuning,
         };
-        let copies = Arc::new(Copies::new(config.memory_budget));
+        let copies = Arc::new(Copies::default());
         self.nodes[n] = Some(NodeProcess {
             node: Node::new(config, copies.clone(), self.dice.any()),
             fetcher: Fetcher::new(copies.clone()),

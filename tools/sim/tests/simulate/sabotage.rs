@@ -4,6 +4,7 @@ use hotshard_control::Policy;
 use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
+use crate::frozen::{frozen_direct_reader, frozen_owner};
 use crate::ids::{
     busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
 };
@@ -106,21 +107,6 @@ fn reads_of_outgrown_tables(seed: u64) -> Plan {
     plan
 }
 
-/// An invalidation is lost as a datagram, and the stream that would repeat it stalls.
-fn lost_invalidation(seed: u64) -> Plan {
-    let mut plan = plan(seed);
-    plan.setup.datagrams = Some(Datagrams { longest: 1420, loss_percent: 0, stray_percent: 0 });
-    (plan.load.keys, plan.load.rate, plan.load.write_percent) = (4, 4000, 1);
-    plan.load.span = SECOND;
-    let (others, way) = (Hosts::NODES, Way::Out);
-    let acts = [
-        (0, Who::Subject, Fault::Hold { others, way, span: 300 * MILLI }),
-        (0, Who::Subject, Fault::Block { others, way, span: 3 * MILLI }),
-    ];
-    plan.scenes = vec![on(300, Cue::Invalidate, &acts)];
-    plan
-}
-
 macro_rules! rules {
     ($($test:ident: $rule:ident, $script:expr;)*) => {
         $(#[test]
@@ -150,8 +136,8 @@ rules! {
     write_through: WriteThrough, themed(Theme::Moves);
     barrier: Barrier, themed(Theme::Moves);
     recall: Recall, themed(Theme::Copies);
-    pair_lease: PairLease, themed(Theme::Copies);
-    pair_lease_cap: PairLeaseCap, themed(Theme::Copies);
+    proof: Proof, frozen_owner;
+    vouch_for_tables: VouchForTables, frozen_direct_reader;
     flush_before_reshape: FlushBeforeReshape, themed(Theme::Calm);
     trim_after_write_back: TrimAfterWriteBack, themed(Theme::LateVerbs);
     trim_after_replies: TrimAfterReplies, themed(Theme::LateVerbs);
@@ -164,7 +150,6 @@ rules! {
     keep_log: KeepLog, themed(Theme::Away);
     catch_up_with_tails: CatchUpWithTails, themed(Theme::Away);
     hold_after_catch_up: HoldAfterCatchUp, themed(Theme::Away);
-    lease_in_order: LeaseInOrder, lost_invalidation;
     write_limit: WriteLimit, late_writes;
     await_overdue: AwaitOverdue, late_appends(Policy::Static);
     direct_lease: DirectLease, late_appends(Policy::Pooled);

@@ -36,7 +36,7 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
         "hashes read",
         "hedges",
         "invalidations",
-        "lookups on a caller's thread",
+        "lookups_local",
         "lookups_direct",
         "lookups_shared",
         "peer_datagrams",

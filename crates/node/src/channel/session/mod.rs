@@ -12,10 +12,8 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hotshard_format::Fingerprint;
-use hotshard_format::ids::{Incarnation, RequestId, Seat};
+use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::peer::{Head, Message};
-use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
 use hotshard_wire::frame;
 use zerocopy::IntoBytes;
@@ -66,7 +64,6 @@ pub struct Terms {
     pub now: Moment,
     /// The end of the node's own lease, or zero if it gives no pair leases.
     pub lease: Moment,
-    pub wants_lease: bool,
     /// See [`crate::channel::scheduler::Scheduler`].
     pub period: Duration,
     pub needed_period: Duration,
@@ -146,10 +143,10 @@ impl Session {
         self.push(message);
     }
 
-    /// Sends a lookup, which the peer answers as it confirms the frame.
+    /// Sends a request that the peer answers as it confirms the frame.
     #[inline(always)]
-    pub fn ask(&mut self, request: RequestId, of: Fingerprint) {
-        self.send(&Message::Lookup(request, of));
+    pub fn ask(&mut self, message: &Message<'_>) {
+        self.send(message);
         self.asked = self.last_number();
     }
 
@@ -164,7 +161,9 @@ impl Session {
     #[inline(always)]
     pub fn send_patiently(&mut self, message: &Message<'_>) {
         self.next.patient = true;
-        self.next.has_traffic |= !matches!(message, Message::Invalidate(_) | Message::Used(..));
+        let is_for_copies = matches!(message, Message::Invalidate(_) | Message::Used(..));
+        self.next.for_copies |= is_for_copies;
+        self.next.has_traffic |= !is_for_copies;
         self.push(message);
     }
 
@@ -292,7 +291,7 @@ impl Session {
     }
 
     fn head(&mut self, terms: Terms, mut flags: u8) -> Head {
-        if terms.wants_lease || self.leases.reads_directly(terms.now) {
+        if self.leases.reads_directly(terms.now) {
             flags |= Head::WANTS_LEASE;
         }
         if std::mem::take(&mut self.path.got_one) {
@@ -381,9 +380,7 @@ impl Session {
         }
         if is_early {
             (self.next.flags, self.due) = (self.next.flags | Head::MISSED, now);
-            if !bare || upheld(Rule::LeaseInOrder) {
-                return Some(false);
-            }
+            return Some(false);
         }
         if !bare {
             self.due = self.due.min(now + CONFIRM);

@@ -2,6 +2,7 @@ use proptest::prelude::*;
 use zerocopy::FromBytes;
 
 use super::*;
+use hotshard_format::ids::RequestId;
 
 fn at(millis: u64) -> Moment {
     Moment(1_000_000_000 + millis * 1_000_000)
@@ -69,7 +70,8 @@ impl Pair {
         if sender.session.due(Duration::ZERO) > now {
             return;
         }
-        let terms = Terms { now, lease: Moment::NEVER, wants_lease: true, ..Terms::default() };
+        sender.session.leases.allows_direct_read(now);
+        let terms = Terms { now, lease: Moment::NEVER, ..Terms::default() };
         sender.session.flush(terms, |way, mut bytes| {
             if way == Way::Datagram {
                 assert!(bytes.len() <= LONGEST);

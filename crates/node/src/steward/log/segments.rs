@@ -8,9 +8,12 @@ use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId, ServerId};
 use hotshard_format::time::Moment;
 use hotshard_map::{Extents, LEAST_SPARES, Map, Member, Proposal, SegmentState};
+use smallvec::SmallVec;
 
+use crate::channel::pool::Pool;
 use crate::context::Context;
 use crate::pace::Every;
+use crate::purpose::Purpose;
 use crate::steward::Steward;
 use crate::steward::log::streams::Stream;
 
@@ -237,6 +240,13 @@ impl Segments {
 }
 
 impl Steward {
+    /// The servers of an open segment, if both are prompt. A recovery of this node fences one of them.
+    pub fn witnesses(&self, pool: &Pool<Purpose>) -> Option<SmallVec<[ServerId; 2]>> {
+        let open = self.log.segments.open.iter().filter(|open| !open.closed);
+        open.map(|open| SmallVec::from_iter(open.replicas.iter().map(|replica| replica.server)))
+            .find(|servers| servers.iter().all(|server| pool.is_healthy(*server)))
+    }
+
     /// Whether its shards would be better served after a recovery. That is not so if only its memory
     /// has the index of one.
     pub fn is_stranded(&self, ctx: &Context) -> bool {

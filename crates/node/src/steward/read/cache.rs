@@ -2,10 +2,10 @@
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Seat, ShardId};
+use hotshard_format::rules::{Rule, upheld};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::channel::peers::Receipt;
 use crate::context::Context;
 use crate::owned_record::OwnedRecord;
 
@@ -26,8 +26,6 @@ const CALM_VISITS: u16 = 4;
 pub struct Cached {
     pub record: OwnedRecord,
     sharers: SmallVec<[Seat; 12]>,
-    /// Invalidations that are neither confirmed nor run out.
-    recalls: Vec<Receipt>,
     /// Lookups earn it and writes cost it. Copies are granted while it is above zero.
     credit: i32,
     /// The count of the steward's lookups at this key's last.
@@ -80,18 +78,10 @@ impl Cached {
     /// Invalidates all copies.
     pub fn recall(&mut self, ctx: &mut Context, of: Fingerprint) {
         let alone = !ctx.config.tuning.batches_invalidations();
-        for seat in self.sharers.drain(..) {
+        for seat in self.sharers.drain(..).filter(|_| upheld(Rule::Recall)) {
             ctx.counters.invalidations += 1;
-            let receipts = ctx.peers.invalidate(seat, of, alone);
-            self.recalls
-                .extend(receipts.iter().filter(|one| ctx.peers.awaits_sharer(one, ctx.now)));
+            ctx.peers.invalidate(seat, of, alone);
         }
-    }
-
-    /// Whether no copy can be used any more.
-    pub fn is_recalled(&mut self, ctx: &Context) -> bool {
-        while self.recalls.pop_if(|last| !ctx.peers.awaits_sharer(last, ctx.now)).is_some() {}
-        self.sharers.is_empty() && self.recalls.is_empty()
     }
 }
 
@@ -138,8 +128,7 @@ impl Cache {
 
     /// Adds a record if it fits in `room`, and takes its size from that.
     pub fn admit(&mut self, tag: u32, record: OwnedRecord, room: &mut u64) {
-        let (sharers, recalls) = Default::default();
-        let cached = Cached { record, sharers, recalls, credit: 0, read_at: 0, idle: 0 };
+        let cached = Cached { record, sharers: SmallVec::new(), credit: 0, read_at: 0, idle: 0 };
         if let Some(left) = room.checked_sub(cached.bytes())
             && !self.entries.contains_key(&tag)
         {
@@ -171,16 +160,14 @@ impl Cache {
         self.entries.values().map(Cached::bytes).sum()
     }
 
-    /// Recalls every copy, and says whether all are gone.
-    pub fn recall_all(&mut self, ctx: &mut Context, shard: ShardId) -> bool {
-        self.entries.iter_mut().fold(true, |all, (&tag, cached)| {
+    pub fn recall_all(&mut self, ctx: &mut Context, shard: ShardId) {
+        for (&tag, cached) in &mut self.entries {
             cached.recall(ctx, Fingerprint::new(shard, tag));
-            cached.is_recalled(ctx) && all
-        })
+        }
     }
 
-    /// Drops idle entries, or when `pressed` all that were unused since the last visit, once their
-    /// copies are recalled.
+    /// Drops idle entries, or when `pressed` all that were unused since the last visit, and recalls
+    /// their copies.
     pub fn evict(&mut self, ctx: &mut Context, shard: ShardId, pressed: bool) {
         self.visits += 1;
         if !pressed && self.visits < CALM_VISITS {
@@ -201,9 +188,8 @@ impl Cache {
                 return true;
             }
             cached.recall(ctx, Fingerprint::new(shard, tag));
-            let recalled = cached.is_recalled(ctx);
-            self.bytes -= if recalled { cached.bytes() } else { 0 };
-            !recalled
+            self.bytes -= cached.bytes();
+            false
         });
         self.entries.shrink_to(self.entries.len() * 2);
     }

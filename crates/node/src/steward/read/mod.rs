@@ -15,9 +15,9 @@ use super::log::Log;
 use super::shard::{STRIDE, ShardState, Shards};
 use super::write::key_queue::KeyQueues;
 use super::{Asker, Waiter};
-use crate::Copies;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
+use crate::copies::Sharer;
 use crate::owned_record::OwnedRecord;
 use crate::purpose::Reader;
 
@@ -204,7 +204,7 @@ impl Reads {
     /// Follows the number of shards that this node has.
     pub fn set_horizon(&mut self, ctx: &Context, shards: usize) {
         // Other nodes are taken to have room for as many copies as this one.
-        let lookups = LOOKUPS_FOR_PLACE * Copies::places(ctx.config.memory_budget);
+        let lookups = LOOKUPS_FOR_PLACE * Sharer::places(ctx.config.memory_budget);
         self.horizon = (lookups * shards / ctx.map.shards.len().max(1)) as u32;
     }
 }

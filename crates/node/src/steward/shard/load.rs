@@ -84,7 +84,7 @@ impl Loader {
                     .find(|&page| !shard.index.has_page(page))?;
                 if shard.loading.forfeit {
                     // A cached value would outlive its slot.
-                    shard.cache.recall_all(ctx, id).then_some(())?;
+                    shard.cache.recall_all(ctx, id);
                     shard.cache = Cache::default();
                     shard.index.install_page(page, &[]);
                 } else {

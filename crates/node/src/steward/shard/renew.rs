@@ -140,7 +140,8 @@ fn can_finish(ctx: &Context, shard: &ShardState) -> bool {
 
 fn delete_lost(ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues) {
     // A cached value would outlive its slot.
-    if !shard.renewal.may_delete && shard.cache.recall_all(ctx, shard.id) {
+    if !shard.renewal.may_delete {
+        shard.cache.recall_all(ctx, shard.id);
         (shard.cache, shard.renewal.may_delete) = (Cache::default(), true);
     }
     if shard.renewal.may_delete {

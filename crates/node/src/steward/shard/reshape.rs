@@ -17,9 +17,6 @@ use crate::context::Context;
 
 const LONG_FREEZE: Duration = Duration::from_millis(10);
 
-/// The longest that advice waits for copies to go. The sharers of a swamped steward answer late.
-const RECALL_AHEAD: Duration = Duration::from_millis(20);
-
 #[derive(Default)]
 pub struct Reshaper {
     /// The shards that are not in [`Stage::Serving`], oldest first.
@@ -140,9 +137,7 @@ impl Reshaper {
 }
 
 fn follow_advice(ctx: &mut Context, shard: &mut ShardState) {
-    if let Stage::Advised(goal) = shard.stage
-        && (shard.cache.recall_all(ctx, shard.id) || ctx.now - goal.since >= RECALL_AHEAD)
-    {
+    if let Stage::Advised(goal) = shard.stage {
         match shard.rebuild.is_none() && shard.takes_writes(ctx) {
             true => shard.stage.freeze(goal.placement, ctx.now),
             false => shard.stage.drop_advice(),
@@ -152,10 +147,10 @@ fn follow_advice(ctx: &mut Context, shard: &mut ShardState) {
 
 fn propose_when_flushed(ctx: &mut Context, shard: &mut ShardState, finished: BatchNumber) {
     let Stage::Frozen(_) = shard.stage else { return };
-    let recalled = shard.cache.recall_all(ctx, shard.id) || !upheld(Rule::Recall);
+    shard.cache.recall_all(ctx, shard.id);
     let flushed = shard.needed() <= finished || !upheld(Rule::FlushBeforeReshape);
     let verdict = shard.rebuild.as_ref().map_or(Some(None), |rebuild| rebuild.verdict());
-    if let Some(adopt) = verdict.filter(|_| recalled && flushed) {
+    if let Some(adopt) = verdict.filter(|_| flushed) {
         shard.stage.propose(adopt);
     }
 }

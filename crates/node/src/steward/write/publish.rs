@@ -41,10 +41,7 @@ impl Writes {
         let of = id.of;
         let Some(shard) = parts.shards.get_mut(of.shard()) else { return };
         let may_publish = |shard: &mut ShardState, logged: &Logged| {
-            let recalled = matches!(logged.change, Change::Relocation)
-                || !upheld(Rule::Recall)
-                || shard.cache.get_mut(of.tag()).is_none_or(|cached| cached.is_recalled(ctx));
-            !logged.awaits_primary && recalled && shard.barriers_passed(ctx)
+            !logged.awaits_primary && shard.barriers_passed(ctx)
         };
         let Some(logged) = self.queues.publish(id, shard, may_publish) else { return };
         shard.publish(&logged);

@@ -104,7 +104,9 @@ impl WriteStep<'_> {
             if replies.is_empty() {
                 return Err(Pause::Stalled);
             }
-            replies.into_iter().for_each(|(asker, result)| asker.reply(self.ctx, result));
+            for (asker, result) in replies {
+                asker.reply_with_proof(self.ctx, result);
+            }
             return Ok(());
         };
         let record = state.record(&key);

@@ -54,7 +54,7 @@ impl WriteStep<'_> {
             let is_lost = own.is_none() && records.clone().any(|record| record.is_none());
             let result =
                 if is_lost { Err(Error::DataLoss) } else { state.apply(queued.write, terms) };
-            queued.asker.reply(self.ctx, result);
+            queued.asker.reply_with_proof(self.ctx, result);
         }
         Err(Pause::Stalled)
     }

@@ -1,0 +1,129 @@
+//! Holds back all that a steward would say from its memory, until something that it sent after the
+//! request came shows that it had not been evicted by then.
+//!
+//! A lease cannot show that, since the node's clock may have stood still. Either of two things can:
+//!
+//! - Its fence word on both replicas of an open segment, which is also what commits a write. A recovery
+//!   raises at least one of them before the shards go to others.
+//! - Grants from a majority of the coordinators. They are asked only when the pool is late.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use hotshard_format::Fingerprint;
+use hotshard_format::ids::ServerId;
+use hotshard_format::peer::Cursor;
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::{LEASE, Moment, less_drift};
+use hotshard_format::write::{Error, Outcome};
+use smallvec::SmallVec;
+
+use crate::channel::pool::Pool;
+use crate::channel::session::Peer;
+use crate::purpose::Purpose;
+use crate::steward::Asker;
+
+/// How long the pool may take before the coordinators are asked too.
+const PATIENCE: Duration = Duration::from_millis(2);
+/// The least time between two such appeals.
+const BETWEEN_APPEALS: Duration = Duration::from_millis(1);
+/// A renewal counts only if its moment is later than the request's.
+const INSTANT: Duration = Duration::from_micros(1);
+
+pub enum Held {
+    Lookup(Asker, Fingerprint),
+    Scan(Asker, Cursor, u32),
+    Survey(Asker, Range<u32>),
+    Vouch(Peer, u64),
+    /// To a write that changed nothing, and so has no commit.
+    Reply(Asker, Box<Result<Outcome, Error>>),
+}
+
+/// Reads of the fence word.
+struct Probe {
+    number: u64,
+    /// It speaks for the requests before this one.
+    end: u64,
+    unanswered: SmallVec<[ServerId; 2]>,
+}
+
+/// Requests are numbered as they come.
+#[derive(Default)]
+pub struct Proofs {
+    /// Each with when it came.
+    held: VecDeque<(Moment, Held)>,
+    first: u64,
+    /// Those before this may go.
+    proven: u64,
+    probe: Option<Probe>,
+    probes: u64,
+    appealed: Moment,
+}
+
+impl Proofs {
+    #[inline]
+    pub fn hold(&mut self, request: Held, now: Moment) {
+        self.held.push_back((now, request));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    /// Takes the next request that has its proof, given when the node's lease ends.
+    #[inline]
+    pub fn next_proven(&mut self, lease: Moment) -> Option<Held> {
+        let came = self.held.front()?.0;
+        let is_granted = came + less_drift(LEASE) < lease;
+        (self.first < self.proven || is_granted || !upheld(Rule::Proof)).then(|| self.next())?
+    }
+
+    pub fn next(&mut self) -> Option<Held> {
+        let (_, request) = self.held.pop_front()?;
+        self.first += 1;
+        Some(request)
+    }
+
+    /// Reads the fence word on the `witnesses`, unless a probe is out that can be expected back soon.
+    /// Says whether it did.
+    pub fn probe(
+        &mut self,
+        pool: &mut Pool<Purpose>,
+        witnesses: impl FnOnce(&Pool<Purpose>) -> Option<SmallVec<[ServerId; 2]>>,
+    ) -> bool {
+        let is_prompt = |probe: &Probe| probe.unanswered.iter().all(|id| pool.is_healthy(*id));
+        if self.held.is_empty() || self.probe.as_ref().is_some_and(is_prompt) {
+            return false;
+        }
+        let Some(unanswered) = witnesses(pool) else { return false };
+        self.probes += 1;
+        let (number, end) = (self.probes, self.first + self.held.len() as u64);
+        let read = [pool.fence_read()];
+        let sent = unanswered.iter().all(|id| pool.send(*id, &read, Purpose::Proof(number)));
+        self.probe = sent.then_some(Probe { number, end, unanswered });
+        true
+    }
+
+    /// Takes in whether a server's fence word lets this life go on. It does not if the link broke.
+    pub fn answered(&mut self, server: ServerId, number: u64, passes: bool) {
+        let Some(mut probe) = self.probe.take_if(|probe| probe.number == number) else { return };
+        probe.unanswered.retain(|id| *id != server);
+        match passes {
+            true if probe.unanswered.is_empty() => self.proven = probe.end,
+            true => self.probe = Some(probe),
+            false => {}
+        }
+    }
+
+    /// When to ask the coordinators.
+    pub fn appeal_due(&self) -> Moment {
+        let Some(&(came, _)) = self.held.front() else { return Moment::NEVER };
+        (came + if self.probe.is_some() { PATIENCE } else { INSTANT })
+            .max(self.appealed + BETWEEN_APPEALS)
+    }
+
+    pub fn appealed(&mut self, now: Moment) {
+        self.appealed = now;
+    }
+}

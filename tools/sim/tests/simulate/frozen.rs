@@ -1,0 +1,87 @@
+//! Nodes that are stopped together with their clocks, and so wake up believing in their leases.
+
+use hotshard_control::Policy;
+use hotshard_sim::*;
+
+use crate::script::{assert_reaches, at, cut, on, plan, server};
+
+const LONG: u64 = 1500;
+
+/// The victims wake up cut off from `unreachable`, so they do not learn at once what has happened.
+fn frozen(seed: u64, policy: Policy, victims: &[Who], unreachable: Hosts, millis: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.policy, plan.setup.nodes) = (policy, 4);
+    plan.load = Load { keys: 6, rate: 1500, write_percent: 3, span: 3 * SECOND, ..plan.load };
+    plan.load.scan_every = Some(50);
+    let acts = [
+        (0, Who::Subject, Fault::Freeze(millis * MILLI)),
+        (0, Who::Subject, cut(unreachable, Way::Both, millis + 200)),
+    ];
+    plan.scenes = victims.iter().map(|&victim| at(500, victim, &acts)).collect();
+    plan
+}
+
+fn outside() -> Hosts {
+    Hosts::COORDINATORS.and(Hosts::SERVERS)
+}
+
+/// It and one sharer stop together, and so have each other to ask.
+pub fn frozen_owner(seed: u64) -> Plan {
+    let guest = Host::Node(3);
+    let mut plan = frozen(seed, Policy::Static, &[Who::Owner, Who::Host(guest)], outside(), LONG);
+    plan.setup.guest = seed.is_multiple_of(2);
+    plan
+}
+
+/// It wakes up alone with a server whose table has gone stale, and which has not been fenced.
+pub fn frozen_direct_reader(seed: u64) -> Plan {
+    let (guest, s) = (Host::Node(3), seed as usize % 3);
+    let outside = Hosts::ALL.without(Hosts::only(guest)).without(Hosts::only(Host::Server(s)));
+    let mut plan = frozen(seed, Policy::Pooled, &[Who::Host(guest)], outside, LONG);
+    plan.setup.guest = true;
+    plan.scenes.push(at(500, server(s), &[(0, Who::Subject, cut(outside, Way::Both, LONG + 200))]));
+    plan
+}
+
+#[test]
+fn a_frozen_owner_answers_nothing_stale() {
+    assert_reaches(&["recoveries", "lookups_local"], 6, frozen_owner);
+}
+
+#[test]
+fn nor_does_one_that_reaches_the_pool_or_the_coordinators() {
+    assert_reaches(&["recoveries"], 6, |seed| {
+        let unreachable = [Hosts::COORDINATORS, Hosts::SERVERS, Hosts(0)][seed as usize % 3];
+        frozen(seed, Policy::Static, &[Who::Owner], unreachable, LONG)
+    });
+}
+
+/// A short freeze ends before the sharer is evicted.
+#[test]
+fn a_frozen_sharer_answers_nothing_stale() {
+    assert_reaches(&["lookups_local", "invalidations"], 8, |seed| {
+        frozen(seed, Policy::Static, &[Who::Sharer], Hosts::ALL, [200, LONG][seed as usize % 2])
+    });
+}
+
+#[test]
+fn a_frozen_direct_reader_answers_nothing_stale() {
+    assert_reaches(&["lookups_direct", "rejoins"], 6, frozen_direct_reader);
+}
+
+/// An invalidation is lost as a datagram, and the stream that would repeat it stalls.
+#[test]
+fn no_voucher_overtakes_a_lost_invalidation() {
+    assert_reaches(&["lookups_local", "cued scenes"], 8, |seed| {
+        let mut plan = plan(seed);
+        plan.setup.datagrams = Some(Datagrams { longest: 1420, loss_percent: 0, stray_percent: 0 });
+        plan.load = Load { keys: 4, rate: 4000, write_percent: 1, span: SECOND, ..plan.load };
+        let (others, way) = (Hosts::NODES, Way::Out);
+        let acts = [
+            (0, Who::Subject, Fault::Hold { others, way, span: 300 * MILLI }),
+            (0, Who::Subject, Fault::Block { others, way, span: 3 * MILLI }),
+        ];
+        plan.scenes = vec![on(300, Cue::Invalidate, &acts)];
+        plan
+    });
+}
