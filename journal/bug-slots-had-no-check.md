@@ -41,6 +41,8 @@ when a second read finds nothing to change.
   any run that counts damage where it made none.
 - In 1 of 5,000 seeds, an old value came back. Several flipped bits in a version were "corrected" to a far later one, so replays and write-backs passed over that slot in the second table. Nobody read it for a second.
   Then the first table went away, and the old record bore the old slot out. No code of this size can tell that from one flipped bit. So whoever sees damage now has the shard marked as doubtful, and its steward goes over both tables at once.
+- A tester of this fix flipped a version bit in the second table under the old release, and then wrote the key. That release took the slot for newer and passed over it. After the upgrade both slots were borne out, the later version won,
+  and a spent budget was back. But a record vouches for everything except the version, and writers pass over only what looks newer. So of two old slots that differ, the one that looks newer now loses, and if either could be the damaged one the slot is lost.
 - Between the reads of the two tables, a bucket can be written back and leave memory, and the first read is then old. The fetch remembers which buckets were in memory, and fails if one has left.
 
 ## Tests

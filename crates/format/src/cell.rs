@@ -4,7 +4,7 @@
 //! is any change within one byte, and one flipped bit can be put right. Zeros are a word of the code,
 //! so a table needs no writing before its first use. Pool formats 1 and 2 left the eight bits zero.
 
-use crate::slot::{SLOT_BYTES, Slot};
+use crate::slot::{SLOT_BYTES, Slot, VERSION_BITS};
 
 /// The place of the check's lowest bit.
 const CHECK_AT: u32 = 119;
@@ -86,6 +86,22 @@ impl Cell {
     #[inline]
     pub fn is_bare(self) -> bool {
         self.bits() & CHECK == 0
+    }
+
+    /// Whether it is neither of an older pool format, nor one flipped bit from such a cell.
+    pub fn has_a_check(self) -> bool {
+        (self.bits() & CHECK).count_ones() > 1
+    }
+
+    /// Whether it may be an older format's cell in which a bit of the version has flipped, so that it
+    /// looked newer than the change that `other` has had, and was passed over.
+    pub fn may_have_missed(self, other: Self) -> bool {
+        // In those formats the check's bits were the top of the version.
+        let check = (self.bits() & CHECK) >> CHECK_AT;
+        let seeming = self.unchecked().version() | (check as u64) << VERSION_BITS;
+        let highest = seeming.checked_ilog2().map_or(0, |bit| 1 << bit);
+        (other.is_bare() || other.sound().is_some())
+            && (seeming - highest + 1..=seeming).contains(&other.unchecked().version())
     }
 
     #[inline]

@@ -74,7 +74,8 @@ const SIZE: (u32, u32) = (32, 8);
 const EXPIRING: (u32, u32) = (40, 1);
 const OFFSET: (u32, u32) = (41, 21);
 const SEGMENT: (u32, u32) = (62, 22);
-const VERSION: (u32, u32) = (84, 35);
+const VERSION: (u32, u32) = (84, VERSION_BITS);
+pub(crate) const VERSION_BITS: u32 = 35;
 const VERSIONS: u64 = 1 << VERSION.1;
 const HIDDEN: (u32, u32) = (127, 1);
 

@@ -25,6 +25,8 @@ pub struct Advance {
     new: Slot,
     /// When the swap left, the table had no slots of an older pool format.
     has_checks: bool,
+    /// It was not stale, so this is a replay.
+    is_current: bool,
 }
 
 #[derive(Default)]
@@ -38,7 +40,15 @@ pub struct Advancing {
 impl Advancing {
     pub fn push(&mut self, shard: ShardId, server: ServerId, position: u32, new: Slot) {
         let seen = Cell::default();
-        self.todo.push(Advance { shard, server, position, seen, new, has_checks: false });
+        self.todo.push(Advance {
+            shard,
+            server,
+            position,
+            seen,
+            new,
+            has_checks: false,
+            is_current: false,
+        });
     }
 
     pub fn is_done(&self) -> bool {
@@ -64,7 +74,9 @@ impl Advancing {
             let Some(table) = table(&advance, &ctx.shard(advance.shard).tables) else {
                 return false;
             };
-            let advance = Advance { has_checks: ctx.map.has_checks(advance.shard), ..advance };
+            let is_current = ctx.shard(advance.shard).tables.stale_on(advance.server).is_none();
+            let has_checks = ctx.map.has_checks(advance.shard);
+            let advance = Advance { has_checks, is_current, ..advance };
             let new = Cell::of(advance.new);
             let swap = Verb::Swap {
                 offset: table.offset + u64::from(advance.position) * SLOT_BYTES as u64,
@@ -98,6 +110,10 @@ impl Advance {
     /// A cell whose version cannot be told may be the newer one, so it stays. It goes on failing its
     /// check until the steward mends it from the other table.
     fn replaces(&self, found: Cell) -> bool {
+        // Only a successor's change can be newer than a tail, and that is of this format.
+        if self.is_current && !self.has_checks && !found.has_a_check() && found.sound().is_none() {
+            return true;
+        }
         let slot = if self.has_checks { found.corrected() } else { Some(found.unchecked()) };
         let is_outdone = |slot| self.new.is_after(slot) || slot == self.new;
         found != Cell::of(self.new)
@@ -114,7 +130,8 @@ mod tests {
         let first = Slot::in_batch(7, 0, 24, false).after(Slot::UNUSED);
         let (new, later) = (first.after(first), first.after(first.after(first)));
         let (shard, server, position, seen) = Default::default();
-        let advance = Advance { shard, server, position, seen, new, has_checks: true };
+        let advance =
+            Advance { shard, server, position, seen, new, has_checks: true, is_current: true };
         let flipped = |slot, bit: usize| {
             let mut bytes = *Cell::of(slot).as_bytes();
             bytes[bit / 8] ^= 1 << (bit % 8);

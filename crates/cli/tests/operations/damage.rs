@@ -1,5 +1,7 @@
 //! Records whose bytes change in a memory server's RAM.
 
+use std::io;
+
 use hotshard_cluster::Role;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
@@ -9,34 +11,49 @@ use crate::support::{Local, eventually};
 
 const MEMORY: u64 = 192 << 20;
 
-pub fn link_to(local: &Local, server: usize) -> Client {
+fn dial(local: &Local, server: usize) -> io::Result<Client> {
     let address = local.cluster.process(Role::MemoryServer, server).address;
-    Client::connect(address, node(u64::MAX), None).unwrap()
+    Client::connect(address, node(u64::MAX), None)
 }
 
-/// A link to a memory server, and all that the server holds.
-pub fn read_region(local: &Local, server: usize) -> (Client, Vec<u8>) {
-    const PIECE: u64 = 1 << 20;
-    let (mut client, mut region) = (link_to(local, server), Vec::new());
-    for offset in (0..client.server.region_bytes).step_by(PIECE as usize) {
-        region.extend(&client.call(&[Verb::Read { offset, length: PIECE as u32 }]).unwrap()[1..]);
-    }
-    (client, region)
+/// Runs reads and writes on a memory server. That closes a link which is silent for 2 s, as a test's
+/// may be on a busy machine, so each try has a link of its own.
+pub fn run(local: &Local, server: usize, verbs: &[Verb<'_>]) -> Vec<u8> {
+    let mut results = None;
+    eventually("the memory server answers", || {
+        results = dial(local, server).and_then(|mut link| Ok(link.call(verbs)?[1..].to_vec())).ok();
+        results.is_some()
+    });
+    results.unwrap()
+}
+
+/// All that a memory server holds.
+pub fn read_region(local: &Local, server: usize) -> Vec<u8> {
+    const PIECE: u64 = 4 << 20;
+    let mut bytes = 0;
+    eventually("it says its size", || {
+        dial(local, server).map(|it| bytes = it.server.region_bytes).is_ok()
+    });
+    let reads = (0..bytes)
+        .step_by(PIECE as usize)
+        .map(|offset| Verb::Read { offset, length: PIECE.min(bytes - offset) as u32 });
+    Vec::from_iter(reads.map(|read| run(local, server, &[read]))).concat()
 }
 
 /// Changes one byte wherever this server holds `value`, and says whether it holds it at all.
 fn damage(local: &Local, server: usize, value: &str) -> bool {
-    let (mut client, region) = read_region(local, server);
-    let writes: Vec<_> = memchr::memmem::find_iter(&region, value)
+    let writes: Vec<_> = memchr::memmem::find_iter(&read_region(local, server), value)
         .map(|offset| Verb::Write { offset: offset as u64, bytes: b"?" })
         .collect();
-    client.call(&writes).is_ok() && !writes.is_empty()
+    !writes.is_empty() && run(local, server, &writes).is_empty()
 }
 
 fn two_servers() -> Local {
     Local::with(|spec| {
         (spec.nodes, spec.memory_servers) = (2, 2);
         (spec.memory, spec.segment_bytes) = (MEMORY, 4 << 20);
+        // Searching the regions may take minutes on a busy machine.
+        spec.add_flags(Role::Node, ["--remember-ids", "3600"]);
     })
 }
 
@@ -69,10 +86,10 @@ fn a_put_keeps_the_ids_of_a_record_whose_flag_for_them_has_flipped() {
         assert_eq!(spend(&mut redis, key), (1, 900));
     }
     for server in 0..2 {
-        let (mut client, region) = read_region(&local, server);
+        let region = read_region(&local, server);
         for key in &keys[20 * server..][..20] {
             let at = memchr::memmem::find(&region, format!("{key}900").as_bytes()).unwrap() - FLAGS;
-            client.call(&[Verb::Write { offset: at as u64, bytes: &[region[at] ^ 2] }]).unwrap();
+            run(&local, server, &[Verb::Write { offset: at as u64, bytes: &[region[at] ^ 2] }]);
         }
     }
     for key in &keys {
@@ -87,7 +104,7 @@ fn reads_mend_a_record_from_its_other_replica() {
     let content = Vec::from_iter((0..40).map(|nth| (nth, format!("still whole {nth}"))));
     let () = local.redis(0).mset(&content).unwrap();
     let whole =
-        |server| memchr::memmem::find_iter(&read_region(&local, server).1, "still whole").count();
+        |server| memchr::memmem::find_iter(&read_region(&local, server), "still whole").count();
     assert!(damage(&local, 0, "still whole") && whole(0) == 0);
     for (key, value) in &content {
         assert_eq!(local.redis(1).get(key), Ok(value.clone()));

@@ -7,7 +7,7 @@ use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
 
-use crate::damage::{link_to, outlast_the_leader, problems};
+use crate::damage::{outlast_the_leader, problems, run};
 use crate::support::{Content, Local, PATIENCE, eventually};
 
 /// More than the one table takes.
@@ -28,9 +28,7 @@ fn cluster(policy: &str) -> Local {
 
 pub fn table(local: &Local, server: usize) -> Vec<u128> {
     let read = Verb::Read { offset: FIRST_EXTENT, length: TABLE_BYTES };
-    let mut link = link_to(local, server);
-    let reply = link.call(&[read]).unwrap();
-    reply[1..].as_chunks().0.iter().copied().map(u128::from_le_bytes).collect()
+    run(local, server, &[read]).as_chunks().0.iter().copied().map(u128::from_le_bytes).collect()
 }
 
 /// The table and the positions of its keys, once both servers have them all.
@@ -46,12 +44,13 @@ pub fn table_at_rest(local: &Local, keys: usize) -> (Vec<u128>, Vec<usize>) {
 
 /// Flips the given bits at each position.
 pub fn flip(local: &Local, server: usize, flips: impl IntoIterator<Item = (usize, u128)>) {
-    let (cells, mut link) = (table(local, server), link_to(local, server));
-    for (position, bits) in flips {
-        let offset = FIRST_EXTENT + (position * SLOT_BYTES) as u64;
-        link.call(&[Verb::Write { offset, bytes: &(cells[position] ^ bits).to_le_bytes() }])
-            .unwrap();
-    }
+    let cells = table(local, server);
+    let flipped =
+        Vec::from_iter(flips.into_iter().map(|(at, bits)| (at, (cells[at] ^ bits).to_le_bytes())));
+    let writes = flipped
+        .iter()
+        .map(|(at, bytes)| Verb::Write { offset: FIRST_EXTENT + (at * SLOT_BYTES) as u64, bytes });
+    run(local, server, &Vec::from_iter(writes));
 }
 
 /// Flips each bit in one used slot, and in one unused slot of a bucket that a key has.

@@ -16,7 +16,7 @@ use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
 
-use crate::damage::read_region;
+use crate::damage::{read_region, run};
 use crate::support::{Content, Local, PATIENCE, PROGRAM, eventually, fails, succeeds};
 use crate::tables::{flip_every_bit, one_shard, table, table_at_rest};
 
@@ -196,13 +196,15 @@ fn a_running_pool_with_a_server_away_comes_through() {
 /// Undoes the swaps of slots since a server held `before`, and counts them. Appends only replace zeros.
 fn undo_swaps(local: &Local, server: usize, before: &[u8]) -> usize {
     const SLOT: usize = 16;
-    let (mut client, now) = read_region(local, server);
+    let now = read_region(local, server);
     let slots = (0..).step_by(SLOT).zip(before.chunks(SLOT).zip(now.chunks(SLOT)));
     let swapped = slots.filter(|(offset, (old, new))| {
         *offset >= FIRST_EXTENT && old.iter().zip(*new).any(|(old, new)| *old != 0 && old != new)
     });
     let writes = Vec::from_iter(swapped.map(|(offset, (bytes, _))| Verb::Write { offset, bytes }));
-    client.call(&writes).unwrap();
+    if !writes.is_empty() {
+        run(local, server, &writes);
+    }
     writes.len()
 }
 
@@ -213,7 +215,7 @@ fn undo_swaps(local: &Local, server: usize, before: &[u8]) -> usize {
 fn a_write_that_is_only_in_a_killed_nodes_log_comes_through() {
     let mut local = released_cluster("planner");
     let () = local.redis(0).set("budget", 1000).unwrap();
-    let regions = || Vec::from_iter((0..SERVERS).map(|server| read_region(&local, server).1));
+    let regions = || Vec::from_iter((0..SERVERS).map(|server| read_region(&local, server)));
     let mut before = regions();
     eventually("the pool is at rest", || {
         let earlier = std::mem::replace(&mut before, regions());

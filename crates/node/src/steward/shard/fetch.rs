@@ -192,8 +192,8 @@ impl ShardState {
             good.push(*new.as_bytes());
             for (&(table, _), &cell) in opinions.iter().zip(&cells) {
                 // Beside a bucket in memory, a sound cell that differs is a write-back on its way.
-                if cell == new || is_here && cell.sound().is_some_and(|it| it.fits(bucket, buckets))
-                {
+                let is_sound = cell.sound().is_some_and(|it| it.fits(bucket, buckets));
+                if cell == new || is_here && is_sound && (has_checks || cell.has_a_check()) {
                     continue;
                 }
                 flaws += 1;

@@ -55,18 +55,28 @@ impl Witnesses {
         let has_checks = ctx.map.has_checks(shard);
         let fits = |slot: &Slot| slot.fits(bucket, buckets);
         // An older format's cell may pass by chance, also when it is damaged.
-        let with_checks = || cells.iter().filter(|cell| has_checks || !cell.is_bare());
-        if let Some(slot) = newest(with_checks().filter_map(|cell| cell.sound()).filter(fits)) {
+        let with_checks = cells.iter().filter(|cell| has_checks || cell.has_a_check());
+        if let Some(slot) = newest(with_checks.filter_map(|cell| cell.sound()).filter(fits)) {
             return Some(slot);
         }
+        // No record vouches for a version. Of two old slots that differ, the one that looks newer is
+        // the one that writers have passed over.
+        if let (false, &[one, other]) = (has_checks, cells)
+            && !one.unchecked().says_the_same(other.unchecked())
+            && one.may_have_missed(other) != other.may_have_missed(one)
+        {
+            let cells = &[if one.may_have_missed(other) { other } else { one }];
+            return self.judge(ctx, Case { cells, ..case });
+        }
         let said = || cells.iter().map(|cell| cell.unchecked()).filter(|_| !has_checks);
-        if cells.iter().any(|cell| cell.is_bare())
+        if cells.iter().any(|cell| cell.is_bare() || cell.sound().is_some())
             && let Some(slot) = said().next().filter(|&first| said().all(|other| other == first))
             && fits(&slot)
         {
             return Some(slot);
         }
-        let doubtful = said().chain(with_checks().filter_map(|cell| cell.corrected())).filter(fits);
+        let correctable = cells.iter().filter(|cell| has_checks || !cell.is_bare());
+        let doubtful = said().chain(correctable.filter_map(|cell| cell.corrected())).filter(fits);
         let heard = doubtful.map(|slot| (slot, self.ask(ctx, shard, slot)));
         let heard = ArrayVec::<_, 4>::from_iter(heard);
         if heard.iter().any(|(_, is_true)| is_true.is_none()) {
@@ -75,7 +85,8 @@ impl Witnesses {
         let likely = || heard.iter().filter(|(_, is_true)| *is_true == Some(true)).map(|it| it.0);
         // A flipped bit can lead to an older record of the same key, and that is no less sound.
         let is_rivalled = |slot: &Slot| {
-            likely().any(|other| !other.says_the_same(*slot) && !slot.is_after(other))
+            likely()
+                .any(|other| !(other.says_the_same(*slot) || has_checks && slot.is_after(other)))
         };
         let lost = || Slot::lost_in(bucket, buckets).after(cells[0].unchecked());
         newest(likely()).filter(|slot| !is_rivalled(slot)).or_else(|| are_all.then(lost))
@@ -136,4 +147,41 @@ fn is_slot_of(ctx: &Context, (shard, slot): (ShardId, Slot), record: Record<'_>)
     let of = Fingerprint::of(record.key, ctx.map.settings.seed, ctx.map.settings.shards);
     let own = record.slot(of.tag(), 0).placed(slot.segment(), slot.offset());
     own.says_the_same(slot) && (of.shard() == shard || record.role == Role::Chunk)
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_map::{Change, Mark};
+
+    use super::*;
+    use crate::Config;
+
+    fn cell(bits: u128) -> Cell {
+        Cell::all_in(&bits.to_le_bytes()).next().unwrap()
+    }
+
+    #[test]
+    fn an_old_slot_that_a_flipped_version_kept_from_a_change_never_wins() {
+        let mut ctx = Context::new(Config::for_tests());
+        ctx.map.change(Change::Mark(Mark::Unchecked(ShardId(0)), true));
+        let empty = Slot::UNUSED.after(Slot::UNUSED);
+        let used = Slot::in_batch(7, 0, 24, false);
+        for (old, new) in
+            [(empty, used.after(empty)), (used.after(Slot::UNUSED), empty.after(empty))]
+        {
+            for bit in 85..127 {
+                let (behind, good) = (cell(old.bits() | 1 << bit), cell(new.bits()));
+                for cells in [&[behind, good], &[good, behind]] {
+                    let case =
+                        Case { shard: ShardId(0), bucket: 0, buckets: 1, cells, are_all: true };
+                    let slot = Witnesses::default().judge(&mut ctx, case).unwrap();
+                    // One that passes this format's check by chance cannot be told from a true one.
+                    assert!(
+                        slot == new || behind.sound().is_some() && !slot.is_visible(),
+                        "bit {bit}"
+                    );
+                }
+            }
+        }
+    }
 }
