@@ -22,6 +22,8 @@ All readers go through one check (`node/src/damage.rs`).
 - A lookup that meets a lost record goes on with the other slots of its tag, and ends with `DATALOSS` only if none is its key's.
 - The node reports the segment until the map has a mark on it. The mark is replicated, so `status` and `accept-loss` see it under any leader. It goes with the segment.
 - `accept-loss` has the writer close a damaged segment that is still open, which in a quiet cluster would never be sealed.
+- A tester of this fix found the same symptom with one damaged replica and the other on a dead server, and an `accept-loss` that could not finish while a ruined record's server was down.
+  Such a server is now marked as needed and counts as holding a last replica, so `accept-loss` waits for it or gives it up.
 
 Marked segments are still cleaned. The record may be dead by then, and a round that does fail on it lets the segment go, as before.
 

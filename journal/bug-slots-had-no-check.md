@@ -43,6 +43,7 @@ when a second read finds nothing to change.
   Then the first table went away, and the old record bore the old slot out. No code of this size can tell that from one flipped bit. So whoever sees damage now has the shard marked as doubtful, and its steward goes over both tables at once.
 - A tester of this fix flipped a version bit in the second table under the old release, and then wrote the key. That release took the slot for newer and passed over it. After the upgrade both slots were borne out, the later version won,
   and a spent budget was back. But a record vouches for everything except the version, and writers pass over only what looks newer. So of two old slots that differ, the one that looks newer now loses, and if either could be the damaged one the slot is lost.
+  A replay no longer passes over an old slot at all, since nothing of an older format can be newer than its tail.
 - Between the reads of the two tables, a bucket can be written back and leave memory, and the first read is then old. The fetch remembers which buckets were in memory, and fails if one has left.
 
 ## Tests
@@ -59,4 +60,5 @@ when a second read finds nothing to change.
 - A slot that is overwritten with zeros passes the check, and so does one in 256 of the patterns of four or more flipped bits, if it still fits its bucket.
 - Three or more flipped bits, all in the version and check, can be corrected to a wrong version. If the shard has no other current table before that is mended, an old value can come back.
 - An old slot has no protection while its shard has one current table. If a flipped bit in an old slot leads to an older record of the same key and size, nothing tells the two tables apart, and the slot counts as lost.
-- Two flipped bits in one slot, while the other table is away, give `TRYAGAIN` for that bucket until it is back.
+- Two flipped bits in one slot, while the other table is away, give `TRYAGAIN` for that bucket until it is back or given up. The slot may point into any segment, so no cleaning round ends meanwhile, and a busy pool runs out of room for puts.
+  A tester showed that. `status` now names the server, and `accept-loss` can give it up.

@@ -190,6 +190,12 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
             Some(format!("memory server {} cannot be used: {objection}", address.escape_debug()))
         }));
     }
+    let mut needed = Vec::from_iter(view.map.needed_replicas().map(|(id, _)| id));
+    needed.dedup();
+    problems.extend(needed.into_iter().map(|id| {
+        let address = view.map.servers[&id].address.escape_debug();
+        format!("memory server {address} may hold the only good replica of damaged data; start it, or run `hotshard accept-loss --give-up-down-servers`")
+    }));
     let counts = [
         (status.shards_recovering.into(), "shards are being recovered"),
         (status.under_replicated, "segments and tables are short of a replica"),

@@ -14,7 +14,7 @@ pub use bytes::Bytes;
 pub use counters::Counters;
 pub use deltas::{Deltas, Packed};
 pub use map::{Additions, Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};
-pub use marks::Mark;
+pub use marks::{Mark, Place};
 pub use message::{
     Advice, Grant, HotKey, PING, Reach, Renewal, Report, SUSPECT, ShardLoad, Survey, ToCoordinator,
     ToNode,

@@ -1,6 +1,6 @@
 //! What is known to be amiss inside tables and segments.
 
-use hotshard_format::ids::{SegmentId, ShardId};
+use hotshard_format::ids::{SegmentId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::Map;
@@ -16,6 +16,15 @@ pub enum Mark {
     LostRecords(SegmentId),
     /// Damage was seen in one of the shard's tables, so its steward is to go over them all.
     Doubtful(ShardId),
+    /// The server is down, and its replica of a damaged record or slot may be the only good one.
+    Needed(ServerId, Place),
+}
+
+/// Where damage lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Place {
+    Tables(ShardId),
+    Segment(SegmentId),
 }
 
 impl Map {
@@ -33,6 +42,13 @@ impl Map {
     pub fn shards_with_lost_slots(&self) -> impl Iterator<Item = ShardId> {
         let from = self.additions.marks.range(Mark::LostSlots(ShardId(0))..);
         from.map_while(|mark| if let Mark::LostSlots(id) = *mark { Some(id) } else { None })
+    }
+
+    /// In the order of the servers.
+    pub fn needed_replicas(&self) -> impl Iterator<Item = (ServerId, Place)> {
+        let from =
+            self.additions.marks.range(Mark::Needed(ServerId(0), Place::Tables(ShardId(0)))..);
+        from.map_while(|mark| if let Mark::Needed(id, at) = *mark { Some((id, at)) } else { None })
     }
 
     pub fn segments_with_lost_records(&self) -> impl Iterator<Item = SegmentId> {

@@ -7,7 +7,7 @@ use hotshard_format::ids::{
 use hotshard_format::time::UnixMillis;
 use serde::{Deserialize, Serialize};
 
-use crate::{Placement, Tail};
+use crate::{Place, Placement, Tail};
 
 /// The fewest segments with room that a steward keeps open: with three servers, one for each pair.
 pub const LEAST_SPARES: usize = 3;
@@ -96,4 +96,6 @@ pub enum Proposal {
     Doubtful { shard: ShardId },
     /// Raises the time that has [passed](crate::Passed) for every node, unless the last raise is not settled.
     Passed(UnixMillis),
+    /// A record or slot is damaged, and its other replica is on this server. If that is down, it is marked.
+    Needed { server: ServerId, place: Place },
 }

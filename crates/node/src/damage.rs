@@ -10,7 +10,7 @@ use hotshard_format::checksum::Address;
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
-use hotshard_map::{Mark, Proposal};
+use hotshard_map::{Extent, Mark, Place, Proposal};
 use rustc_hash::FxHashMap;
 
 use crate::channel::pool::Unreadable;
@@ -37,6 +37,7 @@ pub struct Damage {
     /// The shards in which this node has seen damage since it last began to go over their tables.
     pub unmended: BTreeSet<ShardId>,
     reporting: Every,
+    needing: Every,
     warning: Every,
 }
 
@@ -90,11 +91,26 @@ impl Context {
         // has to fail once more.
         let is_last = self.map.segment(at.segment).is_some_and(|row| row.replicas.len() == 1);
         if seen.turns < 2 && !is_last {
+            let replicas = self.map.segment(at.segment).map(|row| row.replicas.clone());
+            self.need_servers(Place::Segment(at.segment), replicas.into_iter().flatten());
             return Unreadable::ForNow;
         }
         self.damage.unreported.insert(at.segment, at.born);
         self.report_damage();
         Unreadable::Lost
+    }
+
+    /// Tells the coordinators if a server that is down holds one of these replicas of something damaged.
+    /// Whoever waits for that keeps trying, so a report that is lost is made again.
+    pub fn need_servers(&mut self, place: Place, replicas: impl Iterator<Item = Extent>) {
+        for Extent { server, .. } in replicas {
+            if self.map.servers.get(&server).is_some_and(|row| !row.up)
+                && !self.map.is_marked(Mark::Needed(server, place))
+                && self.damage.needing.proposal_due(self.now)
+            {
+                self.proposals.push(Proposal::Needed { server, place });
+            }
+        }
     }
 
     /// Takes note of damaged replicas of slots, and has the shard's steward go over its tables.
@@ -134,7 +150,7 @@ impl Context {
 #[cfg(test)]
 mod tests {
     use hotshard_format::time::Moment;
-    use hotshard_map::{Change, Extent, Segment, SegmentState};
+    use hotshard_map::{Change, Segment, SegmentState};
 
     use super::*;
     use crate::Config;

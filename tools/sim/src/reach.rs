@@ -76,6 +76,7 @@ impl World {
                 Change::Mark(mark, is_set) => paths.push(match mark {
                     Mark::Unchecked(_) => ("tables given their checks", !is_set),
                     Mark::Doubtful(_) => ("doubtful tables gone over", !is_set),
+                    Mark::Needed(..) => ("servers needed for damage", *is_set),
                     Mark::LostSlots(_) => ("lost slots", *is_set),
                     Mark::LostRecords(_) => ("lost records", *is_set),
                 }),

@@ -139,6 +139,36 @@ fn a_record_with_no_good_replica_is_lost_until_that_is_accepted() {
 }
 
 #[test]
+fn a_server_that_is_down_with_the_only_good_replica_is_waited_for_or_given_up() {
+    for is_ruined in [false, true] {
+        let mut local = Local::with(|spec| spec.memory = MEMORY);
+        // An append that is hedged leaves its bytes on a third server too.
+        let on_two = (0..20).find_map(|nth| {
+            let value = format!("is on two servers, {nth}.");
+            let () = local.redis(0).set("budget", &value).unwrap();
+            let has_it = |&server: &usize| {
+                memchr::memmem::find(&read_region(&local, server), value.as_bytes()).is_some()
+            };
+            <[usize; 2]>::try_from(Vec::from_iter((0..3).filter(has_it))).ok()
+        });
+        let [damaged, down] = on_two.unwrap();
+        assert!(damage(&local, damaged, "is on two servers"));
+        let read = |local: &Local| local.redis(0).get::<_, Option<String>>("budget");
+        if is_ruined {
+            assert!(damage(&local, down, "is on two servers") && read(&local).is_err());
+        }
+        local.cluster.kill(Role::MemoryServer, down).unwrap();
+        eventually("the server is seen to be needed", || {
+            assert!(read(&local).is_err());
+            let refusal = local.command("accept-loss --wait 1").output().unwrap();
+            String::from_utf8_lossy(&refusal.stderr).contains("--give-up-down-servers")
+        });
+        assert_ne!(local.json("accept-loss --give-up-down-servers")["were_lost"], 0);
+        assert_eq!(read(&local), Ok(None));
+    }
+}
+
+#[test]
 fn a_damaged_record_is_an_error_or_is_healed_and_holds_up_no_cleaning() {
     let local = two_servers();
     let mut redis = local.redis(0);

@@ -18,7 +18,8 @@ impl Cleaner {
     /// How many segments and tables are lost or damaged.
     pub fn losses(view: View) -> u64 {
         let damaged = view.map.segments_with_lost_records().count()
-            + view.map.shards_with_lost_slots().count();
+            + view.map.shards_with_lost_slots().count()
+            + view.map.needed_replicas().count();
         view.state.census.lost() + damaged as u64
     }
 

@@ -1,7 +1,7 @@
 //! Sets and clears the map's marks, which outlast a leader because they are replicated.
 
-use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ShardId};
-use hotshard_map::{Change, Mark};
+use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_map::{Change, Mark, Place};
 
 use super::State;
 
@@ -27,6 +27,30 @@ impl State {
     pub(super) fn doubtful(&mut self, id: ShardId) {
         if id.index() < self.map.shards.len() {
             self.set_mark(Mark::Doubtful(id), true);
+        }
+    }
+
+    pub(super) fn needed(&mut self, id: ServerId, place: Place) {
+        let is_down = self.map.servers.get(&id).is_some_and(|row| !row.up);
+        self.set_mark(Mark::Needed(id, place), is_down && self.loss_at(place).is_some());
+    }
+
+    /// A replica is needed only until its server is back. If that is gone instead, the damage is a loss.
+    pub(super) fn review_needed(&mut self) {
+        for (id, place) in Vec::from_iter(self.map.needed_replicas()) {
+            self.needed(id, place);
+            if let Some(loss) = self.loss_at(place).filter(|_| !self.map.servers.contains_key(&id))
+            {
+                self.set_mark(loss, true);
+            }
+        }
+    }
+
+    /// The mark for a loss at this place, if the map has the place.
+    fn loss_at(&self, place: Place) -> Option<Mark> {
+        match place {
+            Place::Tables(id) => self.map.shards.get(id.index()).map(|_| Mark::LostSlots(id)),
+            Place::Segment(id) => self.map.segment(id).map(|_| Mark::LostRecords(id)),
         }
     }
 

@@ -135,6 +135,7 @@ impl State {
         }
         self.finish_round();
         self.release_kept();
+        self.review_needed();
         self.release_tails();
         self.pool.release(&self.map);
         self.remove_drained_servers();
@@ -234,6 +235,7 @@ impl State {
             Proposal::LostRecords { segment, born } => self.lost_records(segment, born),
             Proposal::LostSlots { shard, epoch } => self.lost_slots(from, shard, epoch),
             Proposal::Doubtful { shard } => self.doubtful(shard),
+            Proposal::Needed { server, place } => self.needed(server, place),
             Proposal::Renewed { shards } => self.renewed(from, &shards),
             Proposal::Spare { round, segment } => self.spare(round, segment),
             Proposal::Unused { evicted, attempt, segments } => {

@@ -58,12 +58,16 @@ impl State {
             && self.objection(incarnation, region_bytes).is_some()
     }
 
-    /// How many of a server's segments and tables have no replica on another server that is up.
+    /// How many of a server's segments and tables have no replica on another server that is up. Damage
+    /// that only it could mend counts too.
     pub(crate) fn last_replicas(&self, server: ServerId) -> u64 {
-        self.census.count(|kind, homes| {
-            let other_is_up = homes.servers().any(|id| id != server && self.map.servers[&id].up);
-            kind != Kind::Draft && homes.include(server) && !other_is_up
-        })
+        let needed = self.map.needed_replicas().filter(|(id, _)| *id == server).count();
+        needed as u64
+            + self.census.count(|kind, homes| {
+                let other_is_up =
+                    homes.servers().any(|id| id != server && self.map.servers[&id].up);
+                kind != Kind::Draft && homes.include(server) && !other_is_up
+            })
     }
 
     /// Why a server that a probe found cannot be added, if it cannot.

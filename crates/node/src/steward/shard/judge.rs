@@ -13,6 +13,7 @@ use hotshard_format::checksum::Address;
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
+use hotshard_map::Place;
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
@@ -89,7 +90,12 @@ impl Witnesses {
                 .any(|other| !(other.says_the_same(*slot) || has_checks && slot.is_after(other)))
         };
         let lost = || Slot::lost_in(bucket, buckets).after(cells[0].unchecked());
-        newest(likely()).filter(|slot| !is_rivalled(slot)).or_else(|| are_all.then(lost))
+        let slot =
+            newest(likely()).filter(|slot| !is_rivalled(slot)).or_else(|| are_all.then(lost));
+        if slot.is_none() {
+            ctx.need_servers(Place::Tables(shard), ctx.shard(shard).tables.clone().all_replicas());
+        }
+        slot
     }
 
     /// Whether the slot's record bears it out, once that is known.
@@ -112,6 +118,9 @@ impl Witnesses {
             return Some(testimony.bears_out);
         }
         if testimony.asking.due(ctx.now, ASK_AGAIN) {
+            if !testimony.against.is_empty() {
+                ctx.need_servers(Place::Tables(shard), unheard.iter().copied());
+            }
             for replica in unheard.iter().filter(|it| !ctx.map.owes(at.segment, it.server)) {
                 let read = Verb::Read { offset: replica.offset + u64::from(at.offset), length };
                 let _ = ctx.pool.send(replica.server, &[read], Purpose::Witness(shard, slot, at));
