@@ -97,20 +97,25 @@ fn an_entry_left_on_one_disk_is_not_outvoted() {
     witness.commit(&group);
 }
 
+/// Starts the keeper, and pauses it just after it has met the other two.
+fn pause_once_it_has_answered(group: &mut Group, keeper: usize) {
+    let log = group.folder(keeper).with_extension("log");
+    fs::write(&log, "").unwrap();
+    group.start(keeper);
+    eventually("the keeper has met both", || {
+        (fs::read_to_string(&log).unwrap().matches("answers").count() >= 2).then_some(())
+    });
+    thread::sleep(std::time::Duration::from_millis(50));
+    group.process(keeper).signal(Signal::STOP);
+}
+
 /// The keeper answers, so that the other two start Raft, but it is gone before it can lead.
 #[test]
 fn no_log_below_the_floor_is_elected() {
     let (mut group, mut witness, [keeper, wiped, behind]) = with_an_entry_on_one_disk();
     group.start(behind);
     group.start(wiped);
-    group.start(keeper);
-    let log = group.folder(keeper).with_extension("log");
-    fs::write(&log, "").unwrap();
-    eventually("the keeper has met both", || {
-        (fs::read_to_string(&log).unwrap().matches("answers").count() >= 2).then_some(())
-    });
-    thread::sleep(std::time::Duration::from_millis(50));
-    group.process(keeper).signal(Signal::STOP);
+    pause_once_it_has_answered(&mut group, keeper);
     thread::sleep(A_WHILE);
     if [wiped, behind].iter().any(|&id| group.health(id).leading) {
         witness.commit(&group);
@@ -246,25 +251,28 @@ fn an_empty_folder_takes_no_term_from_another_cluster() {
 #[test]
 fn empty_folders_that_have_heard_of_a_cluster_create_no_other() {
     let mut group = Group::serving(3);
-    let mut witness = Witness::default();
-    witness.commit(&group);
-    group.kill_all();
-    (0..2).for_each(|id| group.wipe(id));
-    (0..3).for_each(|id| group.start(id));
-    eventually("both have heard of it", || {
-        (0..2).all(|id| group.health(id).phase != Phase::Asking).then_some(())
+    Witness::default().commit(&group);
+    eventually("the keeper is caught between its answers and its election", || {
+        group.all_serve();
+        group.kill_all();
+        (0..2).for_each(|id| group.wipe(id));
+        (0..2).for_each(|id| group.start(id));
+        pause_once_it_has_answered(&mut group, 2);
+        let has_only_heard = |id| {
+            let health = group.health(id);
+            health.phase == Phase::CatchingUp && health.log_entries == 1
+        };
+        let is_caught = (0..2).all(has_only_heard);
+        group.process(2).signal(if is_caught { Signal::KILL } else { Signal::CONT });
+        is_caught.then_some(())
     });
     group.kill(2);
     group.wipe(2);
     group.start(2);
-    // On a busy machine the keeper may have been in time after all.
-    let leads = eventually("one leads, or they say why none can", || {
-        let status = group.client().status().ok()?.status;
-        let is_lost = status.problems.concat().contains("no coordinator has the cluster's log");
-        (status.leading || is_lost).then_some(status.leading)
+    eventually("they say why none can lead", || {
+        let problems = group.view(0).status.problems.concat();
+        problems.contains("no coordinator has the cluster's log").then_some(())
     });
     thread::sleep(A_WHILE);
-    if leads || (0..3).any(|id| group.health(id).leading) {
-        witness.commit(&group);
-    }
+    assert!((0..3).all(|id| !group.health(id).leading));
 }

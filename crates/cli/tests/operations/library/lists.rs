@@ -1,8 +1,8 @@
 //! A list of coordinators with a slip in it.
 
-use std::time::Duration;
+use std::net::TcpListener;
 
-use hotshard_client::{Config, Store};
+use hotshard_client::{Config, Error, Store};
 
 use crate::support::{Local, eventually};
 
@@ -17,18 +17,18 @@ fn a_node_joins_only_the_cluster_that_most_of_its_list_names() {
     let join = |list: [&String; 3]| {
         Store::join(Config { no_shards: true, ..Config::new(list.map(String::clone)) }).unwrap()
     };
-    let mut served = 0;
-    eventually("each slip has been tried, and some nodes have served", || {
-        for slip in (0..3).cycle().take(6) {
-            let store = join([0, 1, 2].map(|at| if at == slip { &other[at] } else { &ours[at] }));
-            // The coordinator that is missing from the list may be the leader, who alone admits nodes.
-            if store.wait_ready(Duration::from_secs(1))
-                && let Ok(found) = store.get("name").wait()
-            {
-                assert_eq!(found, Some("ours".into()));
-                served += 1;
-            }
-        }
-        served >= 8
+    let read = |list| join(list).get("name").wait();
+    let silent = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let silent = silent.each_ref().map(|listener| listener.local_addr().unwrap().to_string());
+    for stray in &other {
+        assert_eq!(read([stray, &silent[0], &silent[1]]), Err(Error::TryAgain));
+    }
+    // The coordinator that is missing from the list may be the leader, who alone admits nodes.
+    eventually("a node with a slip in its list serves", || {
+        let lists = [0, 1, 2]
+            .map(|slip| [0, 1, 2].map(|at| if at == slip { &other[at] } else { &ours[at] }));
+        let found: Vec<_> = lists.into_iter().filter_map(|list| read(list).ok()).collect();
+        assert!(found.iter().all(|name| *name == Some("ours".into())), "{found:?}");
+        !found.is_empty()
     });
 }
