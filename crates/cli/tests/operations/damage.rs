@@ -7,7 +7,7 @@ use hotshard_wire::verb::Verb;
 use redis::Commands;
 
 use crate::memory_client::{Client, node};
-use crate::support::{Local, eventually};
+use crate::support::{Local, eventually, fails};
 
 const MEMORY: u64 = 192 << 20;
 
@@ -158,11 +158,13 @@ fn a_server_that_is_down_with_the_only_good_replica_is_waited_for_or_given_up() 
             assert!(damage(&local, down, "is on two servers") && read(&local).is_err());
         }
         local.cluster.kill(Role::MemoryServer, down).unwrap();
-        eventually("the server is seen to be needed", || {
-            assert!(read(&local).is_err());
-            let refusal = local.command("accept-loss --wait 1").output().unwrap();
-            String::from_utf8_lossy(&refusal.stderr).contains("--give-up-down-servers")
-        });
+        if !is_ruined {
+            eventually("the server is seen to be needed", || {
+                assert!(read(&local).is_err());
+                problems(&local).contains("may hold the only good replica")
+            });
+            fails(&mut local.command("accept-loss --wait 1"), "--give-up-down-servers");
+        }
         assert_ne!(local.json("accept-loss --give-up-down-servers")["were_lost"], 0);
         assert_eq!(read(&local), Ok(None));
     }

@@ -61,6 +61,10 @@ impl State {
             }
             self.set_mark(Mark::Unchecked(id), false);
             self.set_mark(Mark::Doubtful(id), false);
+            let needed = self.map.needed_replicas().filter(|(_, at)| *at == Place::Tables(id));
+            for (server, place) in Vec::from_iter(needed) {
+                self.set_mark(Mark::Needed(server, place), false);
+            }
             if is_whole && self.map.is_marked(Mark::LostSlots(id)) {
                 self.set_mark(Mark::LostSlots(id), false);
                 self.note_accepted_damage();

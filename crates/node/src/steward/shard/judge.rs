@@ -78,7 +78,7 @@ impl Witnesses {
         }
         let correctable = cells.iter().filter(|cell| has_checks || !cell.is_bare());
         let doubtful = said().chain(correctable.filter_map(|cell| cell.corrected())).filter(fits);
-        let heard = doubtful.map(|slot| (slot, self.ask(ctx, shard, slot)));
+        let heard = doubtful.map(|slot| (slot, self.ask(ctx, case, slot)));
         let heard = ArrayVec::<_, 4>::from_iter(heard);
         if heard.iter().any(|(_, is_true)| is_true.is_none()) {
             return None;
@@ -99,7 +99,8 @@ impl Witnesses {
     }
 
     /// Whether the slot's record bears it out, once that is known.
-    fn ask(&mut self, ctx: &mut Context, shard: ShardId, slot: Slot) -> Option<bool> {
+    fn ask(&mut self, ctx: &mut Context, case: Case<'_>, slot: Slot) -> Option<bool> {
+        let Case { shard, are_all, .. } = case;
         // Damage to another slot would have to flip dozens of bits to give one of these.
         if slot.is_empty() || slot.is_lost() {
             return Some(true);
@@ -118,7 +119,8 @@ impl Witnesses {
             return Some(testimony.bears_out);
         }
         if testimony.asking.due(ctx.now, ASK_AGAIN) {
-            if !testimony.against.is_empty() {
+            // While another table may come back, the record is not the only way to tell.
+            if are_all && !testimony.against.is_empty() {
                 ctx.need_servers(Place::Tables(shard), unheard.iter().copied());
             }
             for replica in unheard.iter().filter(|it| !ctx.map.owes(at.segment, it.server)) {
