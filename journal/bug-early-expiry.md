@@ -21,15 +21,16 @@ So no delay and no minority changes anything, and no majority makes a key expire
 ## What was ruled out
 
 - Always setting by the upper bound is never early, but a delay then makes keys late although all clocks agree.
-- A node that is fast looks just like coordinators that are all slow. Asking the other nodes would tell them apart, but their opinions lag a step by a renewal or two, and keys set in
-  that time would expire early.
+- A node that is wrong looks just like coordinators that are all wrong. The first version did not try to tell them apart, and a tester of the fixes found what that cost: with one node an hour
+  off, its keys lived an hour too long, where the release had expired them on time. Each frame between nodes now carries the sender's wall clock, and if most other nodes side with the
+  coordinators, the node goes by their time alone. Sending only each node's opinion would lag a step of the coordinators by a renewal or two, and keys set in that time would expire early.
 
 ## What it cost
 
-A steward whose clock is fast now sets expiries that much too late, where the coordinators used to correct it. So do most coordinators being fast. A node's error that is within
-a round trip to the coordinators, plus a quarter of a grant's age, goes unnoticed.
+Keys expire late if most coordinators' clocks are wrong, or if the only node's is. A node that is up to a second off can make keys that much late. A node's error that is within
+a round trip to the coordinators, plus a quarter of a grant's age, goes unnoticed. A frame's head is 8 bytes longer.
 
 ## Tests
 
 `tools/sim/tests/simulate/clocks.rs`, and the property tests in `wall.rs`. The simulator used to allow 50 ms either way, 0.6 s after any fault, and the size of any step back.
-It now allows 2 ms unless a node's clock or two coordinators' have stepped. It is more lenient in one case, the node that steps forward. Its random plans now also step many clocks at once.
+It now allows 2 ms unless a node's clock or two coordinators' have stepped. It is more lenient in one case, the node that steps forward: 2 s, or the whole step if there are other faults. Its random plans now also step many clocks at once.

@@ -24,6 +24,8 @@ pub struct Head {
     pub confirmed: U64,
     /// The sender's clock, no later than when the frame left; or zero.
     pub clock: U64,
+    /// Its wall clock at that time, or zero.
+    pub wall: U64,
     /// The end of the receiver's pair lease, on the receiver's clock; or zero.
     pub lease_until: U64,
     /// The time between the sender's rounds in microseconds, while it paces them; else zero.

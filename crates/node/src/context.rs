@@ -4,7 +4,7 @@ use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
-use hotshard_format::time::{Moment, NotAhead, NotBehind};
+use hotshard_format::time::{Moment, NotAhead, NotBehind, UnixMillis};
 use hotshard_map::{Counters, Map, Proposal, Shard, Span, Survey};
 use hotshard_wire::prefetch::prefetch_whole;
 
@@ -27,6 +27,8 @@ pub struct Context {
     /// The time by which expiry is judged, and the one from which it is set.
     pub wall: NotAhead,
     pub expiry_from: NotBehind,
+    /// What this host's wall clock shows, right or wrong.
+    pub own_wall: UnixMillis,
     /// Zero while the node is not a member.
     pub me: Incarnation,
     pub seat: Seat,
@@ -62,6 +64,7 @@ impl Context {
             last_pool_round: Moment::default(),
             wall: NotAhead::default(),
             expiry_from: NotBehind::default(),
+            own_wall: UnixMillis::default(),
             me: Incarnation::default(),
             seat: Seat::default(),
             lease: Moment::default(),

@@ -2,14 +2,18 @@
 //!
 //! A grant shows a coordinator's clock at some moment between the renewal and its own arrival, so it
 //! gives only bounds. The node's clock stands unless it is outside the bounds of a majority, all on
-//! one side. Then nobody can tell who is wrong, so the later time sets an expiry and the earlier
-//! judges it. A key can then live too long, but never too short.
+//! one side. Then the other nodes' clocks say who is wrong. Unless they side with the coordinators,
+//! the later time sets an expiry and the earlier judges it, so a key can live too long but never too short.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use hotshard_format::ids::Incarnation;
 use hotshard_format::time::{Moment, NotAhead, NotBehind, Now, UnixMillis, less_drift, plus_drift};
 use hotshard_map::Grant;
+
+/// How long a peer's frame may have been on its way, since a link that is silent for longer is dropped.
+const DELAY_MILLIS: u64 = 1000;
 
 /// A coordinator's wall clock, which was read between two of our moments.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +43,8 @@ pub struct WallClocks {
     readings: BTreeMap<u64, Reading>,
     /// A majority's clocks show no less than the first's least, and no more than the second's most.
     bounds: Option<[Reading; 2]>,
+    /// From each other member's newest frame.
+    peers: BTreeMap<Incarnation, Reading>,
 }
 
 impl WallClocks {
@@ -53,17 +59,37 @@ impl WallClocks {
         self.bounds = floor.map(|floor| [floor, all[last_of_majority]]);
     }
 
+    pub fn heard(&mut self, peer: Incarnation, wall: UnixMillis, now: Moment) {
+        self.peers.insert(peer, Reading { wall, asked: now, arrived: now });
+    }
+
+    pub fn forget(&mut self, peer: Incarnation) {
+        self.peers.remove(&peer);
+    }
+
     #[inline]
-    pub fn read(&self, Now { moment, wall }: Now) -> (NotAhead, NotBehind) {
-        match &self.bounds {
-            Some([floor, _]) if wall < floor.least(moment) => {
-                (NotAhead(wall), NotBehind(floor.most(moment)))
-            }
-            Some([_, ceiling]) if wall > ceiling.most(moment) => {
-                (NotAhead(ceiling.least(moment)), NotBehind(wall))
-            }
-            _ => (NotAhead(wall), NotBehind(wall)),
+    pub fn read(&self, now: Now) -> (NotAhead, NotBehind) {
+        let Now { moment, wall } = now;
+        let theirs = match &self.bounds {
+            Some([floor, _]) if wall < floor.least(moment) => floor,
+            Some([_, ceiling]) if wall > ceiling.most(moment) => ceiling,
+            _ => return (NotAhead(wall), NotBehind(wall)),
+        };
+        let (least, most) = (theirs.least(moment), theirs.most(moment));
+        match self.is_outvoted(now, [least, most]) {
+            true => (NotAhead(least), NotBehind(most)),
+            false => (NotAhead(least.min(wall)), NotBehind(most.max(wall))),
         }
+    }
+
+    /// Whether most other members' clocks may be within the coordinators' bounds, and cannot be ours.
+    fn is_outvoted(&self, Now { moment, wall }: Now, [least, most]: [UnixMillis; 2]) -> bool {
+        let sides_with_them = |peer: &&Reading| {
+            let [from, to] =
+                [peer.least(moment).0, peer.most(moment).0.saturating_add(DELAY_MILLIS)];
+            from <= most.0 && least.0 <= to && !(from..=to).contains(&wall.0)
+        };
+        2 * self.peers.values().filter(sides_with_them).count() > self.peers.len()
     }
 }
 
@@ -98,6 +124,24 @@ mod tests {
         }
         let (judging, setting) = clocks.read(Now { moment: at(NOW), wall: wall(NOW, own) });
         [judging.0, setting.0].map(|time| time.0 as i64 - wall(NOW, 0).0 as i64)
+    }
+
+    #[test]
+    fn the_other_nodes_say_whether_the_node_or_the_coordinators_are_wrong() {
+        for error in [HOUR, -HOUR] {
+            for (own, theirs) in [(error, 0), (0, error)] {
+                let mut clocks = WallClocks::default();
+                let (lease_from, shown) = (Some(at(NOW)), wall(NOW, theirs));
+                clocks.granted(
+                    &Grant { lease_from, voters: 1, wall: shown, ..Grant::default() },
+                    at(NOW),
+                );
+                clocks.heard(Incarnation(1), wall(NOW - 300, 0), at(NOW));
+                let (judging, setting) = clocks.read(Now { moment: at(NOW), wall: wall(NOW, own) });
+                assert!(judging.0 <= wall(NOW, 0) && setting.0 >= wall(NOW, 0));
+                assert!(own == 0 || setting.0.0 - judging.0.0 <= 1);
+            }
+        }
     }
 
     fn delays() -> impl Strategy<Value = [u64; 3]> {

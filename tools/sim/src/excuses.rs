@@ -67,10 +67,14 @@ impl Excuses {
         let first = of(Hosts::COORDINATORS).next().map(|(host, _)| host);
         let is_minority = of(Hosts::COORDINATORS).all(|(host, _)| Some(host) == first);
         let (nodes, coordinators) = (sum(Hosts::NODES), sum(Hosts::COORDINATORS));
-        let late = nodes + if is_minority && nodes == 0 { 0 } else { coordinators };
+        let late = match self.wall_steps.len() {
+            // The other nodes outvote one wrong clock, once it is off by more than a frame's delay.
+            1 if self.troubles.is_empty() => nodes.min(2 * LEASE.as_millis() as u64),
+            _ => nodes + if is_minority && nodes == 0 { 0 } else { coordinators },
+        };
         // A node's error is mended only if it is beyond the round trip and the age of a grant.
         let unnoticed = if nodes > 0 { 2 * LEASE.as_millis() as u64 } else { 0 };
-        let early = if coordinators > 0 { nodes } else { nodes.min(unnoticed) };
+        let early = if coordinators > 0 { nodes + unnoticed } else { nodes.min(unnoticed) };
         [early, late + if late > 0 { 2 * LEASE.as_millis() as u64 } else { 0 }]
             .map(|millis| (millis + ROUNDING_MILLIS) * MILLI)
     }

@@ -110,6 +110,7 @@ impl Node {
         self.fail_broken();
         self.life.steward.follow_map(&mut self.ctx);
         for peer in gone {
+            self.wall_clocks.forget(peer.incarnation);
             self.origin.steward_gone(&mut self.ctx, peer.incarnation);
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::record::{Content, Record};
+use hotshard_format::time::UnixMillis;
 use hotshard_wire::frame;
 use zerocopy::FromBytes;
 
@@ -21,6 +22,9 @@ impl Node {
         let (head, mut messages) = Head::ref_from_prefix(body).ok()?;
         if !self.ctx.peers.session(peer)?.receive(head, way, self.ctx.now)? {
             return Some(());
+        }
+        if head.wall != 0 && peer.incarnation != self.ctx.me {
+            self.wall_clocks.heard(peer.incarnation, UnixMillis(head.wall.get()), self.ctx.now);
         }
         let periods = [head.period, head.needed_period].map(|micros| micros.get().into());
         self.ctx.scheduler.heard(periods.map(Duration::from_micros), self.ctx.now);

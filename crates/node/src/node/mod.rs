@@ -102,7 +102,7 @@ impl Node {
 
     #[inline]
     fn set_time(&mut self, now: Now) {
-        self.ctx.now = now.moment.max(self.ctx.now);
+        (self.ctx.now, self.ctx.own_wall) = (now.moment.max(self.ctx.now), now.wall);
         let (wall, from) = self.wall_clocks.read(now);
         let passed = self.ctx.map.additions.passed.time;
         (self.ctx.wall.0, self.ctx.expiry_from.0) = (wall.0.max(passed), from.0.max(passed));
@@ -257,6 +257,7 @@ impl Node {
             self.life.steward.has_overdue_write(self.ctx.now) && upheld(Rule::WithholdLease);
         Terms {
             now: self.ctx.now,
+            wall: self.ctx.own_wall,
             lease: if withheld { Moment::default() } else { self.ctx.lease },
             period: self.ctx.scheduler.own_period(self.ctx.now),
             needed_period: self.ctx.scheduler.needed_period(),
@@ -274,6 +275,7 @@ impl Node {
         let purposes = ctx.pool.close_all(ctx.now, &mut self.links);
         let stewards = ctx.peers.close_all(ctx.now, &mut self.links);
         self.origin.evicted(ctx, &stewards);
+        stewards.iter().for_each(|&peer| self.wall_clocks.forget(peer));
         for purpose in purposes {
             self.origin_purpose(Default::default(), purpose, None);
         }

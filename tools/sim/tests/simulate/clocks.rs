@@ -48,6 +48,16 @@ fn late_grants_move_no_expiry() {
 }
 
 #[test]
+fn a_steward_whose_clock_alone_is_wrong_keeps_no_key_for_long() {
+    assert_reaches(&["expirations"], 6, |seed| {
+        let wrong = Fault::StepWall { millis: [-HOUR, HOUR][seed as usize % 2] };
+        let mut plan = expiring_keys(seed, &[(0, Who::Subject, wrong)]);
+        (plan.load.span, plan.load.write_percent) = (8 * SECOND, 3);
+        plan
+    });
+}
+
+#[test]
 fn a_slow_steward_sets_no_early_expiry_for_its_heir() {
     let slow = Fault::StepWall { millis: -HOUR };
     let acts = [(0, Who::Subject, slow), (SECOND, Who::Subject, crash(5000))];

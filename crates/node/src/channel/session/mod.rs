@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::peer::{Head, Message};
-use hotshard_format::time::Moment;
+use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_wire::frame;
 use zerocopy::IntoBytes;
 
@@ -62,6 +62,7 @@ struct Kept {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Terms {
     pub now: Moment,
+    pub wall: UnixMillis,
     /// The end of the node's own lease, or zero if it gives no pair leases.
     pub lease: Moment,
     /// See [`crate::channel::scheduler::Scheduler`].
@@ -301,6 +302,7 @@ impl Session {
             number: 0.into(),
             confirmed: self.received.into(),
             clock: terms.now.0.into(),
+            wall: terms.wall.0.into(),
             lease_until: self.leases.give(terms.now, terms.lease).0.into(),
             period: (terms.period.as_micros() as u16).into(),
             needed_period: (terms.needed_period.as_micros() as u16).into(),

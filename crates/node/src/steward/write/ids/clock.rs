@@ -11,7 +11,7 @@ use crate::context::Context;
 fn uptime(ctx: &Context) -> Uptime {
     match upheld(Rule::SharedClock) {
         true => ctx.map.additions.ageing.uptime,
-        false => Uptime((ctx.wall.0.0 / 1000) as u32),
+        false => Uptime((ctx.own_wall.0 / 1000) as u32),
     }
 }
 
