@@ -89,10 +89,16 @@ impl Target {
         } else {
             Successor::Elsewhere
         };
-        // A server with two addresses may have joined again under the other.
+        if known != Some(id) {
+            return None;
+        }
+        // A server with two addresses may have joined again under the other. A wrong route to a later
+        // member looks just the same, so that is never proof enough to give last replicas up.
         let has_rejoined =
             place == Successor::SamePlace && view.state.server_with(incarnation) > known;
-        (known == Some(id) && (has_rejoined || !view.state.has_had(incarnation))).then_some(place)
+        has_rejoined
+            .then_some(Successor::Elsewhere)
+            .or((!view.state.has_had(incarnation)).then_some(place))
     }
 
     /// Whether to give up the map's server at this address. That cannot be undone, so the more it
@@ -102,10 +108,7 @@ impl Target {
             return false;
         };
         match (successor, view.state.last_replicas(id)) {
-            // A process that the cluster knows may only have swapped addresses with the server.
-            (Successor::SamePlace, 0) if self.found().is_some_and(|it| !view.state.has_had(it)) => {
-                true
-            }
+            (Successor::SamePlace, 0) => true,
             (Successor::SamePlace, _) | (Successor::Elsewhere, 0) => self.has_lasted(view),
             (Successor::Elsewhere, _) => false,
         }

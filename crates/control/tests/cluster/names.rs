@@ -143,3 +143,18 @@ fn a_server_whose_name_went_to_a_new_host_is_released_when_it_is_back() {
     cluster.world.servers[0].answers = true;
     cluster.within(ms(5000), |c| c.released.contains(&1000));
 }
+
+#[test]
+fn last_replicas_are_not_given_up_because_their_addresses_lead_to_a_later_member() {
+    let mut cluster = with_strangers();
+    let before = incarnations(&cluster);
+    // A route is wrong, so the addresses seem to lead where they always did.
+    cluster.aliases = ["server-0", "server-1"].map(|it| (it.into(), "server-3".into())).into();
+    cluster.has_names = false;
+    let misled = Vec::from_iter(cluster.aliases.iter().map(|(address, _)| address.clone()));
+    cluster.nodes.iter_mut().for_each(|node| node.blind_to.clone_from(&misled));
+    cluster.run(ms(10_000));
+    cluster.aliases.clear();
+    set_right(&mut cluster, &[]);
+    assert_whole_again(&mut cluster, &before);
+}

@@ -108,6 +108,8 @@ pub struct Cluster {
     pub hand_overs: u32,
     pub hand_overs_fail: bool,
     config: Config,
+    /// Whether the servers' addresses are names.
+    pub has_names: bool,
     /// The servers that have been told that they may stop.
     pub released: BTreeSet<u64>,
     /// Further addresses of servers, each with the server's own.
@@ -159,6 +161,7 @@ impl Cluster {
             hand_overs: 0,
             hand_overs_fail: false,
             config,
+            has_names: true,
             aliases: Vec::new(),
             released: BTreeSet::new(),
             encode: false,
@@ -310,7 +313,7 @@ impl Cluster {
                 let result = found.map_or(Probed::Unreachable, |(host, server)| Probed::Found {
                     incarnation: server.incarnation,
                     region_bytes: server.region_bytes,
-                    resolved: Some(([127, 0, 0, host], 7200).into()),
+                    resolved: self.has_names.then(|| ([127, 0, 0, host], 7200).into()),
                     leaving: false,
                 });
                 self.coordinators[from].control.probed(probe, result, now);
