@@ -117,7 +117,7 @@ fn a_caller_that_waits_is_woken_for_each_result_that_it_has_not_seen() {
             mailbox.drain(&mut results);
             assert!(results.len() > before, "a result that keeps its caller awake can be taken");
         }
-        threads.into_iter().for_each(|thread| thread.join().unwrap());
+        threads.into_iter().for_each(|thread| _ = thread.join().unwrap());
 
         assert_eq!(bell.0.load(Relaxed), results.len() < 2);
         mailbox.drain(&mut results);
