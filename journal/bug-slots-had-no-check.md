@@ -44,6 +44,8 @@ when a second read finds nothing to change.
 - A tester of this fix flipped a version bit in the second table under the old release, and then wrote the key. That release took the slot for newer and passed over it. After the upgrade both slots were borne out, the later version won,
   and a spent budget was back. But a record vouches for everything except the version, and writers pass over only what looks newer. So of two old slots that differ, the one that looks newer now loses, and if either could be the damaged one the slot is lost.
   A replay no longer passes over an old slot at all, since nothing of an older format can be newer than its tail.
+- In 1 of 2,000 later seeds, the only current table's slot was corrected to a version past 2^34. That seemed earlier than the stale table's, which took no more changes, and its old value came back.
+  A correction to so far a version now waits for the other table.
 - Between the reads of the two tables, a bucket can be written back and leave memory, and the first read is then old. The fetch remembers which buckets were in memory, and fails if one has left.
 
 ## Tests

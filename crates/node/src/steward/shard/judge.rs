@@ -26,6 +26,10 @@ const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// The most records that are remembered for a shard. It is several times what a page can need.
 const REMEMBERED: usize = 1 << 14;
 
+/// Several flipped bits can be corrected to any version. From here on, that may wrap around to seem earlier
+/// than a stale table's, which would then take no more changes. So such a correction waits for that table.
+const FAR_VERSION: u64 = 1 << 33;
+
 /// One position, with its cell in each table that was read.
 #[derive(Clone, Copy)]
 pub struct Case<'a> {
@@ -77,7 +81,9 @@ impl Witnesses {
             return Some(slot);
         }
         let correctable = cells.iter().filter(|cell| has_checks || !cell.is_bare());
-        let doubtful = said().chain(correctable.filter_map(|cell| cell.corrected())).filter(fits);
+        let corrected = correctable.filter_map(|cell| cell.corrected());
+        let corrected = corrected.filter(|slot| are_all || slot.version() < FAR_VERSION);
+        let doubtful = said().chain(corrected).filter(fits);
         let heard = doubtful.map(|slot| (slot, self.ask(ctx, case, slot)));
         let heard = ArrayVec::<_, 4>::from_iter(heard);
         if heard.iter().any(|(_, is_true)| is_true.is_none()) {
@@ -162,7 +168,7 @@ fn is_slot_of(ctx: &Context, (shard, slot): (ShardId, Slot), record: Record<'_>)
 
 #[cfg(test)]
 mod tests {
-    use hotshard_map::{Change, Mark};
+    use hotshard_map::{Change, Mark, Placement, Shard, Tables};
 
     use super::*;
     use crate::Config;
@@ -193,6 +199,27 @@ mod tests {
                     );
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_correction_to_a_far_version_waits_for_the_other_table() {
+        let mut ctx = Context::new(Config::for_tests());
+        let (born, replicas) = (Default::default(), []);
+        let (placement, tables) = (
+            Placement { steward: Default::default(), owned: true },
+            Tables::new(born, 1, replicas),
+        );
+        let (epoch, draft, direct_until, retabled, handed_over) = Default::default();
+        let row = Shard { placement, epoch, tables, draft, direct_until, retabled, handed_over };
+        ctx.map.change(Change::Shard(ShardId(0), row));
+        for (version, are_all, is_taken) in
+            [(5, false, true), (1 << 34, false, false), (1 << 34, true, true)]
+        {
+            let slot = Slot::from_bits(version << 84);
+            let cells = &[cell(u128::from_le_bytes(*Cell::of(slot).as_bytes()) ^ 1 << 90)];
+            let case = Case { shard: ShardId(0), bucket: 0, buckets: 1, cells, are_all };
+            assert_eq!(Witnesses::default().judge(&mut ctx, case), is_taken.then_some(slot));
         }
     }
 }
