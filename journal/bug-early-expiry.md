@@ -27,10 +27,10 @@ So no delay and no minority changes anything, and no majority makes a key expire
 
 ## What it cost
 
-Keys expire late if most coordinators' clocks are wrong, or if the only node's is. A node that is up to a second off can make keys that much late. A node's error that is within
+Keys expire late if most coordinators' clocks are wrong, or if the only node's is. A peer's clock is bounded by the last frame that it confirms, so a node that exchanges no requests notices only errors of over a second. A node's error that is within
 a round trip to the coordinators, plus a quarter of a grant's age, goes unnoticed. A frame's head is 8 bytes longer.
 
 ## Tests
 
 `tools/sim/tests/simulate/clocks.rs`, and the property tests in `wall.rs`. The simulator used to allow 50 ms either way, 0.6 s after any fault, and the size of any step back.
-It now allows 2 ms unless a node's clock or two coordinators' have stepped. It is more lenient in one case, the node that steps forward: 2 s, or the whole step if there are other faults. Its random plans now also step many clocks at once.
+It now allows 2 ms unless a node's clock or two coordinators' have stepped. In no case does it allow more than before. The first version did, for a node that steps forward, and so hid the mistake above. Its random plans now also step many clocks at once.

@@ -19,7 +19,9 @@ An id is opaque, so nothing tells a lost one from a new one, and the only safe a
 - **In time.** The map has the uptime of the last loss, and of the last accepted one. The refusals end when the lost ids would have been forgotten, counted from the loss.
   An operator who accepts it two minutes later sees none. Damage has no known time, so it counts from the acceptance.
 - **In keys.** Only a key with no record is in doubt. If it is written meanwhile, its record says "ids lost until", so that goes along with moves, deletes and recoveries.
-  Keys that survived take ids as ever, unless a chunk that they name is missing.
+  Keys that survived take ids as ever, unless a chunk that they name is missing and may not have expired.
+  The first version took every missing chunk for lost, and a tester of the fixes found busy keys that had lost nothing refusing ids after a move. A chunk now begins with the last id
+  of the one before, so it shows when that one was due (`ids/gaps.rs`). That costs one id for each chunk.
 - **In commands.** Reads and writes without an id go on.
 
 The answer is `DATALOSS`. With `TRYAGAIN` a client would go on repeating until the time was over, and then be charged.

@@ -7,15 +7,16 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
 use hotshard_format::time::{Moment, NotAhead, NotBehind, Now, UnixMillis, less_drift, plus_drift};
 use hotshard_map::Grant;
 
 /// How long a peer's frame may have been on its way, since a link that is silent for longer is dropped.
-const DELAY_MILLIS: u64 = 1000;
+const LONGEST_DELAY: Duration = Duration::from_secs(1);
 
-/// A coordinator's wall clock, which was read between two of our moments.
+/// Another host's wall clock, which was read between two of our moments.
 #[derive(Clone, Copy, Debug)]
 struct Reading {
     wall: UnixMillis,
@@ -59,8 +60,10 @@ impl WallClocks {
         self.bounds = floor.map(|floor| [floor, all[last_of_majority]]);
     }
 
-    pub fn heard(&mut self, peer: Incarnation, wall: UnixMillis, now: Moment) {
-        self.peers.insert(peer, Reading { wall, asked: now, arrived: now });
+    /// The peer read its clock after it had a frame that left at `asked`.
+    pub fn heard(&mut self, peer: Incarnation, wall: UnixMillis, [asked, arrived]: [Moment; 2]) {
+        let asked = asked.max(Moment(arrived.0.saturating_sub(LONGEST_DELAY.as_nanos() as u64)));
+        self.peers.insert(peer, Reading { wall, asked, arrived });
     }
 
     pub fn forget(&mut self, peer: Incarnation) {
@@ -85,9 +88,8 @@ impl WallClocks {
     /// Whether most other members' clocks may be within the coordinators' bounds, and cannot be ours.
     fn is_outvoted(&self, Now { moment, wall }: Now, [least, most]: [UnixMillis; 2]) -> bool {
         let sides_with_them = |peer: &&Reading| {
-            let [from, to] =
-                [peer.least(moment).0, peer.most(moment).0.saturating_add(DELAY_MILLIS)];
-            from <= most.0 && least.0 <= to && !(from..=to).contains(&wall.0)
+            let (from, to) = (peer.least(moment), peer.most(moment));
+            from <= most && least <= to && !(from..=to).contains(&wall)
         };
         2 * self.peers.values().filter(sides_with_them).count() > self.peers.len()
     }
@@ -136,7 +138,7 @@ mod tests {
                     &Grant { lease_from, voters: 1, wall: shown, ..Grant::default() },
                     at(NOW),
                 );
-                clocks.heard(Incarnation(1), wall(NOW - 300, 0), at(NOW));
+                clocks.heard(Incarnation(1), wall(NOW - 300, 0), [at(NOW - 301), at(NOW)]);
                 let (judging, setting) = clocks.read(Now { moment: at(NOW), wall: wall(NOW, own) });
                 assert!(judging.0 <= wall(NOW, 0) && setting.0 >= wall(NOW, 0));
                 assert!(own == 0 || setting.0.0 - judging.0.0 <= 1);

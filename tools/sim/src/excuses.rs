@@ -1,6 +1,5 @@
 //! Which errors the faults so far can explain. Any other error fails the run.
 
-use hotshard_format::time::LEASE;
 use hotshard_format::write::Error;
 use hotshard_map::Space;
 
@@ -11,7 +10,7 @@ use crate::host::{Host, Hosts};
 const AFTERMATH: Nanos = 2 * SECOND;
 
 /// Wall clocks count whole milliseconds.
-const ROUNDING_MILLIS: u64 = 2;
+const ROUNDING: Nanos = 2 * MILLI;
 
 /// The longest that the network takes to use a path that is back.
 const RETRANSMISSION: Nanos = 400 * MILLI;
@@ -59,24 +58,26 @@ impl Excuses {
         self.wall_steps.push((host, millis));
     }
 
-    /// How early and how late a key may expire. No delay makes a difference, and nor does the clock
-    /// of a memory server or of one coordinator.
+    /// How early and how late a key may expire. One clock that is ahead must make no difference, and
+    /// while the nodes' clocks are right, nor may any delay or one coordinator's clock.
     pub fn expiry_slack(&self) -> [Nanos; 2] {
-        let of = |role: Hosts| self.wall_steps.iter().filter(move |(host, _)| role.contains(*host));
-        let sum = |role| of(role).map(|(_, millis)| millis.unsigned_abs()).sum::<u64>();
-        let first = of(Hosts::COORDINATORS).next().map(|(host, _)| host);
-        let is_minority = of(Hosts::COORDINATORS).all(|(host, _)| Some(host) == first);
-        let (nodes, coordinators) = (sum(Hosts::NODES), sum(Hosts::COORDINATORS));
-        let late = match self.wall_steps.len() {
-            // The other nodes outvote one wrong clock, once it is off by more than a frame's delay.
-            1 if self.troubles.is_empty() => nodes.min(2 * LEASE.as_millis() as u64),
-            _ => nodes + if is_minority && nodes == 0 { 0 } else { coordinators },
+        let stepped = match self.wall_steps[..] {
+            [(_, 0..)] => 0,
+            _ => self.wall_steps.iter().map(|(_, millis)| millis.unsigned_abs()).sum(),
         };
-        // A node's error is mended only if it is beyond the round trip and the age of a grant.
-        let unnoticed = if nodes > 0 { 2 * LEASE.as_millis() as u64 } else { 0 };
-        let early = if coordinators > 0 { nodes + unnoticed } else { nodes.min(unnoticed) };
-        [early, late + if late > 0 { 2 * LEASE.as_millis() as u64 } else { 0 }]
-            .map(|millis| (millis + ROUNDING_MILLIS) * MILLI)
+        // The coordinators' time is as old as the grant that carried it, so at most a lease old.
+        let delayed =
+            self.troubles.iter().any(|(trouble, ..)| !matches!(trouble, Trouble::Short(_)));
+        let most = (stepped + if delayed { 600 } else { 50 }) * MILLI;
+        let wrong = |role: Hosts| {
+            role.iter().filter(|host| self.wall_steps.iter().any(|(it, _)| it == host)).count()
+        };
+        match (wrong(Hosts::NODES), wrong(Hosts::COORDINATORS)) {
+            (0, ..=1) => [ROUNDING; 2],
+            (0, _) => [ROUNDING, most],
+            (1, 0) => [most.min(600 * MILLI), most],
+            _ => [most; 2],
+        }
     }
 
     /// Whether a job with the longest deadline may end in `error`.

@@ -23,8 +23,11 @@ impl Node {
         if !self.ctx.peers.session(peer)?.receive(head, way, self.ctx.now)? {
             return Some(());
         }
-        if head.wall != 0 && peer.incarnation != self.ctx.me {
-            self.wall_clocks.heard(peer.incarnation, UnixMillis(head.wall.get()), self.ctx.now);
+        let session = self.ctx.peers.session(peer)?;
+        if head.wall != 0 && head.confirmed == session.confirmed && peer.incarnation != self.ctx.me
+        {
+            let (wall, between) = (head.wall.get(), [session.confirmed_left, self.ctx.now]);
+            self.wall_clocks.heard(peer.incarnation, UnixMillis(wall), between);
         }
         let periods = [head.period, head.needed_period].map(|micros| micros.get().into());
         self.ctx.scheduler.heard(periods.map(Duration::from_micros), self.ctx.now);

@@ -87,6 +87,8 @@ pub struct Session {
     streamed: usize,
     spare: Vec<Vec<u8>>,
     pub confirmed: u64,
+    /// When the newest confirmed frame first left.
+    pub confirmed_left: Moment,
     received: u64,
     /// The number of the last frame with lookups in it.
     asked: u64,
@@ -405,6 +407,7 @@ impl Session {
                 self.kept.pop_front().expect("the frame was sent");
             (self.confirmed, self.kept_bytes) = (self.confirmed + 1, self.kept_bytes - bytes.len());
             (self.sent, self.streamed) = (self.sent - 1, self.streamed.saturating_sub(1));
+            self.confirmed_left = at;
             if asks {
                 self.path.timed(now - at);
             }

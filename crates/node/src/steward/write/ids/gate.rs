@@ -148,7 +148,8 @@ impl<'a> Gate<'a> {
             own.map(|id| history.check(id, seed, |number| ids.ask(shard, key, number, seed)));
         let is_open = recall(verdicts, recent);
         history.awaited |= is_open;
-        obstacle(history.lost, is_open)
+        let has_gaps = history.is_loaded() && history.gaps.hide_ids(forgetting_time(ctx));
+        obstacle(history.lost || has_gaps, is_open)
     }
 
     /// The same, for a key whose history does not fit. [`Self::look_ahead`] begins the search.
@@ -163,7 +164,8 @@ impl<'a> Gate<'a> {
         let Some(search) = &mut self.search else { return Some(Passage::Wait) };
         search.used = ctx.now;
         let is_open = recall(own.map(|id| search.check(id)), recent);
-        obstacle(search.lost && !is_open, is_open)
+        let is_lost = search.lost || search.gaps.hide_ids(forgetting_time(ctx));
+        obstacle(is_lost && !is_open, is_open)
     }
 
     /// Whether the key may have another chunk.

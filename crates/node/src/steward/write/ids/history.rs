@@ -11,6 +11,7 @@ use hotshard_format::write::WriteId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::filter::{BYTES_FOR_ID, Filter};
+use super::gaps::Gaps;
 use super::recent::Recent;
 
 /// The most chunks of one key that are being read.
@@ -62,6 +63,7 @@ pub struct History {
     spill: Option<Spill>,
     /// Both replicas of a chunk are gone, so no id can be called new.
     pub lost: bool,
+    pub gaps: Gaps,
     /// The key's key queue waits for a chunk.
     pub awaited: bool,
     pub used: Moment,
@@ -89,6 +91,7 @@ impl History {
             found: FxHashMap::default(),
             spill: None,
             lost: false,
+            gaps: Gaps::default(),
             awaited: false,
             used: Moment::default(),
         }
@@ -225,6 +228,21 @@ impl History {
     pub fn spilled(&mut self, batch: Option<BatchNumber>) {
         let logged = |spill| Some(Spill { logged: Some(batch?), ..spill });
         self.spill = self.spill.take().and_then(logged);
+    }
+
+    /// Notes a chunk that was read after a loss. Once all are in the filter, their ends are known.
+    pub fn note(&mut self, number: u64, ids: &[Seen]) {
+        self.gaps.read(number, ids);
+        if self.is_loaded() {
+            let chunk = number.checked_sub(self.first).and_then(|at| self.chunks.get(at as usize));
+            chunk
+                .filter(|it| it.ids > 0)
+                .into_iter()
+                .for_each(|it| self.gaps.ends(number, it.until));
+            if number < self.first {
+                self.gaps.ends(number, Until::default());
+            }
+        }
     }
 
     /// Takes in a chunk, which has no ids if it has expired and gone, or `None` if it is lost.

@@ -7,6 +7,7 @@
 
 mod clock;
 mod filter;
+mod gaps;
 mod gate;
 mod history;
 mod recent;
@@ -208,14 +209,22 @@ impl Histories {
         seed: u64,
     ) {
         if let Some(mut search) = self.take_search(chore.owner(), ids) {
-            let Done::Read(seen) = done else { return };
+            let Done::Read { seen, after_loss } = done else { return };
+            seen.filter(|_| after_loss)
+                .into_iter()
+                .for_each(|it| search.gaps.read(chore.number, it));
             ids.progressed |= search.read(chore.number, seen);
             search.go_on(|number| ids.ask(shard, chore.owner(), number, seed));
             return self.put_search(chore.owner(), search, ids);
         }
         let Some(mut history) = self.take(chore.owner(), ids) else { return };
         match done {
-            Done::Read(seen) => history.read(chore.number, seen, seed),
+            Done::Read { seen, after_loss } => {
+                seen.filter(|_| after_loss)
+                    .into_iter()
+                    .for_each(|it| history.note(chore.number, it));
+                history.read(chore.number, seen, seed);
+            }
             Done::Written(batch) => history.spilled(batch),
             Done::Failed => return,
         }
@@ -249,8 +258,8 @@ impl Histories {
 
 /// How a chore ended.
 pub enum Done<'a> {
-    /// With the chunk's ids, or `None` if it is lost.
-    Read(Option<&'a [Seen]>),
+    /// With the chunk's ids, or `None` if it is lost. `after_loss`, one with no ids may have been lost too.
+    Read { seen: Option<&'a [Seen]>, after_loss: bool },
     /// With the batch that the chunk is in, or `None` if the pool is full.
     Written(Option<BatchNumber>),
     /// The chunk's slot cannot be had. The history is dropped, and the key's next write starts anew.

@@ -75,10 +75,11 @@ impl Recent {
         self.list().last().map_or(self.chunks().until(), Seen::until)
     }
 
-    /// Drops the ids up to this one. If it is not there, it and they have been forgotten already.
+    /// Drops the ids before this one, which stays so that the next chunk shows when its own ends. If
+    /// it is not there, it and they have been forgotten already.
     pub fn drop_through(&mut self, last: &Seen) {
         if let Some(at) = self.list().iter().position(|seen| seen == last) {
-            self.bytes.drain(HEAD..HEAD + (at + 1) * size_of::<Seen>());
+            self.bytes.drain(HEAD..HEAD + at * size_of::<Seen>());
         }
     }
 

@@ -9,6 +9,7 @@ use hotshard_format::time::Moment;
 use hotshard_format::write::WriteId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::gaps::Gaps;
 use super::history::Verdict;
 
 /// The most chunks that are being read. It is far fewer than for a history, which is read only once:
@@ -24,6 +25,7 @@ pub struct Search {
     missing: usize,
     /// Both replicas of a chunk are gone, so no id can be called new.
     pub lost: bool,
+    pub gaps: Gaps,
     pub used: Moment,
 }
 
@@ -37,6 +39,7 @@ impl Search {
             missing: sought.len(),
             sought,
             lost: false,
+            gaps: Gaps::default(),
             used: now,
         }
     }

@@ -118,10 +118,9 @@ impl WriteStep<'_> {
         let Some(Need::Write(ids)) = self.shard.histories.need(chore) else {
             let ids = own.and_then(|(.., record)| Some(Seen::all_in(record?.value)));
             self.ctx.counters.id_chunks_read += 1;
-            // A chunk that is not there has expired, unless it was given up with other lost data.
-            let given_up = lost_until(self.ctx, self.ctx.map.additions.ageing.accepted_loss);
-            let is_lost = any_lost || given_up.is_some();
-            self.end_chore(Done::Read(ids.or((!is_lost).then_some(&[]))));
+            let after_loss =
+                lost_until(self.ctx, self.ctx.map.additions.ageing.accepted_loss).is_some();
+            self.end_chore(Done::Read { seen: ids.or((!any_lost).then_some(&[])), after_loss });
             return Ok(());
         };
         let (key, ids) = (chore.key.clone(), ids.to_vec());
