@@ -35,8 +35,8 @@ folder, those stay in `asking` and say why. The way out is to restart a survivor
 since a process that binds the same socket shows that the old one is gone.
 
 **The pool shuts out the replaced** (`era.rs`). A coordinator with a new folder or socket raises the era, and all mark it in a spare word of each memory
-server, by compare-and-swap. A coordinator gives nodes no lease and no map unless, within 3 s, all the others have confirmed it or a server has shown
-no later era. One that sees a later era also stops proposing and probing. Newcomers that are a majority mark the pool and then wait 3.5 s. The era is passed
+server, by compare-and-swap. A coordinator gives nodes no lease and no map unless, within 3 s, all the others have confirmed it or half of the servers have shown
+no later era. One that sees a later era also stops proposing and probing. Newcomers that are a majority mark more than half and then wait 3.5 s. The era is passed
 only to processes that count, and is raised only after the pool has been asked, so a replaced group cannot catch up with it.
 
 The first test of the refusal failed: a new, empty coordinator that had not yet heard of the cluster took itself for a founder, and so for a witness.
@@ -45,6 +45,15 @@ It now needs that word from all the others.
 At first, newcomers proposed nothing until they had marked the pool. If the servers had new addresses too, as after renumbering a network, they could then never
 be told where the pool was. They now only keep from the nodes, which is enough: every majority of leases includes one of them.
 
+A second tester broke the first version in two ways. Any one server was enough for either side, so an old majority that was cut off together with one server of
+three answered over 120 of 400 reads stale. The two sides now need sets of servers that must meet: half for going on, which lets a pool of two lose one, and more than half
+for taking over. Having newcomers mark every server was the other choice, but one dead server would then stop a cluster whose coordinators had only changed addresses.
+A server that is down and empty is left out of the half, or servers that died and were repaired one by one would use it up. Leaving it out for newcomers too failed
+a test: once they had marked a server down that held no segments, they took over without it.
+
+And with the coordinators cut from the pool, which nodes do not notice, the death of one follower stopped the store. A coordinator whose assurance is over 1 s old now asks
+four nodes at a time to read the era for it. It dates their answers by its own clock, from when it asked.
+
 Three leads from the same tester were closed with it. Empty coordinators that have heard of a cluster store its id, and never lower their floor to an empty log.
 `status` drops the old process's phase when the address changes. One that was down [learns of a move](bug-replace-not-agreed.md).
 
@@ -52,14 +61,17 @@ Three leads from the same tester were closed with it. Empty coordinators that ha
 
 `crates/coordinator/tests/processes/majority.rs` has the refusal by command and by list, and an old majority that wakes, is cut from the pool, or restarts
 with `--vouch`, each after the last witness has been replaced too. `disks::empty_folders_that_have_heard_of_a_cluster_create_no_other` has the first lead.
+`majority.rs` also has newcomers that can mark only half of the pool, and a node that reads the era for a coordinator. That node is a stand-in, and the real node's part was checked only
+with the tester's script.
 
 ## What it cost, and what is left
 
 - Losing a majority's hosts now takes a restart with `--vouch`, and 3.5 s more.
-- While a coordinator is away, the rest grant leases only if one of them reaches a memory server. Cached reads then stop with the last server.
+- While a coordinator is away, the rest grant leases only if they or the nodes reach half of the servers. With one coordinator and most of the pool
+  away, cached reads stop after 3 s. That is exactly what a replaced majority sees, so it cannot be helped.
 - Each coordinator dials each server every 2 s, and every 200 ms while another is away.
 - A folder from before a replacement, with no newer one beside it, is refused by the pool even with `--vouch`.
-- Vouching wrongly can still do harm. What a running majority committed without the survivor is lost. A server that the newcomers cannot reach is
-  marked only once they can, and an old majority that reaches only that one serves until then. Waiting for every server would block the way out when one is dead.
+- Vouching wrongly can still do harm: what a running majority committed without the survivor is lost. So it is if a majority is started elsewhere from older copies of
+  its folders, which needs no flag because it looks like a move. Removing a server that in fact still runs beside the old majority undoes the guard.
 - The 3 s are measured on the coordinator's clock. If that stood still with the host, it acts until its next visit to the pool.
 - The simulator models Raft, and runs none of this.

@@ -50,7 +50,7 @@ pub struct Gossip {
     /// Members being evicted whose last grant from the sender has run out.
     pub(crate) expired: Vec<Incarnation>,
     /// Members that the sender grants leases to.
-    pub(crate) heard: Vec<Incarnation>,
+    pub heard: Vec<Incarnation>,
     /// The coordinators whose gossip the sender hears.
     pub(crate) listens_to: Vec<u64>,
     /// How well the cluster would serve if the sender led.

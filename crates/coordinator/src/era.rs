@@ -6,12 +6,14 @@
 //! coordinator marks the era in the memory servers. A coordinator serves nodes only while:
 //!
 //! - no server has shown it a later era than its own, and
-//! - within [`ASSURANCE`], either every other coordinator has confirmed it or a server has shown no
-//!   later era.
+//! - within [`ASSURANCE`], either every other coordinator has confirmed it or at least half of the
+//!   servers have shown no later era. Nodes read them for a coordinator that is cut from the pool.
 //!
-//! Newcomers that are a majority mark the pool, and then wait until the assurance and the leases of
-//! those before them have run out.
+//! Newcomers that are a majority mark more than half of the servers, and then wait until the
+//! assurance and the leases of those before them have run out. A server that is down and holds
+//! nothing is left out of the half, but not out of the newcomers' count: it may look so only to them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -26,9 +28,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::Phase;
 use crate::connection::{Connection, within};
+use crate::peer::Account;
 use crate::shared::Shared;
+use crate::{Phase, Status};
 
 const ASSURANCE: Duration = Duration::from_secs(3);
 const VISIT_LIMIT: Duration = Duration::from_secs(1);
@@ -42,9 +45,11 @@ const WORD: usize = 8;
 pub enum Doubt {
     #[error("the pool shows that other coordinators have taken over since its folder was written")]
     Outdated,
-    #[error("it is waiting for the pool to shut out the coordinators that were replaced")]
+    #[error(
+        "it must first mark more than half of the memory servers, to shut out the coordinators that were replaced; `hotshard remove` those that are gone for good"
+    )]
     TakingOver,
-    #[error("it reaches no memory server, so it cannot tell whether it has been replaced")]
+    #[error("it reaches too few memory servers, so it cannot tell whether it has been replaced")]
     Unassured,
 }
 
@@ -56,27 +61,57 @@ pub struct Watch {
 
 #[derive(Default)]
 struct Known {
-    /// The map's servers, by address and incarnation, once this coordinator has caught up.
+    /// The servers that count, by address and incarnation, once this coordinator has caught up.
     servers: Option<Vec<(String, u64)>>,
+    /// How many servers the map has, those that do not count included.
+    listed: usize,
     /// The latest era that any server has shown.
     marked: u64,
-    /// When the newest visit to one of the cluster's servers began.
+    /// When the newest reading of each server was asked for, by its incarnation.
+    read: BTreeMap<u64, Moment>,
+    /// When half of the servers had last been read.
     visited: Option<Moment>,
     /// The pool has had its chance to object since this process started.
     consulted: bool,
     taking_over: bool,
 }
 
+impl Known {
+    fn has_pool(&self) -> bool {
+        self.servers.as_ref().is_some_and(|servers| !servers.is_empty())
+    }
+}
+
 impl Watch {
     /// For the desk, with each new map once it has caught up.
-    pub fn follow(&self, map: &Map) {
-        let rows = || map.servers.values().map(|row| (&row.address, &row.incarnation));
+    pub fn follow(&self, map: &Map, status: &Status) {
+        let is_empty =
+            |id| status.server_list.iter().any(|it| it.id == id && it.segments + it.tables == 0);
+        let counting = map.servers.iter().filter(|(id, row)| row.up || !is_empty(**id));
+        let servers: Vec<_> =
+            counting.map(|(_, it)| (it.address.clone(), it.incarnation)).collect();
         let known = &mut *self.known.lock();
-        known.consulted |= map.servers.is_empty();
-        if !known.servers.as_ref().is_some_and(|had| had.iter().map(|(at, it)| (at, it)).eq(rows()))
-        {
-            known.servers = Some(rows().map(|(at, it)| (at.clone(), *it)).collect());
+        known.consulted |= servers.is_empty();
+        known.listed = map.servers.len();
+        if known.servers.as_ref() != Some(&servers) {
+            known.read.retain(|server, _| servers.iter().any(|(_, it)| it == server));
+            known.servers = Some(servers);
             self.servers_changed.notify_one();
+        }
+    }
+
+    /// Takes in the era that one of the cluster's servers had at some time after `asked`.
+    pub fn note(&self, server: u64, era: u64, asked: Moment) {
+        let known = &mut *self.known.lock();
+        known.marked = known.marked.max(era);
+        let Some(servers) = known.servers.as_ref() else { return };
+        if servers.iter().any(|(_, it)| *it == server) {
+            let newest = known.read.entry(server).or_insert(asked);
+            *newest = asked.max(*newest);
+            let mut times: Vec<Moment> = known.read.values().copied().collect();
+            times.sort_unstable_by(|a, b| b.cmp(a));
+            known.visited = known.visited.max(times.get(servers.len().div_ceil(2) - 1).copied());
+            known.consulted |= known.visited.is_some();
         }
     }
 
@@ -95,10 +130,22 @@ impl Watch {
     }
 }
 
+/// Whether its assurance is ageing, so that nodes should read the pool for it.
+pub fn needs_help(shared: &Shared, now: Moment) -> bool {
+    let known = shared.era.known.lock();
+    let assured = known.visited.max(shared.roster.assured(now));
+    known.has_pool() && assured.is_none_or(|at| now - at > ASSURANCE / 3)
+}
+
+/// Whether these coordinators could go on without the word of all the others.
+pub fn pool_assures<'a>(shared: &Shared, mut rest: impl Iterator<Item = &'a Account>) -> bool {
+    !shared.era.known.lock().has_pool()
+        || rest.any(|it| it.assured_for.is_some_and(|age| age < ASSURANCE))
+}
+
 pub fn doubt(shared: &Shared, now: Moment) -> Option<Doubt> {
     let era = shared.log.era();
     let known = shared.era.known.lock();
-    let has_pool = known.servers.as_ref().is_some_and(|servers| !servers.is_empty());
     let is_recent = |at: Option<Moment>| at.is_some_and(|at| now - at < less_drift(ASSURANCE));
     let assured = || known.consulted && is_recent(known.visited.max(shared.roster.assured(now)));
     if known.marked > era {
@@ -106,7 +153,7 @@ pub fn doubt(shared: &Shared, now: Moment) -> Option<Doubt> {
     } else if known.taking_over {
         Some(Doubt::TakingOver)
     } else {
-        (has_pool && !assured()).then_some(Doubt::Unassured)
+        (known.has_pool() && !assured()).then_some(Doubt::Unassured)
     }
 }
 
@@ -166,7 +213,8 @@ async fn settle_in(shared: &Shared) -> io::Result<()> {
 async fn visit_until_unopposed(shared: &Shared, mark: u64) -> bool {
     loop {
         let (answers, asked) = visit_all(shared, mark).await;
-        if (answers > 0 || asked == 0) && shared.era.known.lock().marked <= shared.log.era() {
+        if (answers > asked / 2 || asked == 0) && shared.era.known.lock().marked <= shared.log.era()
+        {
             return asked > 0;
         }
         sleep(PAUSE.1).await;
@@ -188,7 +236,7 @@ fn agreed_era(shared: &Shared) -> u64 {
     }
 }
 
-/// Returns how many servers answered, and of how many.
+/// Returns how many of the servers that count have answered, and how many the map has.
 async fn visit_all(shared: &Shared, mark: u64) -> (usize, usize) {
     let servers = shared.era.known.lock().servers.clone().unwrap_or_default();
     let (cluster, began) = (shared.log.notes().cluster, clock::now().moment);
@@ -196,28 +244,27 @@ async fn visit_all(shared: &Shared, mark: u64) -> (usize, usize) {
     let mut visits: FuturesUnordered<_> = (servers.iter())
         .map(|(address, _)| within(VISIT_LIMIT, visit(address, cluster, mark, secret)))
         .collect();
-    let mut answers = 0;
+    let mut answered = BTreeSet::new();
     while let Some(found) = visits.next().await {
-        answers += usize::from(found.is_ok());
-        if let Ok(Some(era)) = found {
-            let known = &mut *shared.era.known.lock();
-            (known.marked, known.visited) = (known.marked.max(era), known.visited.max(Some(began)));
-            known.consulted = true;
+        if let Ok(Some((server, era))) = found {
+            shared.era.note(server, era, began);
+            answered.insert(server);
         }
     }
-    shared.era.known.lock().consulted = true;
-    (answers, servers.len())
+    let known = &mut *shared.era.known.lock();
+    known.consulted = true;
+    (servers.iter().filter(|(_, server)| answered.contains(server)).count(), known.listed)
 }
 
-/// Raises a server's era to `mark`, and returns the one that it had. Returns `None` if the region is
+/// Raises a server's era to `mark`, and returns its incarnation and the era that it had. Returns `None` if the region is
 /// not this cluster's.
 async fn visit(
     address: &str,
     cluster: u64,
     mark: u64,
     secret: Option<&Secret>,
-) -> io::Result<Option<u64>> {
-    let (mut link, _) =
+) -> io::Result<Option<(u64, u64)>> {
+    let (mut link, server) =
         Connection::dial(address, Role::Coordinator, Role::MemoryServer, secret).await?;
     let read = |offset| Verb::Read { offset, length: WORD as u32 };
     if word(&mut link, read(region::CLAIM)).await? != cluster {
@@ -231,7 +278,7 @@ async fn visit(
             break;
         }
     }
-    Ok(Some(era))
+    Ok(Some((server.incarnation, era)))
 }
 
 async fn word(link: &mut Connection, verb: Verb<'_>) -> io::Result<u64> {
@@ -243,4 +290,22 @@ async fn word(link: &mut Connection, verb: Verb<'_>) -> io::Result<u64> {
     let reply = link.receive_frame(1 + WORD).await?;
     let word = reply.strip_prefix(&[DONE]).and_then(|rest| rest.try_into().ok());
     word.map(u64::from_le_bytes).ok_or_else(|| io::Error::other("it refused a verb"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn assurance_takes_half_of_the_servers_and_is_as_old_as_their_oldest_reading() {
+        let watch = Watch::default();
+        watch.known.lock().servers = Some((1..=3).map(|it| (String::new(), it)).collect());
+        let age = || watch.assured_for(0, Moment(100)).map(|age| age.as_nanos());
+        [(1, 10), (1, 20), (7, 20)].into_iter().for_each(|(it, at)| watch.note(it, 0, Moment(at)));
+        assert_eq!(age(), None);
+        watch.note(2, 0, Moment(90));
+        assert_eq!(age(), Some(80));
+        watch.note(3, 1, Moment(90));
+        assert_eq!(age(), None);
+    }
 }

@@ -23,8 +23,6 @@ const LEADER_SILENCE: Duration = Duration::from_secs(1);
 /// A drained coordinator campaigns after all if it has heard of no leader for this long.
 const DRAINED_PATIENCE: Duration = Duration::from_secs(3);
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
-/// How long a drain waits to hear from the others.
-const FRESH_ANSWERS: Duration = Duration::from_millis(900);
 
 /// Runs until Raft or the desk fails.
 pub async fn supervise(shared: &Shared, raft: &Raft) -> Error {
@@ -122,30 +120,6 @@ pub fn successors(shared: &Shared) -> Vec<Peer> {
         peer.present().is_some_and(|it| it.health.phase == Phase::Serving && !it.health.drained)
     });
     others
-}
-
-/// Takes this coordinator out of the count if the rest are a majority, and says whether they are.
-///
-/// It shows as drained before it asks, and believes only answers to what it asks afterwards. So of two
-/// drains at once, at least one sees the other.
-pub async fn stand_down(shared: &Shared) -> bool {
-    let (roster, _alone) = (&shared.roster, shared.draining.lock().await);
-    let was_drained = std::mem::replace(&mut shared.monitor.edit().health.drained, true);
-    let began = Some(clock::now().moment);
-    roster.others().iter().for_each(|peer| roster.nudge(peer.id).notify_one());
-    let is_fresh = |peer: &&Peer| peer.asked > began;
-    let enough =
-        || successors(shared).iter().filter(is_fresh).count() > (roster.voters() / 2).into();
-    let mut changes = roster.changes();
-    let answers = async {
-        while !enough() && !roster.others().iter().all(|peer| is_fresh(&peer)) {
-            changes.changed().await.ok();
-        }
-    };
-    timeout(FRESH_ANSWERS, answers).await.ok();
-    let spare = enough();
-    shared.monitor.edit().health.drained = spare || was_drained;
-    spare
 }
 
 /// Stops seeking leadership, and gives it to the successor with the longest log. Returns whether

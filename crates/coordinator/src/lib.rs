@@ -9,6 +9,7 @@ pub mod admin;
 mod config;
 mod connection;
 mod desk;
+mod drain;
 mod era;
 mod error;
 mod leadership;

@@ -28,6 +28,12 @@ pub enum ToCoordinator {
     /// up for one that is lost.
     Grown(i64),
     Reach(Incarnation, Reach),
+    /// One memory server's answer to [`ToNode::ReadEra`]. The server is named by its incarnation.
+    Era {
+        asked: Moment,
+        server: u64,
+        era: u64,
+    },
 }
 
 /// Asks for a lease, and says how far the node has followed the map. It is the first message on a
@@ -76,6 +82,8 @@ pub enum ToNode {
     Forfeit(Vec<(ShardId, Epoch)>),
     /// These open segments, with their births, are in the way of a table. Their writer closes them.
     Close(Vec<(SegmentId, MapVersion)>),
+    /// From a coordinator that is cut from the pool, at this time by its own clock.
+    ReadEra(Moment),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

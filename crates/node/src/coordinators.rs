@@ -138,6 +138,13 @@ impl Coordinators {
         leaders.map(|coordinator| coordinator.say(message)).count() > 0
     }
 
+    /// Sends a message to one coordinator, if a grant has come on its present link.
+    pub fn tell(&mut self, which: usize, message: &ToCoordinator) {
+        if self.all[which].named.is_some() {
+            self.all[which].say(message);
+        }
+    }
+
     /// Makes the next poll renew with whoever leads.
     pub fn hurry_renewal(&mut self) {
         self.all.iter_mut().filter(|one| one.leading).for_each(|leader| leader.renewal.reset());

@@ -4,6 +4,7 @@ use hotshard_format::Fingerprint;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, Epoch, Incarnation, MapVersion, RequestId, ShardId};
 use hotshard_format::slot::Slot;
+use hotshard_format::time::Moment;
 
 use crate::advance::Advance;
 use crate::channel::pool::Token;
@@ -45,6 +46,8 @@ pub enum Purpose {
     },
     /// The header and the fence words, for a sweep.
     Header,
+    /// The era, for the coordinator at this place in the list, with the time that it gave.
+    Era(u8, Moment),
     Recovery(Incarnation, Step),
 }
 

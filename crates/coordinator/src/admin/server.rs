@@ -12,6 +12,7 @@ use super::{Answer, CoordinatorStatus, Question, Witness};
 use crate::config::check_address;
 use crate::connection::{Connection, within};
 use crate::desk::Event;
+use crate::drain::{self, Needed};
 use crate::peer::{self, Peer};
 use crate::shared::Shared;
 use crate::{Error, Phase, Status, leadership, lineup, restart};
@@ -113,8 +114,11 @@ async fn step_aside(shared: &Shared, id: u64) -> Answer {
     if id != shared.roster.id {
         return Answer::NotNow(format!("it is coordinator {}", shared.roster.id));
     }
-    if !leadership::stand_down(shared).await {
-        return Answer::Impossible("without it, no majority of coordinators would serve".into());
+    match drain::stand_down(shared).await {
+        Ok(()) => {}
+        Err(why @ Needed::ForMajority) => return Answer::Impossible(why.to_string()),
+        // These pass by themselves just after a restart.
+        Err(why) => return Answer::NotNow(why.to_string()),
     }
     match leadership::step_aside(shared).await {
         true => Answer::Progress(Progress::Done),

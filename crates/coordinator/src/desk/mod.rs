@@ -31,6 +31,9 @@ pub const QUEUE: usize = 1024;
 /// The most inputs that are taken from one queue between two polls.
 const BATCH: usize = 64;
 const MAX_PROBES: usize = 256;
+/// How many nodes are asked for the era at a time, and how often.
+const ERA_READERS: usize = 4;
+const ERA_PERIOD: Duration = Duration::from_millis(200);
 /// How old a status may be that is given to an operator, and to the [`crate::Monitor`].
 const FRESH_STATUS: Duration = Duration::from_millis(50);
 const MONITOR_STATUS: Duration = Duration::from_secs(1);
@@ -92,6 +95,7 @@ pub fn start(
             probes: JoinSet::new(),
             status_at: Moment::default(),
             caught_up: false,
+            era_asked: (Moment::default(), LinkId(0)),
         };
         desk.work(events, messages).await;
     };
@@ -117,6 +121,8 @@ struct Desk {
     probes: JoinSet<(Probe, Probed)>,
     status_at: Moment,
     caught_up: bool,
+    /// When nodes were last asked for the era, if that was needed, and which was the last of them.
+    era_asked: (Moment, LinkId),
 }
 
 impl Desk {
@@ -142,10 +148,15 @@ impl Desk {
                 () = sleep((due - now.moment).min(MONITOR_STATUS)) => {}
             }
             let now = clock::now();
-            let has_news = !event_batch.is_empty();
+            let is_due = now.moment - self.era_asked.0 >= ERA_PERIOD;
+            if is_due {
+                self.era_asked.0 = now.moment;
+                self.ask_for_era(now.moment);
+            }
+            let has_news = is_due || !event_batch.is_empty();
             event_batch.drain(..).for_each(|event| self.handle(event, now));
             if has_news && self.caught_up {
-                self.shared.era.follow(self.control.state().map());
+                self.shared.era.follow(self.control.state().map(), &self.shared.monitor.status());
             }
             message_batch.drain(..).for_each(|(link, message)| self.receive(link, message, now));
         }
@@ -188,10 +199,33 @@ impl Desk {
     fn receive(&mut self, id: LinkId, message: Option<ToCoordinator>, now: Now) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let Some(message) = message else { return self.close(id) };
-        if let ToCoordinator::Renew(renewal) = &message {
-            link.member = renewal.member;
+        match message {
+            ToCoordinator::Renew(renewal) => {
+                (link.member, link.cluster) = (renewal.member, renewal.cluster)
+            }
+            // A node that was not asked may be answering an earlier run, with another clock.
+            ToCoordinator::Era { asked, server, era } if link.asked_for_era >= Some(asked) => {
+                return self.shared.era.note(server, era, asked);
+            }
+            _ => {}
         }
         self.control.received(id, message, now);
+    }
+
+    /// Has a few nodes, in turn, read the pool if this coordinator's own visits are failing.
+    fn ask_for_era(&mut self, now: Moment) {
+        if !era::needs_help(&self.shared, now) {
+            return;
+        }
+        let cluster = self.control.state().map().settings.cluster;
+        let turn = self.links.range(LinkId(self.era_asked.1.0 + 1)..);
+        let turn = turn.chain(self.links.range(..=self.era_asked.1));
+        let members = turn.filter(|(_, link)| link.member.is_some() && link.cluster == cluster);
+        for id in members.take(ERA_READERS).map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.links.entry(id).and_modify(|link| link.asked_for_era = Some(now));
+            self.send(id, &ToNode::ReadEra(now));
+            self.era_asked.1 = id;
+        }
     }
 
     fn close(&mut self, id: LinkId) {

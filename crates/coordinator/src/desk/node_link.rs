@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hotshard_control::LinkId;
 use hotshard_format::ids::Incarnation;
+use hotshard_format::time::Moment;
 use hotshard_map::ToNode;
 use hotshard_wire::frame;
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 pub struct NodeLink {
     /// Who the node last said it is.
     pub member: Option<Incarnation>,
+    pub cluster: u64,
+    pub asked_for_era: Option<Moment>,
     outbox: Arc<Outbox>,
     task: AbortHandle,
 }
@@ -58,7 +61,7 @@ impl NodeLink {
             }
             inbox.send((id, None)).await.ok();
         });
-        Self { member: None, outbox, task: task.abort_handle() }
+        Self { member: None, cluster: 0, asked_for_era: None, outbox, task: task.abort_handle() }
     }
 
     /// Returns false if the node is too far behind.

@@ -11,6 +11,7 @@ mod server;
 use std::time::Duration;
 
 use hotshard_control::Gossip;
+use hotshard_format::ids::Incarnation;
 pub use network::Network;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 pub use roll_call::call_roll;
@@ -70,6 +71,9 @@ pub struct Account {
     /// The coordinators that it finds at another socket than the one where they last served.
     pub displaced: Vec<u64>,
     pub vouched: bool,
+    /// The other coordinators that answer it, and the members that it grants leases to.
+    pub reaches: Vec<u64>,
+    pub hears: Vec<Incarnation>,
     /// How long ago the pool last showed it no later era than its own.
     pub assured_for: Option<Duration>,
 }

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hotshard_control::Gossip;
+use hotshard_format::ids::Incarnation;
 use hotshard_format::time::Moment;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -57,6 +58,8 @@ pub struct Roster {
     peers: watch::Sender<Vec<Peer>>,
     retired: Mutex<Vec<VecDeque<Run>>>,
     gossip: Mutex<Vec<Option<Gossip>>>,
+    /// The members that this coordinator grants leases to, by its last gossip.
+    pub heard: Mutex<Vec<Incarnation>>,
     nudges: Vec<Notify>,
 }
 
@@ -82,6 +85,7 @@ impl Roster {
             peers: watch::Sender::new((0..).zip(addresses).map(peer).collect()),
             retired: Mutex::new(vec![VecDeque::new(); addresses.len()]),
             gossip: Mutex::new(vec![None; addresses.len()]),
+            heard: Mutex::default(),
             nudges: addresses.iter().map(|_| Notify::new()).collect(),
         }
     }
@@ -199,6 +203,7 @@ impl Roster {
 
     /// Sends `gossip` to every other coordinator, in place of any that is still unsent.
     pub fn spread(&self, gossip: Gossip) {
+        self.heard.lock().clone_from(&gossip.heard);
         self.gossip.lock().fill(Some(gossip));
         self.nudges.iter().for_each(Notify::notify_one);
     }

@@ -74,6 +74,14 @@ pub fn own_account(shared: &Shared) -> Account {
         health: shared.monitor.health(),
         cluster: notes.cluster,
         displaced: lineup::displaced(shared),
+        reaches: shared
+            .roster
+            .others()
+            .iter()
+            .filter(|it| it.present().is_some())
+            .map(|it| it.id)
+            .collect(),
+        hears: shared.roster.heard.lock().clone(),
         vouched: shared.vouched.load(Relaxed),
         assured_for: shared.era.assured_for(notes.lineup.era, clock::now().moment),
         lineup: notes.lineup,

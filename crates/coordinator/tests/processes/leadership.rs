@@ -1,6 +1,10 @@
 //! Who leads, after faults and on request.
 
+use std::sync::Barrier;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
+use std::time::Instant;
 
 use hotshard_coordinator::admin::Error;
 use rustix::process::Signal;
@@ -124,4 +128,32 @@ fn the_last_one_left_knows_of_no_leader() {
         (0..3).filter(|id| *id != last).for_each(|id| group.kill(id));
         eventually("it says so", || group.health(last).leader.is_none().then_some(()));
     }
+}
+
+/// The node has a list from before the third was replaced.
+#[test]
+fn a_drain_is_refused_while_a_node_needs_its_lease() {
+    let mut group = Group::serving(3);
+    let [_, needed, unlisted] = group.roles();
+    let listed = std::mem::replace(&mut group.addresses[unlisted], "127.0.0.1:0".into());
+    let (ready, stop) = (Barrier::new(2), AtomicBool::new(false));
+    let mut node = Node::join(&group).stay(&group);
+    group.addresses[unlisted] = listed;
+    let refused = thread::scope(|scope| {
+        scope.spawn(|| {
+            let began = Instant::now();
+            while began.elapsed() < A_WHILE {
+                node.follow().unwrap();
+            }
+            ready.wait();
+            while !stop.load(Relaxed) {
+                node.follow().unwrap();
+            }
+        });
+        ready.wait();
+        let refused = group.client().with_timeout(A_WHILE).drain_coordinator(needed as u64);
+        stop.store(true, Relaxed);
+        refused
+    });
+    assert!(refused.is_err_and(|why| why.to_string().contains("would hold no lease")));
 }

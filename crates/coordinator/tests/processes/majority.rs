@@ -5,12 +5,15 @@ use std::time::Instant;
 
 use hotshard_coordinator::Phase;
 use hotshard_coordinator::admin::{Client, Error};
+use hotshard_format::ids::MapVersion;
+use hotshard_map::{ToCoordinator, ToNode};
 use hotshard_memory_server::Running;
+use hotshard_wire::Role;
 use rustix::process::Signal;
 
 use crate::admin::{memory_server, with_servers};
 use crate::group::{A_WHILE, Group, Launch, Process, eventually};
-use crate::node::{Node, Witness};
+use crate::node::{Link, Node, Witness};
 
 /// Coordinators 0 and 1 are paused, and empty ones run at other addresses.
 struct Stage {
@@ -22,6 +25,19 @@ struct Stage {
     old: Vec<(Launch, Process)>,
 }
 
+/// A member of a cluster whose servers hold tables, as every coordinator knows.
+fn formed(group: &Group) -> Node {
+    let mut node = Node::join(group).stay(group);
+    eventually("the cluster forms", || {
+        node.leader.send(&ToCoordinator::Reach(node.member?, Default::default())).unwrap();
+        node.follow().unwrap();
+        node.map.shards.first().map(drop)
+    });
+    let has_formed = |id| group.view(id).status.formed;
+    eventually("all know it", || (0..3).all(has_formed).then_some(()));
+    node
+}
+
 impl Stage {
     fn new() -> Self {
         let ((mut group, servers), mut witness) = (with_servers(3), Witness::default());
@@ -29,7 +45,7 @@ impl Stage {
         eventually("the pool is claimed", || {
             (0..3).all(|id| group.view(id).status.memory_servers == 2).then_some(())
         });
-        let node = Node::join(&group);
+        let node = formed(&group);
         let old: Vec<_> =
             (0..2).map(|id| (group.launch(id), group.processes[id].take().unwrap())).collect();
         old.iter().for_each(|(_, process)| process.signal(Signal::STOP));
@@ -116,7 +132,7 @@ fn a_replaced_majority_that_is_cut_from_the_pool_serves_no_node() {
     stage.take_over();
     stage.servers.clear();
     stage.old.iter().for_each(|(_, process)| process.signal(Signal::CONT));
-    stage.assert_the_old_serve_no_node("reaches no memory server");
+    stage.assert_the_old_serve_no_node("too few memory servers");
 }
 
 #[test]
@@ -159,6 +175,61 @@ fn all_that_move_with_their_folders_can_be_told_where_the_pool_is() {
     (0..3).for_each(|id| group.start(id));
     let _server = memory_server(&group.spare_address(5));
     group.client().add_server(&group.spare_address(5)).unwrap();
+    group.cluster.servers.iter().for_each(|gone| group.client().remove_server(gone, true).unwrap());
     group.all_serve();
     witness.commit(&group);
+}
+
+/// The old ones could go on with the half of the pool that the new ones cannot mark.
+#[test]
+fn newcomers_wait_until_they_have_marked_most_of_the_pool() {
+    let Stage { mut group, mut servers, old: _old, .. } = Stage::new();
+    servers.pop();
+    group.kill(2);
+    group.processes[2] = Some(Launch { vouch: true, ..group.launch(2) }.spawn());
+    group.leader();
+    thread::sleep(4 * A_WHILE);
+    for id in 0..2 {
+        assert_eq!(group.health(id).phase, Phase::CatchingUp);
+        assert!(group.view(id).status.problems.concat().contains("more than half"));
+    }
+    group.client().remove_server(&group.cluster.servers[1], true).unwrap();
+    group.all_serve();
+}
+
+#[test]
+fn a_node_reads_the_era_for_coordinators_that_are_cut_from_the_pool() {
+    let (mut group, servers) = with_servers(3);
+    let rows = formed(&group).map.servers;
+    let [_, asking, gone] = group.roles();
+    drop(servers);
+    let mut node = Node::join(&group);
+    // One that has every version is sent no map, so its link is not closed for that.
+    node.map.version = MapVersion(u64::MAX);
+    let mut link = Link::dial(&group.addresses[asking], Role::Node).unwrap();
+    group.kill(gone);
+    let mut serve_until = |era: Option<u64>, what: &str, done: &dyn Fn(&str) -> bool| {
+        eventually(what, || {
+            link.send(&node.renewal()).ok();
+            loop {
+                match link.frame().map(|frame| postcard::from_bytes(&frame).unwrap()) {
+                    Ok(ToNode::ReadEra(asked)) => {
+                        for (row, era) in rows.values().zip(era) {
+                            link.send(&ToCoordinator::Era { asked, server: row.incarnation, era })
+                                .ok();
+                        }
+                    }
+                    Ok(ToNode::Grant(_)) => break,
+                    Ok(_) => {}
+                    Err(_) => {
+                        break link = Link::dial(&group.addresses[asking], Role::Node).unwrap();
+                    }
+                }
+            }
+            done(&group.view(asking).status.problems.concat()).then_some(())
+        })
+    };
+    serve_until(None, "it is in doubt", &|it| it.contains("too few memory servers"));
+    serve_until(Some(0), "it is assured", &|it| !it.contains("serves no node"));
+    serve_until(Some(99), "it is shut out", &|it| it.contains("have taken over"));
 }

@@ -141,7 +141,7 @@ impl Node {
                     }
                 }
             }
-            ToNode::Grant(_) | ToNode::Advice(_) | ToNode::Forfeit(_) | ToNode::Close(_) => {}
+            _ => {}
         }
         Ok(Some(message))
     }

@@ -1,8 +1,13 @@
 //! Hands each result from a memory server to the part that asked for it.
 
 use hotshard_format::ids::ServerId;
+use hotshard_format::time::Moment;
+use hotshard_map::ToCoordinator;
+use hotshard_wire::region;
+use hotshard_wire::verb::Verb;
 
 use super::Node;
+use crate::channel::pool::word_at;
 use crate::purpose::{Purpose, Reader};
 
 /// How many results ahead of the present one memory is asked for.
@@ -49,6 +54,15 @@ impl Node {
         }
     }
 
+    /// Reads each server's era on a coordinator's behalf.
+    pub(super) fn read_era(&mut self, which: usize, asked: Moment) {
+        let Ok(which) = u8::try_from(which) else { return };
+        let read = [Verb::Read { offset: region::ERA, length: 8 }];
+        for id in self.ctx.map.servers.keys() {
+            let _ = self.ctx.pool.send(*id, &read, Purpose::Era(which, asked));
+        }
+    }
+
     /// Tells everyone who waits on a broken link that no result will come.
     pub(super) fn fail_broken(&mut self) {
         while let Some((server, purposes)) = self.ctx.pool.broken.pop() {
@@ -87,6 +101,13 @@ impl Node {
             Purpose::WriteBack(swap) => life.steward.swapped(ctx, swap, result),
             Purpose::Draft { shard, born } => {
                 life.steward.draft_written(shard, born, result.is_some())
+            }
+            Purpose::Era(which, asked) => {
+                if let Some((word, row)) = result.zip(ctx.map.servers.get(&server)) {
+                    let (server, era) = (row.incarnation, word_at(word));
+                    self.coordinators
+                        .tell(which.into(), &ToCoordinator::Era { asked, server, era });
+                }
             }
             Purpose::Header => life.sweeper.header_read(ctx, server, result),
             Purpose::Recovery(evicted, step) => {

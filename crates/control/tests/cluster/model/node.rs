@@ -100,6 +100,7 @@ impl Node {
             }
             ToNode::Map(_) | ToNode::Forfeit(_) => {}
             ToNode::Close(segments) => self.steward.close(&segments),
+            ToNode::ReadEra(_) => {}
             ToNode::Advice(advice) => self.advice.extend(advice),
         }
     }
