@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision, with the options that lost, or one set of measurements. An entry describes the code as it was
+Each entry records one design decision, with the options that lost, one bug, or one set of measurements. An entry describes the code as it was
 on its date, so its figures, paths and words may be out of date. The [manual](../README.md#documentation) describes the code as it is.
 
 ## The design
@@ -114,6 +114,73 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [unsteady-tests](unsteady-tests.md) | 2027-01-06 | Why five tests failed only now and then, and what they hid. |
 | [benchmark](benchmark.md) | 2027-01-05 | How the benchmark checks every answer at full speed. |
 | [generator](generator.md) | 2027-01-06 | Why load generators sleep, and how 40 bidders fit one machine. |
+
+## Bugs
+
+Each says who found it, how it showed, its cause, its fix and its test.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [bug-accept-loss-never-ends](bug-accept-loss-never-ends.md) | 2027-01-07 | `accept-loss` never ended while a node was dead. |
+| [bug-batch-used-again](bug-batch-used-again.md) | 2027-01-07 | A batch that was used again kept too much. |
+| [bug-clock-step-forgets-ids](bug-clock-step-forgets-ids.md) | 2027-01-07 | A step of the wall clocks made ids be forgotten. |
+| [bug-colliding-keys-unreadable](bug-colliding-keys-unreadable.md) | 2027-01-07 | Of two large values whose keys shared a tag, one could never be read. |
+| [bug-costly-commands-stall-port](bug-costly-commands-stall-port.md) | 2027-01-07 | One `SCAN` pattern, or some `HMGET`s, stalled the Redis port. |
+| [bug-damage-that-nobody-did](bug-damage-that-nobody-did.md) | 2027-01-07 | 566 damaged records that nobody had damaged. |
+| [bug-damaged-batch-ends-a-catch-up](bug-damaged-batch-ends-a-catch-up.md) | 2027-01-07 | A damaged batch cut a stale table's catch-up short. |
+| [bug-damaged-batch-ends-the-log](bug-damaged-batch-ends-the-log.md) | 2027-01-07 | A damaged batch was taken for the end of the log. |
+| [bug-damaged-batch-frees-a-segment](bug-damaged-batch-frees-a-segment.md) | 2027-01-07 | A damaged first batch got a live segment freed. |
+| [bug-damaged-record-aborts-recoverers](bug-damaged-record-aborts-recoverers.md) | 2027-01-07 | A damaged record in a tail aborted every recoverer. |
+| [bug-drain-says-empty](bug-drain-says-empty.md) | 2027-01-07 | `drain` called a server empty that had only restarted. |
+| [bug-dump-across-loss](bug-dump-across-loss.md) | 2027-01-07 | A dump that spanned an accepted loss succeeded. |
+| [bug-dump-replaces-backup](bug-dump-replaces-backup.md) | 2027-01-07 | A dump after a loss replaced the only backup. |
+| [bug-dump-to-closed-output](bug-dump-to-closed-output.md) | 2027-01-07 | A dump to a closed output succeeded. |
+| [bug-early-expiry](bug-early-expiry.md) | 2027-01-07 | Keys expired early, by a coordinator's clock or a network delay. |
+| [bug-expired-key-stopped-dumps](bug-expired-key-stopped-dumps.md) | 2027-01-07 | With one server left, an expired key stopped every scan. |
+| [bug-failed-add-stays](bug-failed-add-stays.md) | 2027-01-07 | An `add` that failed stayed in force. |
+| [bug-flag-does-not-override](bug-flag-does-not-override.md) | 2027-01-07 | Some typed flags did not override the settings file. |
+| [bug-folder-readable-by-all](bug-folder-readable-by-all.md) | 2027-01-07 | A coordinator's folder could be read by every user. |
+| [bug-frozen-node-stale-reads](bug-frozen-node-stale-reads.md) | 2027-01-07 | A node that was frozen with its clocks answered stale reads. |
+| [bug-health-without-leader](bug-health-without-leader.md) | 2027-01-07 | The last coordinator of three said that it was healthy. |
+| [bug-idle-connections-keep-memory](bug-idle-connections-keep-memory.md) | 2027-01-07 | Idle connections kept gigabytes. |
+| [bug-info-keyspace](bug-info-keyspace.md) | 2027-01-07 | `INFO keyspace` gave an old count or zero. |
+| [bug-inline-before-auth](bug-inline-before-auth.md) | 2027-01-07 | Inline commands escaped the limits before `AUTH`. |
+| [bug-interrupted-drain](bug-interrupted-drain.md) | 2027-01-07 | A drain that nobody waited for stopped all puts. |
+| [bug-interrupted-load](bug-interrupted-load.md) | 2027-01-07 | An interrupted load from a pipe succeeded. |
+| [bug-last-server-hid-written-keys](bug-last-server-hid-written-keys.md) | 2027-01-07 | With one server left, keys that were being written could not be read. |
+| [bug-late-write-after-pause](bug-late-write-after-pause.md) | 2027-01-07 | A pipeline's tail applied long after its node's pause. |
+| [bug-load-misreads](bug-load-misreads.md) | 2027-01-07 | `load` stored the wrong thing from eight kinds of file. |
+| [bug-load-overshot-crowded](bug-load-overshot-crowded.md) | 2027-01-07 | A bulk load overshot the limit for new keys. |
+| [bug-load-rate-burst](bug-load-rate-burst.md) | 2027-01-07 | `load --rate` made up for a stall in one burst. |
+| [bug-moving-shard-counted-twice](bug-moving-shard-counted-twice.md) | 2027-01-07 | A rolling restart made a pool with room `Crowded`. |
+| [bug-node-joins-wrong-cluster](bug-node-joins-wrong-cluster.md) | 2027-01-07 | One wrong address of three made a node join another cluster. |
+| [bug-nothing-is-lost](bug-nothing-is-lost.md) | 2027-01-07 | `accept-loss` said that nothing was lost when everything was. |
+| [bug-old-bytes-block-a-catch-up](bug-old-bytes-block-a-catch-up.md) | 2027-01-07 | Old bytes in a reused segment stopped a catch-up for good. |
+| [bug-one-bit-stops-a-steward](bug-one-bit-stops-a-steward.md) | 2027-01-07 | One flipped bit in a large record of the tail costs all of a dead steward's keys (open). |
+| [bug-other-clusters-coordinator](bug-other-clusters-coordinator.md) | 2027-01-07 | Another cluster's coordinator kept an empty one from serving. |
+| [bug-power-cut-with-names](bug-power-cut-with-names.md) | 2027-01-07 | With servers listed by name, a cluster did not come back from a power cut. |
+| [bug-put-believed-a-records-flags](bug-put-believed-a-records-flags.md) | 2027-01-07 | A put believed a record's flags, and dropped its ids. |
+| [bug-recovery-needed-room](bug-recovery-needed-room.md) | 2027-01-07 | Recovery needed free room and two servers. |
+| [bug-remove-loses-last-replicas](bug-remove-loses-last-replicas.md) | 2027-01-07 | `remove` gave up last replicas without being told to. |
+| [bug-removed-server-never-stops](bug-removed-server-never-stops.md) | 2027-01-07 | A server that was removed while away never stopped. |
+| [bug-repeat-after-loss](bug-repeat-after-loss.md) | 2027-01-07 | A repeat was charged again after its id was lost. |
+| [bug-replace-not-agreed](bug-replace-not-agreed.md) | 2027-01-07 | Each coordinator kept its own idea of a replacement. |
+| [bug-replaced-majority-returns](bug-replaced-majority-returns.md) | 2027-01-07 | Two replaced coordinators came back and led a second cluster. |
+| [bug-retries-wedged-the-log](bug-retries-wedged-the-log.md) | 2027-01-07 | Retried appends used up the segments for good. |
+| [bug-room-after-loss](bug-room-after-loss.md) | 2027-01-07 | Status and drain promised room that was not there. |
+| [bug-ruined-record-was-tryagain](bug-ruined-record-was-tryagain.md) | 2027-01-07 | A record with no good replica was TRYAGAIN for ever, and nothing was said to be lost. |
+| [bug-scan-misses-seen-key](bug-scan-misses-seen-key.md) | 2027-01-07 | A scan missed a key that a `GET` had returned. |
+| [bug-seats-run-out](bug-seats-run-out.md) | 2027-01-07 | After 512 joins with no steward, no node could join again. |
+| [bug-silent-origin-held-the-log](bug-silent-origin-held-the-log.md) | 2027-01-07 | One cut-off node made the pool full. |
+| [bug-slots-had-no-check](bug-slots-had-no-check.md) | 2027-01-07 | A flipped bit in one table made a key absent. |
+| [bug-slow-reader-closed](bug-slow-reader-closed.md) | 2027-01-07 | A client that read slowly but steadily was closed. |
+| [bug-status-lags](bug-status-lags.md) | 2027-01-07 | `status` stayed healthy for a second after most servers had crashed. |
+| [bug-stop-drops-replies](bug-stop-drops-replies.md) | 2027-01-07 | A node that was asked to stop dropped replies. |
+| [bug-tables-took-the-reserve](bug-tables-took-the-reserve.md) | 2027-01-07 | Repair of tables took the room that deletes need. |
+| [bug-two-addresses](bug-two-addresses.md) | 2027-01-07 | A server with two addresses stayed down after one restart. |
+| [bug-two-coordinators-drained](bug-two-coordinators-drained.md) | 2027-01-07 | Two of three coordinators were both called safe to stop. |
+| [bug-wakes-that-panic](bug-wakes-that-panic.md) | 2027-01-07 | Two `wake` callbacks that panicked left other callers waiting. |
+| [bug-wiped-last-batch](bug-wiped-last-batch.md) | 2027-01-07 | A wiped last batch in one replica passes for the end of the log (open). |
 
 ## The figures of 0.1.0
 
