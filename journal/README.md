@@ -124,6 +124,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-accept-loss-never-ends](bug-accept-loss-never-ends.md) | 2027-01-07 | `accept-loss` never ended while a node was dead. |
 | [bug-batch-used-again](bug-batch-used-again.md) | 2027-01-07 | A batch that was used again kept too much. |
 | [bug-clock-step-forgets-ids](bug-clock-step-forgets-ids.md) | 2027-01-07 | A step of the wall clocks made ids be forgotten. |
+| [bug-clock-step-outlives-its-fix](bug-clock-step-outlives-its-fix.md) | 2027-01-07 | A wrong time outlives the correction of the clocks (open). |
 | [bug-colliding-keys-unreadable](bug-colliding-keys-unreadable.md) | 2027-01-07 | Of two large values whose keys shared a tag, one could never be read. |
 | [bug-costly-commands-stall-port](bug-costly-commands-stall-port.md) | 2027-01-07 | One `SCAN` pattern, or some `HMGET`s, stalled the Redis port. |
 | [bug-damage-that-nobody-did](bug-damage-that-nobody-did.md) | 2027-01-07 | 566 damaged records that nobody had damaged. |
@@ -140,7 +141,9 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-failed-add-stays](bug-failed-add-stays.md) | 2027-01-07 | An `add` that failed stayed in force. |
 | [bug-flag-does-not-override](bug-flag-does-not-override.md) | 2027-01-07 | Some typed flags did not override the settings file. |
 | [bug-folder-readable-by-all](bug-folder-readable-by-all.md) | 2027-01-07 | A coordinator's folder could be read by every user. |
+| [bug-frozen-in-a-move](bug-frozen-in-a-move.md) | 2027-01-07 | A steward frozen during a move answers stale reads (open). |
 | [bug-frozen-node-stale-reads](bug-frozen-node-stale-reads.md) | 2027-01-07 | A node that was frozen with its clocks answered stale reads. |
+| [bug-frozen-steward-applies-after-unknown](bug-frozen-steward-applies-after-unknown.md) | 2027-01-07 | A frozen steward can apply a write after it has ended as `UNKNOWN` (open). |
 | [bug-health-without-leader](bug-health-without-leader.md) | 2027-01-07 | The last coordinator of three said that it was healthy. |
 | [bug-idle-connections-keep-memory](bug-idle-connections-keep-memory.md) | 2027-01-07 | Idle connections kept gigabytes. |
 | [bug-info-keyspace](bug-info-keyspace.md) | 2027-01-07 | `INFO keyspace` gave an old count or zero. |
@@ -153,13 +156,16 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-load-overshot-crowded](bug-load-overshot-crowded.md) | 2027-01-07 | A bulk load overshot the limit for new keys. |
 | [bug-load-rate-burst](bug-load-rate-burst.md) | 2027-01-07 | `load --rate` made up for a stall in one burst. |
 | [bug-moving-shard-counted-twice](bug-moving-shard-counted-twice.md) | 2027-01-07 | A rolling restart made a pool with room `Crowded`. |
+| [bug-node-away-fills-pool](bug-node-away-fills-pool.md) | 2027-01-07 | A load fills a crowded pool while a node is away (open). |
 | [bug-node-joins-wrong-cluster](bug-node-joins-wrong-cluster.md) | 2027-01-07 | One wrong address of three made a node join another cluster. |
 | [bug-nothing-is-lost](bug-nothing-is-lost.md) | 2027-01-07 | `accept-loss` said that nothing was lost when everything was. |
 | [bug-old-bytes-block-a-catch-up](bug-old-bytes-block-a-catch-up.md) | 2027-01-07 | Old bytes in a reused segment stopped a catch-up for good. |
 | [bug-one-bit-stops-a-steward](bug-one-bit-stops-a-steward.md) | 2027-01-07 | One flipped bit in a large record of the tail costs all of a dead steward's keys (open). |
 | [bug-other-clusters-coordinator](bug-other-clusters-coordinator.md) | 2027-01-07 | Another cluster's coordinator kept an empty one from serving. |
+| [bug-pause-closes-a-paced-client](bug-pause-closes-a-paced-client.md) | 2027-01-07 | A long pause closes a client that waits for its replies (open). |
 | [bug-power-cut-with-names](bug-power-cut-with-names.md) | 2027-01-07 | With servers listed by name, a cluster did not come back from a power cut. |
 | [bug-put-believed-a-records-flags](bug-put-believed-a-records-flags.md) | 2027-01-07 | A put believed a record's flags, and dropped its ids. |
+| [bug-reads-wait-for-coordinators](bug-reads-wait-for-coordinators.md) | 2027-01-07 | With one of two servers away, lookups wait for the coordinators (open). |
 | [bug-recovery-needed-room](bug-recovery-needed-room.md) | 2027-01-07 | Recovery needed free room and two servers. |
 | [bug-remove-loses-last-replicas](bug-remove-loses-last-replicas.md) | 2027-01-07 | `remove` gave up last replicas without being told to. |
 | [bug-removed-server-never-stops](bug-removed-server-never-stops.md) | 2027-01-07 | A server that was removed while away never stopped. |
@@ -179,8 +185,11 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-tables-took-the-reserve](bug-tables-took-the-reserve.md) | 2027-01-07 | Repair of tables took the room that deletes need. |
 | [bug-two-addresses](bug-two-addresses.md) | 2027-01-07 | A server with two addresses stayed down after one restart. |
 | [bug-two-coordinators-drained](bug-two-coordinators-drained.md) | 2027-01-07 | Two of three coordinators were both called safe to stop. |
+| [bug-two-flips-stop-puts](bug-two-flips-stop-puts.md) | 2027-01-07 | Two flipped bits and a dead server stop all puts (open). |
 | [bug-wakes-that-panic](bug-wakes-that-panic.md) | 2027-01-07 | Two `wake` callbacks that panicked left other callers waiting. |
 | [bug-wiped-last-batch](bug-wiped-last-batch.md) | 2027-01-07 | A wiped last batch in one replica passes for the end of the log (open). |
+| [bug-zeroed-slots](bug-zeroed-slots.md) | 2027-01-07 | Slots that turn to zeros make their keys absent (open). |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | 2027-01-07 | What the fixes cost. |
 
 ## The figures of 0.1.0
 
