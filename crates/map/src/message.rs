@@ -65,6 +65,8 @@ pub struct Reach {
     pub stall: Duration,
     /// The servers that are up and have not answered all its writes and swaps. Barriers wait for those.
     pub writing_to: Vec<ServerId>,
+    /// It is a stream of a dump or a load, for whose sake nobody is left out.
+    pub is_guest: bool,
 }
 
 /// From a coordinator.

@@ -34,6 +34,10 @@ impl Config {
     pub(crate) fn index_budget(&self) -> u64 {
         if self.no_shards { 0 } else { self.memory_budget / 8 * 7 }
     }
+
+    pub(crate) fn is_guest(&self) -> bool {
+        self.tuning.guest && self.index_budget() == 0
+    }
 }
 
 /// Settings for unusual networks. None of them can cause a wrong answer.
@@ -54,6 +58,9 @@ pub struct Tuning {
     // A fixed period suits only one load, and none has beaten the default by much. Set it to
     // compare, or where a network limits packets by a known rate. See journal/paced-rounds.md.
     pub gather: Duration,
+    /// For the nodes of a dump or a load, which hold no shards. If such a node cannot reach a steward
+    /// or a memory server, it is the one to do without.
+    pub guest: bool,
 }
 
 impl Tuning {

@@ -7,6 +7,9 @@
 //!
 //! The acceptor finishes first, and the dialer sends nothing else until it has finished too. So a
 //! handshake that arrives late, on a connection that the dialer gave up, carries no verbs.
+//!
+//! A path may drop only long packets. So each proof is followed by padding, and such a path gives no
+//! link at all. The links to memory servers have none: a node's first frame on them is as long.
 
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
@@ -15,6 +18,9 @@ use crate::{Identity, Role, frame};
 
 /// The largest body that an end may send before it has proved itself.
 pub const MAX_BODY: usize = 128;
+
+/// More than one packet holds on any Ethernet, and less than TCP sends before it waits for an answer.
+pub const PADDING: usize = 12 << 10;
 
 /// Random bytes, fresh for each handshake.
 pub type Nonce = [u8; 32];
@@ -63,6 +69,8 @@ pub struct Handshake {
     mac: Hmac<Sha256>,
     local: Hello,
     remote: Option<Hello>,
+    /// Once the other end is proved, the frames of its padding that are still to come.
+    padding_left: Option<usize>,
 }
 
 impl Handshake {
@@ -80,7 +88,7 @@ impl Handshake {
         if side == Side::Acceptor {
             put_frame(&local.encode(), out);
         }
-        Self { side, mac, local, remote: None }
+        Self { side, mac, local, remote: None, padding_left: None }
     }
 
     /// Takes the body of the next frame, and returns the other end's identity once it is proved.
@@ -91,14 +99,29 @@ impl Handshake {
         let Some(remote) = self.remote else {
             return self.receive_hello(body, out).map(|()| None);
         };
-        let prover = if self.side == Side::Dialer { Side::Acceptor } else { Side::Dialer };
-        let verdict = self.mac_of(prover as u8, &remote).verify_slice(body);
-        match (self.side, verdict) {
-            (Side::Acceptor, Ok(())) => self.prove(&remote, out),
-            (Side::Acceptor, Err(_)) => put_frame(&[], out),
-            (Side::Dialer, _) => {}
+        let left = match self.padding_left {
+            Some(left) => left - 1,
+            None => self.check_proof(&remote, body, out).map(|()| self.padding_frames(&remote))?,
+        };
+        self.padding_left = Some(left);
+        if left == 0 && self.side == Side::Acceptor {
+            self.prove(&remote, out);
         }
-        verdict.map(|()| Some(remote.identity)).map_err(|_| Error::WrongSecret)
+        Ok((left == 0).then_some(remote.identity))
+    }
+
+    fn check_proof(&self, remote: &Hello, body: &[u8], out: &mut Vec<u8>) -> Result<(), Error> {
+        let prover = if self.side == Side::Dialer { Side::Acceptor } else { Side::Dialer };
+        let verdict = self.mac_of(prover as u8, remote).verify_slice(body);
+        if self.side == Side::Acceptor && verdict.is_err() {
+            put_frame(&[], out);
+        }
+        verdict.map_err(|_| Error::WrongSecret)
+    }
+
+    fn padding_frames(&self, remote: &Hello) -> usize {
+        let acceptor = if self.side == Side::Acceptor { &self.local } else { remote };
+        if acceptor.identity.role == Role::MemoryServer { 0 } else { PADDING / MAX_BODY }
     }
 
     /// The link's keys, once the other end's hello has come.
@@ -138,6 +161,7 @@ impl Handshake {
 
     fn prove(&self, remote: &Hello, out: &mut Vec<u8>) {
         put_frame(&self.mac_of(self.side as u8, remote).finalize().into_bytes(), out);
+        (0..self.padding_frames(remote)).for_each(|_| put_frame(&[0; MAX_BODY], out));
     }
 
     fn mac_of(&self, purpose: u8, remote: &Hello) -> Hmac<Sha256> {

@@ -11,7 +11,8 @@ pub const REFUSED: u8 = 1;
 const READ: u8 = 1;
 const WRITE: u8 = 2;
 const SWAP: u8 = 3;
-const HEAD: usize = 13;
+/// The length of a verb without its operands.
+pub const HEAD: usize = 13;
 
 /// One operation on a byte range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

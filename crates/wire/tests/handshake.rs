@@ -144,3 +144,22 @@ proptest! {
         prop_assert_eq!(acceptor.handshake.receive(&hello, &mut Vec::new()), Err(Error::Malformed));
     }
 }
+
+/// A path that drops long packets delivers a long write only in part, if at all.
+#[test]
+fn a_link_to_a_node_or_coordinator_opens_only_once_a_jumbo_frame_has_gone_each_way() {
+    for role in [Role::Node, Role::Coordinator] {
+        for narrow in [Side::Dialer, Side::Acceptor] {
+            let mut dialer = End::new(Side::Dialer, SECRET, 1);
+            let mut acceptor = End::of(Identity::anonymous(role), Side::Acceptor, SECRET, 2);
+            let carried = |side, sent: &[u8]| {
+                sent[..sent.len().min(if side == narrow { 9216 } else { usize::MAX })].to_vec()
+            };
+            for _ in 0..3 {
+                dialer.hear(&carried(Side::Acceptor, &acceptor.sent));
+                acceptor.hear(&carried(Side::Dialer, &dialer.sent));
+            }
+            assert_eq!(dialer.result, None, "{role:?} {narrow:?}");
+        }
+    }
+}

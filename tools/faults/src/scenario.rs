@@ -94,6 +94,8 @@ pub enum Step {
     Deafen(Targets, Targets),
     /// Drops both.
     Cut(Targets, Targets),
+    /// Drops only the long packets, both ways.
+    Narrow(Targets, Targets),
     /// These nodes' clients expect service again from now on, although a fault has touched them.
     Expect(Targets),
     /// Drops a share of the datagrams that these nodes get, and repeats a share of those that they

@@ -13,6 +13,8 @@ use crate::figures::{Figures, Impairment, Timeline};
 use crate::scenario::{Step, Targets};
 use crate::stage::{Footprints, Harm, Id, Stage, name};
 
+/// Hellos, pings and renewals are shorter.
+const SHORT_PACKET: u16 = 576;
 const TICK: Duration = Duration::from_millis(100);
 
 pub struct Script {
@@ -60,9 +62,10 @@ impl Script {
                 ids.into_iter().try_for_each(|id| self.stage.resume(id))
             }
             Step::Terminate(targets) => self.harm(targets, Harm::Terminated),
-            Step::Mute(near, far) | Step::Deafen(near, far) | Step::Cut(near, far) => {
-                self.cut(step, near, far)
-            }
+            Step::Mute(near, far)
+            | Step::Deafen(near, far)
+            | Step::Cut(near, far)
+            | Step::Narrow(near, far) => self.cut(step, near, far),
             Step::Expect(targets) => {
                 let ids = self.stage.pick(targets, &[], &mut self.rng)?;
                 self.end_impairments(|node| ids.contains(&(Role::Node, node)));
@@ -129,17 +132,19 @@ impl Script {
         let (verb, outward, inward) = match step {
             Step::Mute(..) => ("muted", true, false),
             Step::Deafen(..) => ("deafened", false, true),
+            Step::Narrow(..) => ("narrowed", true, true),
             _ => ("cut", true, true),
         };
+        let longest = if matches!(step, Step::Narrow(..)) { SHORT_PACKET } else { 0 };
         // With only some links cut, the cluster may evict a node on either side.
         let victims = if whole { near.clone() } else { [&near[..], &far].concat() };
         let far_names = if whole { "all".to_owned() } else { names(&far) };
         let what = format!("{verb} {} towards {far_names}", names(&near));
         self.fault(what, &victims, false, |stage| {
             if inward {
-                stage.mute(&far, &near)?;
+                stage.mute(&far, &near, longest)?;
             }
-            if outward { stage.mute(&near, &far) } else { Ok(()) }
+            if outward { stage.mute(&near, &far, longest) } else { Ok(()) }
         })
     }
 

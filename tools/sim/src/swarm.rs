@@ -224,6 +224,7 @@ fn tuning(theme: Theme, dice: &mut Dice) -> Tuning {
         unbatched_invalidations: dice.percent(10),
         bulk_bytes_per_second: dice.percent(30).then(|| dice.spread(1 << 20, 16 << 20)),
         gather: Duration::from_nanos(gather),
+        guest: false,
     }
 }
 

@@ -37,6 +37,13 @@ pub struct Common {
     log_format: LogFormat,
 }
 
+pub fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
 /// What every role starts with.
 struct Process {
     secret: Option<Secret>,
@@ -49,10 +56,7 @@ impl Process {
     /// Whatever can fail comes here, before the process has joined anything.
     fn start(common: &Common, listen: SocketAddr) -> Result<Self> {
         let logs = logs::start(common.log_format)?;
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
+        raise_file_limit();
         let (secret, stop) = (Secret::load(common.secret_file.as_deref())?, Stop::on_signal()?);
         ports::wait_until_free(listen, &stop);
         let bind = |address| {

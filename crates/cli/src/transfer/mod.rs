@@ -15,12 +15,13 @@ use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
-use hotshard_client::{Config, Error, Pipeline, Store};
+use hotshard_client::{Config, Error, Pipeline, Store, Tuning};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use self::census::Counts;
 use crate::admin::Target;
 use crate::output::short;
+use crate::serve::raise_file_limit;
 
 const JOIN_PATIENCE: Duration = Duration::from_secs(15);
 const LEAVE_PATIENCE: Duration = Duration::from_secs(10);
@@ -46,12 +47,14 @@ struct Guests(Vec<Store>);
 
 impl Membership {
     fn join(&self) -> Result<Guests> {
+        raise_file_limit();
         let access = self.target.access()?;
         let host = self.host.map_or_else(|| facing(&access.coordinators), Ok)?;
         let config = Config {
             listen: SocketAddr::new(host, 0),
             secret: access.secret,
             memory_budget: 0,
+            tuning: Tuning { guest: true, ..Tuning::default() },
             ..Config::new(&access.coordinators)
         };
         let cores = thread::available_parallelism()?.get();

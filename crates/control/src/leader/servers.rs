@@ -79,7 +79,7 @@ impl ServerWatch {
             let (contrary, wait) = if !row.up {
                 // Whoever still misses it would hold up writes, so it waits for them if it can.
                 (wanted(server) && (missing == 0 || lacks_data), STEADY)
-            } else if missing * 2 > view.map.members.len() && !many {
+            } else if missing * 2 + view.group.guests() > view.map.members.len() && !many {
                 let wait =
                     if self.probes.failing(server, view) { Duration::ZERO } else { REPEATED };
                 (!wanted(server) && view.awake - spell.began >= CONNECTING, wait)

@@ -1,9 +1,9 @@
-//! When a member that is left out, and has no shards, is evicted all the same.
+//! Who is left out, and when a member without shards is evicted for that.
 
 use hotshard_control::LinkId;
 use hotshard_map::{Reach, ToCoordinator};
 
-use crate::model::{Cluster, Shape, ms};
+use crate::model::{Cluster, Node, Shape, ms};
 
 /// The first node misses the first server, and is evicted for that. Returns the further evictions
 /// while each of its later reports shows a write under way to this server.
@@ -36,4 +36,29 @@ fn one_that_sweeps_the_servers_that_it_reaches_stays() {
 #[test]
 fn one_whose_write_is_stuck_at_the_server_that_it_misses_is_evicted() {
     assert!(evictions_while_writing_to(0) > 0);
+}
+
+/// Three stewards are joined by four nodes without shards, which `cut` cuts from something. Returns
+/// the evictions, and the servers that are up.
+fn joined_by_four(is_guest: bool, cut: fn(&mut Node)) -> (u64, u32) {
+    let mut cluster = Cluster::formed(&Shape { nodes: 3, ..Shape::default() });
+    for nth in 3..7 {
+        let mut node = Node::new(nth, 0);
+        node.is_guest = is_guest;
+        cut(&mut node);
+        cluster.nodes.push(node);
+    }
+    cluster.run(ms(8000));
+    (cluster.status().evictions, cluster.status().memory_servers as u32)
+}
+
+#[test]
+fn neither_stewards_nor_servers_give_way_to_the_streams_of_a_dump() {
+    let from_stewards = |node: &mut Node| node.deaf_to = vec!["node-0".into(), "node-1".into()];
+    let from_a_server = |node: &mut Node| node.blind_to = vec!["server-0".into()];
+    assert_eq!(joined_by_four(true, from_stewards), (0, 3));
+    assert_eq!(joined_by_four(true, from_a_server), (0, 3));
+    // They do give way to bidders, whose callers cannot move.
+    assert_eq!(joined_by_four(false, from_stewards), (2, 3));
+    assert_eq!(joined_by_four(false, from_a_server), (0, 2));
 }

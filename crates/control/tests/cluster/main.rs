@@ -7,3 +7,4 @@ mod model;
 mod names;
 mod operators;
 mod placement;
+mod relapses;

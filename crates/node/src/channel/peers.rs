@@ -30,17 +30,19 @@ pub struct Receipt {
 #[derive(Debug, Default)]
 pub struct Peers {
     me: Peer,
+    /// It dials only stewards. The streams of a dump would otherwise need a link for each pair.
+    is_guest: bool,
     by_seat: Vec<Option<Session>>,
     seats: FxHashMap<Incarnation, Seat>,
     /// The end of the last pair lease that was given to a peer since evicted.
     departed_lease: Moment,
-    /// Of any member, when `watch` last looked.
+    /// Of any member that may be a steward, when `watch` last looked.
     longest_silence: Duration,
 }
 
 impl Peers {
-    pub fn new(me: Peer) -> Self {
-        Self { me, ..Self::default() }
+    pub fn new(me: Peer, is_guest: bool) -> Self {
+        Self { me, is_guest, ..Self::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -99,7 +101,10 @@ impl Peers {
     }
 
     pub fn watch(&mut self, now: Moment) {
-        let silences = self.all().map(|session| self.silence(session, now));
+        let silences = self
+            .all()
+            .filter(|session| session.may_steward)
+            .map(|session| self.silence(session, now));
         self.longest_silence = silences.max().unwrap_or_default();
     }
 
@@ -191,7 +196,9 @@ impl Peers {
             let seat = member.seat;
             if self.seats.insert(incarnation, seat).is_none() {
                 self.by_seat.resize_with(self.by_seat.len().max(seat.index() + 1), || None);
-                self.by_seat[seat.index()] = Some(Session::new(Peer { seat, incarnation }, now));
+                let mut session = Session::new(Peer { seat, incarnation }, now);
+                session.may_steward = member.applicant.index_budget > 0;
+                self.by_seat[seat.index()] = Some(session);
             }
         }
         gone
@@ -234,7 +241,7 @@ impl Peers {
             // The younger of two members dials, since it has the older one in its map.
             let dials = session.peer.incarnation < self.me.incarnation;
             if session.dial.open().is_none() {
-                if dials {
+                if dials && (session.may_steward || !self.is_guest) {
                     let address = &map.members[&session.peer.incarnation].applicant.address;
                     session.dial.poll(now, address, local, links, io);
                 }

@@ -128,8 +128,10 @@ impl Node {
         );
         tracing::info!(incarnation = me.0, "joined");
         (ctx.me, ctx.seat, ctx.checksums) = (me, member.seat, Checksums::new(settings.seed));
-        (ctx.pool, ctx.peers) =
-            (Pool::new(ctx.seat, me), Peers::new(Peer { seat: ctx.seat, incarnation: me }));
+        (ctx.pool, ctx.peers) = (
+            Pool::new(ctx.seat, me),
+            Peers::new(Peer { seat: ctx.seat, incarnation: me }, ctx.config.is_guest()),
+        );
         self.copies.set_settings(settings);
         if ctx.counters.rejoins > 0 {
             self.origin.refuse_unsent_writes(ctx);

@@ -102,6 +102,7 @@ impl Node {
             silent_servers: ctx.pool.silent(ctx.now),
             stall: self.reporter.stall(),
             writing_to: ctx.pool.writing_to(),
+            is_guest: ctx.config.is_guest(),
         }
     }
 

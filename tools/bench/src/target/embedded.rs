@@ -63,6 +63,7 @@ impl NodeSetup {
         config.no_shards = self.no_shards;
         config.threads = self.threads.unwrap_or(config.threads);
         config.tuning = Tuning {
+            guest: false,
             no_copies: self.no_copies,
             unbatched_invalidations: self.unbatched_invalidations,
             bulk_bytes_per_second: self.bulk_bytes_per_second,

@@ -94,14 +94,14 @@ impl Stage {
         Ok(())
     }
 
-    /// Drops every packet from `senders` to `receivers`.
-    pub fn mute(&mut self, senders: &[Id], receivers: &[Id]) -> Result<()> {
+    /// Drops every packet from `senders` to `receivers` that has over `longest` bytes.
+    pub fn mute(&mut self, senders: &[Id], receivers: &[Id], longest: u16) -> Result<()> {
         let network = self.network.as_ref().context("cutting links takes `namespaces = true`")?;
         let hosts = |ids: &[Id]| -> Vec<usize> {
             (0..self.all.len()).filter(|host| ids.contains(&self.all[*host])).collect()
         };
         for host in hosts(receivers) {
-            network.deafen(host, &hosts(senders))?;
+            network.deafen(host, &hosts(senders), longest)?;
             self.deaf.insert(host);
         }
         Ok(())

@@ -64,9 +64,10 @@ impl Network {
     }
 
     /// Drops packets as they arrive, so that their senders learn nothing.
-    pub fn deafen(&self, host: usize, to: &[usize]) -> Result<()> {
+    pub fn deafen(&self, host: usize, to: &[usize], longest: u16) -> Result<()> {
         let senders: Vec<_> = to.iter().map(|sender| Self::address(*sender).to_string()).collect();
-        let rule = format!("nft add rule ip cuts input ip saddr {{ {} }} drop", senders.join(","));
+        let packets = format!("ip saddr {{ {} }} meta length > {longest}", senders.join(","));
+        let rule = format!("nft add rule ip cuts input {packets} drop");
         run(&self.prefix(host), &rule)
     }
 

@@ -5,6 +5,7 @@
 //! wait for evidence, and a leader can tell when another would do better.
 
 mod choice;
+mod probation;
 mod search;
 
 use std::cmp::Reverse;
@@ -22,6 +23,7 @@ use crate::clock::{Awake, Streak, TICK};
 use crate::leases::Leases;
 use crate::state::Kind;
 use choice::{Candidate, Choice, Damage, Servers, Worth};
+use probation::Failures;
 
 /// How long a member stays out of the group before it is left out.
 const CONFIRM: Duration = Duration::from_millis(500);
@@ -89,6 +91,8 @@ pub(crate) struct Standing {
 /// What is known of one member.
 #[derive(Debug, Default)]
 struct Entry {
+    address: String,
+    has_shards: bool,
     reach: Option<(Awake, Reach)>,
     /// The servers that it missed in the report before that one.
     missed_before: Vec<ServerId>,
@@ -99,11 +103,19 @@ struct Entry {
     /// Until when it gets no work, because coordinators have only just begun to hear it again. That
     /// may be old renewals, which a healed link delivers although the node has long closed it.
     on_trial_until: Option<Awake>,
+    /// For how long it has to be in the group to be given work, since its earlier lives failed.
+    probation: Option<(Duration, Streak)>,
+    /// It is on probation, and others can do the work.
+    is_passed_over: bool,
 }
 
 impl Entry {
     fn is_in(&self) -> bool {
-        self.out.is_none() && self.on_trial_until.is_none()
+        self.out.is_none() && self.on_trial_until.is_none() && !self.is_passed_over
+    }
+
+    fn is_guest(&self) -> bool {
+        self.reach.as_ref().is_some_and(|(_, reach)| reach.is_guest)
     }
 
     /// The longest that it has recently been too busy, or too paused, to attend to its links.
@@ -117,6 +129,7 @@ impl Entry {
 pub(crate) struct Group {
     /// The members that are not being evicted, as of the last review.
     entries: BTreeMap<Incarnation, Entry>,
+    failures: Failures,
     choice: Choice,
     /// The servers that the group does without. `None` while there is no group.
     unused: Option<Servers>,
@@ -126,7 +139,7 @@ pub(crate) struct Group {
     healing_until: Awake,
     /// Until when nobody is left out for missing a server. Another member has just regained it, so
     /// it is coming back, or is so swamped that it answers each in turn.
-    returning_until: BTreeMap<ServerId, Awake>,
+    returning_until: BTreeMap<(ServerId, Incarnation), Awake>,
     could_be_larger: Streak,
     standing: Standing,
     /// For how long another coordinator has had a better standing.
@@ -143,7 +156,7 @@ impl Group {
         let was_lost = |id: &&ServerId| !self.down.contains(id) || entry.missed_before.contains(id);
         let regained =
             missed.iter().filter(was_lost).filter(|id| !reach.silent_servers.contains(id));
-        self.returning_until.extend(regained.map(|id| (*id, now + LASTING)));
+        self.returning_until.extend(regained.map(|id| ((*id, from), now + LASTING)));
         (entry.missed_before, entry.reach) = (missed, Some((now, reach)));
     }
 
@@ -190,6 +203,10 @@ impl Group {
         reaches.filter(|(_, reach)| reach.silent_servers.contains(&server)).count()
     }
 
+    pub fn guests(&self) -> usize {
+        self.entries.values().filter(|entry| entry.is_guest()).count()
+    }
+
     pub fn standing(&self) -> Standing {
         self.standing
     }
@@ -216,9 +233,12 @@ impl Group {
         // A node keeps its address through its lives, so its rejoining breaks no tie another way.
         let mut ids: Vec<Incarnation> =
             self.entries.keys().copied().filter(|id| !out.contains_key(id)).collect();
-        ids.sort_by_key(|id| &state.map.members[id].applicant.address);
+        ids.sort_by_key(|id| &self.entries[id].address);
+        let guests = Vec::from_iter(ids.extract_if(.., |id| self.entries[id].is_guest()));
         let places = self.select(&ids, state, now);
         out.extend(ids.iter().zip(places).filter_map(|(id, reason)| Some((*id, reason?))));
+        ids.retain(|id| !out.contains_key(id) && state.map.members[id].applicant.index_budget > 0);
+        out.extend(guests.into_iter().filter_map(|id| Some((id, self.guest_lacks(id, &ids)?))));
         for (id, entry) in &mut self.entries {
             // One that wakes from a pause is not heard everywhere in the same instant.
             let before = entry.out.filter(|(_, reason)| *reason != Reason::Silent);
@@ -226,22 +246,63 @@ impl Group {
             entry.out = out.get(id).map(|reason| (since, *reason));
         }
         self.confirm(now);
+        self.serve_probations(state, now);
         self.standing.callers = leases.callers();
         self.compare(leases, now);
     }
 
     fn follow(&mut self, state: &State, leading: bool, now: Awake) {
-        self.entries.retain(|id, _| state.may_propose(*id));
-        for id in state.map.members.keys().filter(|id| state.may_propose(**id)) {
-            let has_shards = || state.holding(*id).shards() > 0;
+        for (_, gone) in self.entries.extract_if(.., |id, _| !state.may_propose(*id)) {
+            if gone.has_shards {
+                self.failures.add(&gone.address, now);
+            }
+        }
+        for (id, member) in state.map.members.iter().filter(|(id, _)| state.may_propose(**id)) {
+            let (address, has_shards) =
+                (&member.applicant.address, state.holding(*id).shards() > 0);
             let entry = self.entries.entry(*id).or_insert_with(|| Entry {
+                address: address.clone(),
                 out: Some((now, Reason::New)),
-                is_incumbent: has_shards(),
+                is_incumbent: has_shards,
+                probation: self.failures.term(address).map(|term| (term, Streak::default())),
                 ..Entry::default()
             });
+            entry.has_shards = has_shards;
             // Only the leader's verdicts are carried out, and the map shows what they were.
-            entry.is_incumbent = entry.is_incumbent || !leading && has_shards();
+            entry.is_incumbent = entry.is_incumbent || !leading && has_shards;
         }
+    }
+
+    fn serve_probations(&mut self, state: &State, now: Awake) {
+        let can_stand_in = |(id, entry): (&Incarnation, &Entry)| {
+            entry.probation.is_none() && entry.is_in() && state.map.members[id].takes_shards()
+        };
+        let has_stand_in = self.entries.iter().any(can_stand_in);
+        for entry in self.entries.values_mut() {
+            let is_in = entry.out.is_none();
+            entry
+                .probation
+                .take_if(|(term, well)| entry.has_shards || well.lasted(is_in, *term, now));
+            entry.is_passed_over = entry.probation.is_some() && has_stand_in;
+        }
+        let on_probation = self.entries.values().filter(|entry| entry.probation.is_some());
+        self.failures.age(on_probation.map(|entry| &*entry.address), now);
+    }
+
+    /// A guest has no say in the choice. It is in if it reaches the `stewards` and servers chosen.
+    fn guest_lacks(&self, id: Incarnation, stewards: &[Incarnation]) -> Option<Reason> {
+        let Some(unused) = &self.unused else { return Some(Reason::NoSteward) };
+        let server = self.reach(id)?.silent_servers.iter().find(|server| !unused.contains(server));
+        let misses =
+            |one, other| self.reach(one).is_some_and(|it| it.silent_peers.contains(&other));
+        let peer = stewards.iter().find(|steward| misses(id, **steward) || misses(**steward, id));
+        server.copied().map(Reason::Server).or(peer.copied().map(Reason::Peer))
+    }
+
+    /// Until when a member is excused for missing a server. Its own regaining of it is no excuse.
+    fn excused_until(&self, id: Incarnation, server: ServerId) -> Awake {
+        let all = self.returning_until.iter().filter(|((it, by), _)| *it == server && *by != id);
+        all.map(|(_, until)| *until).max().unwrap_or_default()
     }
 
     fn candidates(&self, ids: &[Incarnation], state: &State) -> Vec<Candidate> {
@@ -290,14 +351,14 @@ impl Group {
             self.entries.values_mut().for_each(|entry| entry.is_incumbent = false);
         }
         group.sort_unstable();
-        let reason = |one: &Candidate| {
+        let reason = |(one, id): (&Candidate, &Incarnation)| {
             let missed = one.misses.difference(&unused).copied();
-            let server = missed.min_by_key(|id| self.returning_until.get(id));
+            let server = missed.min_by_key(|server| self.excused_until(*id, *server));
             let peers = one.cut_from.iter().filter(|at| group.binary_search(at).is_ok());
             let peer = peers.map(|at| ids[*at]).min_by_key(|id| self.entries[id].stall(now));
             server.map(Reason::Server).or(peer.map(Reason::Peer))
         };
-        let reasons = self.choice.all.iter().map(reason).collect();
+        let reasons = self.choice.all.iter().zip(ids).map(reason).collect();
         self.unused = Some(unused);
         reasons
     }
@@ -305,8 +366,8 @@ impl Group {
     /// Leaves out those whose time is up. The members of that moment are then the incumbents, so
     /// that the going of the others cannot change the verdict.
     fn confirm(&mut self, now: Awake) {
-        let is_due = |entry: &Entry| self.due(entry, now).is_some_and(|due| now >= due);
-        let due: Vec<bool> = self.entries.values().map(is_due).collect();
+        let is_due = |id: &Incarnation| self.due(*id, now).is_some_and(|due| now >= due);
+        let due: Vec<bool> = self.entries.keys().map(is_due).collect();
         let settles = self.entries.values().zip(&due).any(|(one, due)| *due && one.is_incumbent);
         for (entry, due) in self.entries.values_mut().zip(due) {
             entry.is_left_out = due;
@@ -316,13 +377,15 @@ impl Group {
             {
                 entry.on_trial_until = Some(now + CONFIRM);
             }
-            entry.is_incumbent = entry.out.is_none() || entry.is_incumbent && !settles;
+            let stays = entry.out.is_none() || entry.is_incumbent && !settles;
+            entry.is_incumbent = stays && !entry.is_guest();
         }
     }
 
     /// When a member that stays out is left out. A stall at either end of a link silences it too,
     /// and so does the backlog after it.
-    fn due(&self, entry: &Entry, now: Awake) -> Option<Awake> {
+    fn due(&self, id: Incarnation, now: Awake) -> Option<Awake> {
+        let entry = &self.entries[&id];
         let (since, reason) = entry.out?;
         let confirmed = since + CONFIRM + 2 * entry.stall(now);
         let due = match reason {
@@ -336,9 +399,8 @@ impl Group {
             },
             Reason::Peer(other) => confirmed + 2 * self.entries[&other].stall(now),
             // A server is reported sooner than a peer, but is given as long in all.
-            Reason::Server(id) => {
-                let returning = self.returning_until.get(&id).copied().unwrap_or_default();
-                (confirmed + PING).max(returning.min(since + SWAMPED))
+            Reason::Server(server) => {
+                (confirmed + PING).max(self.excused_until(id, server).min(since + SWAMPED))
             }
         };
         Some(due.max(self.healing_until))

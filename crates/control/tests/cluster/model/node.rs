@@ -32,6 +32,7 @@ pub struct Node {
     pub stall: Duration,
     /// It renews its lease, but confirms no barrier and does no work.
     pub wedged: bool,
+    pub is_guest: bool,
     /// How many times as long as a usual node it takes for any work.
     pub slowness: f64,
     /// The logarithm of how much slower than that its host makes it just now.
@@ -199,6 +200,7 @@ impl Node {
             silent_peers: peers.map(|(id, _)| *id).collect(),
             stall: self.stall,
             writing_to: Vec::new(),
+            is_guest: self.is_guest,
         }
     }
 

@@ -11,8 +11,8 @@ use hotshard_format::ids::{Incarnation, MapVersion, Seat, ServerId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
 use hotshard_map::{Counters, Map};
-use hotshard_wire::verb::{DONE, Verb};
-use hotshard_wire::{Identity, Role, region};
+use hotshard_wire::verb::{self, DONE, Verb};
+use hotshard_wire::{Identity, Role, handshake, region};
 use rustc_hash::FxHashMap;
 
 use self::server::Server;
@@ -26,6 +26,9 @@ const HEARTBEAT: Duration = Duration::from_millis(80);
 const SILENT: Duration = Duration::from_millis(200);
 /// A link whose oldest frame has waited this long is dialled again.
 pub const BROKEN: Duration = Duration::from_millis(1000);
+
+/// The reads in a connection's first frame. Each is as long as its result.
+const OPENING_READS: usize = handshake::PADDING / verb::HEAD;
 
 /// Copying this many bytes costs several times what their frame does.
 const LADEN: usize = 128 << 10;
@@ -260,7 +263,8 @@ impl<T: Token> Pool<T> {
         self.servers.iter().position(|server| server.dial.is(link))
     }
 
-    /// A new connection carries nothing until the fence word has been read on it.
+    /// A new connection carries nothing until the fence word has been read on it. That frame and its
+    /// reply are long, since a path may drop only long packets.
     pub fn opened(
         &mut self,
         at: usize,
@@ -275,7 +279,9 @@ impl<T: Token> Pool<T> {
             return self.close(at, now, links);
         }
         self.servers[at].dial.opened(link, links);
-        self.push(at, &[self.fence_read()], T::HEARTBEAT);
+        let mut reads = vec![Verb::Read { offset: 0, length: verb::HEAD as u32 }; OPENING_READS];
+        reads[0] = self.fence_read();
+        self.servers[at].push(&reads, T::HEARTBEAT);
     }
 
     pub fn close(&mut self, at: usize, now: Moment, links: &mut Links) {

@@ -74,6 +74,7 @@ pub struct Terms {
 #[derive(Debug, Default)]
 pub struct Session {
     pub peer: Peer,
+    pub may_steward: bool,
     pub dial: Dial,
     pub leases: PairLeases,
     /// The frame being filled; empty if it has no message. Past `full` bytes, it is ended.
