@@ -49,7 +49,7 @@ fn joined_by_four(is_guest: bool, cut: fn(&mut Node)) -> (u64, u32) {
         cluster.nodes.push(node);
     }
     cluster.run(ms(8000));
-    (cluster.status().evictions, cluster.status().memory_servers as u32)
+    (cluster.status().evictions, cluster.status().memory_servers)
 }
 
 #[test]
