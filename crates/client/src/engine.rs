@@ -50,12 +50,13 @@ pub(crate) struct Outputs {
 
 impl Engine {
     pub fn new(
-        node: Node,
+        mut node: Node,
         copies: Arc<Copies>,
         listener: TcpListener,
         secret: Option<Secret>,
         threads: usize,
     ) -> io::Result<(Self, Arc<Shared>)> {
+        node.time_turns_by(|| Moment(clock::boot_nanos()));
         let poller = Poller::new()?;
         let waker = Arc::new(mio::Waker::new(poller.registry(), WAKER)?);
         let shared = Arc::new(Shared::new(copies, waker.clone(), node.status()));

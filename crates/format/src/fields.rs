@@ -67,6 +67,13 @@ impl<'a> Fields<'a> {
         self.0
     }
 
+    /// What one field adds to that length.
+    #[inline]
+    pub fn length_of(name: &[u8], value: &[u8]) -> usize {
+        let encoded = |part: &[u8]| 1 + part.len().max(1).ilog2() as usize / 7 + part.len();
+        encoded(name) + encoded(value)
+    }
+
     /// These fields with the `given` ones set, and the number of those that are new. Unless
     /// `replace` is set, a field that exists keeps its value.
     pub fn with(self, given: Fields<'_>, replace: bool) -> (FieldsBuf, usize) {

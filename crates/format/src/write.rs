@@ -293,8 +293,7 @@ pub enum Error {
     #[error("no more ids can be remembered just now; nothing was changed, so try again")]
     TooManyIds,
     #[error(
-        "an atomic list has at most 10,000 steps and 4,096 ids, which carry at most 1.25 MiB, \
-         return at most as much, and go through at most 16 MiB of hashes"
+        "an atomic list has at most 10,000 steps, which carry at most 1.25 MiB and return at most as much"
     )]
     ListTooLong,
     #[error("an atomic list cannot hold another")]

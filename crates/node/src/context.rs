@@ -14,8 +14,10 @@ use crate::channel::pool::{Pool, Unreadable};
 use crate::channel::scheduler::Scheduler;
 use crate::copies::Sharer;
 use crate::damage::Damage;
+use crate::large_replies::LargeReplies;
 use crate::proof::Proofs;
 use crate::purpose::{Purpose, Reader};
+use crate::turn::Turn;
 
 pub struct Context {
     pub config: Config,
@@ -41,6 +43,8 @@ pub struct Context {
     pub damage: Damage,
     pub peers: Peers,
     pub proofs: Proofs,
+    pub large_replies: LargeReplies,
+    pub turn: Turn,
     pub sharer: Sharer,
     /// By how many bytes the live data has grown here in this life.
     pub grown: i64,
@@ -75,6 +79,8 @@ impl Context {
             damage: Damage::default(),
             peers: Peers::default(),
             proofs: Proofs::default(),
+            large_replies: LargeReplies::default(),
+            turn: Turn::UNTIMED,
             grown: 0,
             proposals: Vec::new(),
             surveys: Vec::new(),

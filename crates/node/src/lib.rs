@@ -15,6 +15,7 @@ mod departure;
 mod fetcher;
 mod hot_keys;
 mod job;
+mod large_replies;
 mod log_reader;
 mod lookups;
 mod mend;
@@ -28,6 +29,7 @@ mod recovery;
 mod steward;
 mod sweep;
 mod trouble;
+mod turn;
 mod wall;
 
 pub use channel::io::{Io, LinkId};

@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 
 use crate::channel::pool::Pool;
 use crate::channel::session::Peer;
+use crate::large_replies::large_bytes;
 use crate::purpose::Purpose;
 use crate::steward::Asker;
 
@@ -40,6 +41,13 @@ pub enum Held {
     Reply(Asker, Box<Result<Outcome, Error>>),
 }
 
+impl Held {
+    #[inline]
+    fn reply_bytes(&self) -> usize {
+        if let Self::Reply(_, result) = self { large_bytes(result) } else { 0 }
+    }
+}
+
 /// Reads of the fence word.
 struct Probe {
     number: u64,
@@ -53,6 +61,8 @@ struct Probe {
 pub struct Proofs {
     /// Each with when it came.
     held: VecDeque<(Moment, Held)>,
+    /// Of the large replies among them.
+    pub reply_bytes: usize,
     first: u64,
     /// Those before this may go.
     proven: u64,
@@ -64,6 +74,7 @@ pub struct Proofs {
 impl Proofs {
     #[inline]
     pub fn hold(&mut self, request: Held, now: Moment) {
+        self.reply_bytes += request.reply_bytes();
         self.held.push_back((now, request));
     }
 
@@ -82,6 +93,7 @@ impl Proofs {
     pub fn next(&mut self) -> Option<Held> {
         let (_, request) = self.held.pop_front()?;
         self.first += 1;
+        self.reply_bytes -= request.reply_bytes();
         Some(request)
     }
 

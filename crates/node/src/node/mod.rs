@@ -285,7 +285,7 @@ impl Node {
         ctx.surveys.clear();
         ctx.counters.rejoins += u64::from(self.departure.stage == Stage::Staying);
         ctx.sharer.clear();
-        ctx.proofs = Default::default();
+        (ctx.proofs, ctx.large_replies) = Default::default();
         self.coordinators.restart_lease(Moment::NEVER);
         (self.life, self.nonce) = (Life::default(), next_nonce(self.nonce));
     }

@@ -8,6 +8,7 @@ use super::{Node, TICK};
 use crate::Io;
 use crate::channel::peers::Outlook;
 use crate::context::Context;
+use crate::turn::Turn;
 
 /// While a move, a barrier or a recovery waits, pool rounds are at most this far apart. Each takes
 /// several round trips in turn, and other nodes' writes wait for it.
@@ -46,7 +47,13 @@ impl Node {
         }
         self.seek_proof(io);
         self.origin.done.drain(..).for_each(|(ticket, done)| io.complete(ticket, done));
+        self.ctx.turn = self.ctx.turn.fresh();
         self.next_poll(peers)
+    }
+
+    /// Has turns end by this clock too, and not only by the work that they count.
+    pub fn time_turns_by(&mut self, clock: fn() -> Moment) {
+        self.ctx.turn = Turn::timed_by(clock);
     }
 
     /// How many more jobs would make a poll worth while before the time that the last one returned.

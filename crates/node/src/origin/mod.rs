@@ -389,7 +389,7 @@ impl Origin {
             Message::Absent(_) => self.answer(request, Answer::Absent),
             Message::Found(_, slot) => self.found(ctx, request, slot),
             Message::Several(_, slots) => self.found_among(ctx, request, slots),
-            Message::Value { value, .. } if !self.admits_value(request, value.len()) => {
+            Message::Value { value, .. } if !self.admits_value(ctx, request, value.len()) => {
                 self.retry(ctx, request)
             }
             Message::Value { key, kind, value, expires, .. } => {
@@ -404,10 +404,17 @@ impl Origin {
         }
     }
 
+    /// Whether a lookup may copy this value now. One reply, or one copy, can be for any number of them.
     #[inline]
-    fn admits_value(&mut self, request: RequestId, bytes: usize) -> bool {
-        bytes < LARGE as usize
-            || self.jobs.contains_key(split(request).0) && self.large.admits_value(request, bytes)
+    fn admits_value(&mut self, ctx: &mut Context, request: RequestId, bytes: usize) -> bool {
+        if bytes < LARGE as usize {
+            return true;
+        }
+        let admits = !ctx.turn.is_half_spent()
+            && self.jobs.contains_key(split(request).0)
+            && self.large.admits_value(request, bytes);
+        ctx.turn.pay(if admits { bytes } else { 0 });
+        admits
     }
 
     /// The session with `steward` has ended, so no more replies will come from it.

@@ -80,7 +80,7 @@ impl Origin {
         let Some(copy) = ctx.sharer.read(of, lookups.key(part), owner) else {
             return self.leave_to_steward(ctx, request);
         };
-        if !self.admits_value(request, copy.get().value.len()) {
+        if !self.admits_value(ctx, request, copy.get().value.len()) {
             return self.retry(ctx, request);
         }
         ctx.counters.lookups_local += 1;

@@ -9,6 +9,7 @@ use hotshard_format::write::{Error, Outcome};
 use crate::channel::pool::Unreadable;
 use crate::channel::session::Peer;
 use crate::context::Context;
+use crate::large_replies::large_bytes;
 use crate::proof::Held;
 
 /// Whom to reply to.
@@ -20,11 +21,20 @@ pub struct Asker {
 
 impl Asker {
     pub fn reply(self, ctx: &mut Context, result: Result<Outcome, Error>) {
+        let bytes = large_bytes(&result);
         let message = match result {
             Ok(outcome) => Message::Written(self.request, Cow::Owned(outcome)),
             Err(error) => Message::Failed(self.request, error),
         };
         ctx.peers.send_patiently(self.peer, &message);
+        if bytes > 0 {
+            ctx.large_replies.sent(&mut ctx.peers, self.peer, bytes);
+        }
+    }
+
+    /// Whether it may be given a large reply, besides those of so many bytes that are being made.
+    pub(super) fn has_room_for_reply(self, ctx: &mut Context, made: usize) -> bool {
+        ctx.large_replies.has_room(&mut ctx.peers, self.peer, made + ctx.proofs.reply_bytes)
     }
 
     /// For a result that no commit stands behind.

@@ -13,6 +13,9 @@
 //!                         ▼ └──────── published ─┐
 //!                       Logged ─────────────► Committed
 //! ```
+//!
+//! A running queue goes back to `Ready` when the [turn](crate::turn) is spent, and by way of
+//! `AwaitingPass` if its next step is a heavy one.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -37,6 +40,13 @@ use crate::steward::shard::{STRIDE, ShardState};
 const QUEUE_BYTES: usize = 64 << 20;
 /// The longest wait for a log that moves.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// A step for a write that goes through this many KiB needs a pass. Passes are out for only so many
+/// KiB at once, which bounds the records that are being read, and what a light step waits behind.
+const HEAVY: u16 = 16;
+const PASSES: u32 = 8 << 10;
+/// How often the writes that wait for a turn or a pass are looked over, and how long before its limit
+/// one is refused, so that its origin hears in time.
+const HOPELESS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(50));
 
 #[derive(Default, PartialEq, Eq)]
 enum Stage {
@@ -53,6 +63,8 @@ enum Stage {
     /// write can still be refused, and not on the pool's links, where it would hold up reads,
     /// heartbeats and barriers.
     AwaitingLog,
+    /// In the list of those that wait for a pass.
+    AwaitingPass,
     /// In the list of a batch that is not committed.
     Logged,
     /// In the list of those whose change may not be published yet.
@@ -64,6 +76,9 @@ enum Stage {
 pub enum Wait {
     Read,
     Retry,
+    Turn,
+    /// A pass for this many KiB.
+    Pass(u16),
     /// Room in a log that is committed this far.
     Log(BatchNumber),
 }
@@ -86,6 +101,8 @@ pub struct KeyQueue {
     writes: VecDeque<Queued>,
     /// What `writes` count against the limit.
     bytes: u32,
+    /// The KiB of the pass that it has, or zero.
+    pass: u16,
     upkeep: Upkeep,
     /// The chunks of ids to read or write, after upkeep and before any write.
     #[expect(clippy::box_collection, reason = "few queues have any, and all are loaded whole")]
@@ -137,6 +154,18 @@ impl KeyQueue {
     #[inline]
     pub fn remove_write(&mut self, nth: usize) -> Option<Queued> {
         self.writes.remove(nth).inspect(|queued| self.bytes -= bytes(queued))
+    }
+
+    /// The pass that it needs for its next write and records of `stored` bytes, unless it has one.
+    #[inline]
+    pub fn lacks_pass(&self, stored: u32) -> Option<u16> {
+        let kib = (stored as usize + self.writes.front()?.length) >> 10;
+        Some(kib.try_into().unwrap_or(u16::MAX)).filter(|&kib| kib >= HEAVY && self.pass == 0)
+    }
+
+    #[inline]
+    pub fn give_pass_back(&mut self) {
+        self.pass = 0;
     }
 
     /// The chore that a step for [`Task::Chore`] is about.
@@ -198,8 +227,12 @@ pub struct KeyQueues {
     ready: VecDeque<QueueId>,
     stalled: Vec<QueueId>,
     awaiting_log: VecDeque<LogWait>,
+    awaiting_pass: VecDeque<(QueueId, u16)>,
     committed: Vec<QueueId>,
     retry: Every,
+    hopeless: Every,
+    /// The sum of the queues' `pass`.
+    passes: u32,
     /// The sum of the queues' `bytes`.
     bytes: usize,
 }
@@ -228,7 +261,7 @@ impl KeyQueues {
 
     /// Whether some queue waits for a thing of which no message will tell.
     pub fn needs_recheck(&self) -> bool {
-        !self.committed.is_empty() || !self.stalled.is_empty()
+        !self.committed.is_empty() || !self.stalled.is_empty() || !self.awaiting_pass.is_empty()
     }
 
     #[inline]
@@ -300,11 +333,24 @@ impl KeyQueues {
             "a key queue was resumed while it waited for something else"
         );
         queue.stage = Stage::Running;
-        let before = queue.bytes;
+        let (before, pass) = (queue.bytes, queue.pass);
         let wait = steps(queue);
+        if !matches!(wait, Some(Wait::Read | Wait::Turn | Wait::Log(_))) {
+            queue.give_pass_back();
+        }
+        self.passes -= u32::from(pass - queue.pass);
         self.bytes -= (before - queue.bytes) as usize;
         match wait {
             Some(Wait::Read) => queue.stage = Stage::Reading,
+            Some(Wait::Turn) => {
+                queue.stage = Stage::Ready;
+                self.ready.push_back(id);
+            }
+            Some(Wait::Pass(kib)) => {
+                queue.stage = Stage::AwaitingPass;
+                queue.kept.take_if(|_| self.passes >= PASSES);
+                self.awaiting_pass.push_back((id, kib));
+            }
             Some(Wait::Retry) => {
                 queue.stage = Stage::Stalled;
                 self.stalled.push(id);
@@ -329,6 +375,32 @@ impl KeyQueues {
     #[inline]
     pub fn next_ready(&mut self) -> ArrayVec<QueueId, STRIDE> {
         self.ready.drain(..self.ready.len().min(STRIDE)).collect()
+    }
+
+    /// Makes queues ready that wait for a pass, while there are passes.
+    #[inline]
+    pub fn give_passes(&mut self) {
+        while let Some((id, kib)) = self.awaiting_pass.pop_front_if(|_| self.passes < PASSES) {
+            let queue = self.active.get_mut(id).expect("a queue ends only when it runs");
+            (queue.stage, queue.pass) = (Stage::Ready, kib);
+            self.passes += u32::from(kib);
+            self.ready.push_back(id);
+        }
+    }
+
+    /// Refuses the writes whose turn or pass will hardly come in time. They would end as unknown.
+    #[inline]
+    pub fn refuse_hopeless(&mut self, ctx: &mut Context) {
+        let is_any_put_off = ctx.turn.is_spent() || !self.awaiting_pass.is_empty();
+        if !is_any_put_off || !self.hopeless.due(ctx.now, HOPELESS.0) {
+            return;
+        }
+        for &id in self.ready.iter().chain(self.awaiting_pass.iter().map(|(id, _)| id)) {
+            let queue = self.active.get_mut(id).expect("a queue ends only when it runs");
+            let before = queue.bytes;
+            queue.refuse_due(ctx, ctx.now + HOPELESS.1);
+            self.bytes -= (before - queue.bytes) as usize;
+        }
     }
 
     /// Takes note that the queue's read has failed, or that it has waited for the log too long.
@@ -431,6 +503,7 @@ impl KeyQueues {
             (self.ready.iter().copied().collect(), Stage::Ready),
             (self.stalled.clone(), Stage::Stalled),
             (self.awaiting_log.iter().map(|it| it.id).collect(), Stage::AwaitingLog),
+            (self.awaiting_pass.iter().map(|it| it.0).collect(), Stage::AwaitingPass),
             (self.committed.clone(), Stage::Committed),
         ];
         for (list, stage) in lists {
@@ -449,6 +522,7 @@ impl KeyQueues {
             );
             assert_eq!(queue.bytes, queue.writes.iter().map(bytes).sum());
         }
+        assert_eq!(self.passes, self.active.iter().map(|(_, queue)| u32::from(queue.pass)).sum());
         assert_eq!(self.bytes, self.active.iter().map(|(_, queue)| queue.bytes as usize).sum());
     }
 

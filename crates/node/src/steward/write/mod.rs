@@ -98,11 +98,12 @@ impl Writes {
     /// Publishes what may be, and runs the key queues that can go on.
     pub fn serve(&mut self, ctx: &mut Context, parts: &mut Parts<'_>) {
         self.queues.take_committed().into_iter().for_each(|id| self.publish(ctx, parts, id));
-        while self.queues.awaits_log() && !parts.log.is_crowded(ctx) {
+        while self.queues.awaits_log() && !parts.log.is_crowded(ctx) && !ctx.turn.is_spent() {
             let stride = self.queues.first_awaiting_log();
             self.prefetch_reading(ctx, parts, &stride);
             for _ in stride {
                 if !parts.log.is_crowded(ctx)
+                    && !ctx.turn.is_spent()
                     && let Some(id) = self.queues.next_awaiting_log()
                 {
                     self.advance(ctx, parts, id, Fresh::Nothing);
@@ -112,14 +113,18 @@ impl Writes {
         self.queues.end_long_waits(ctx, parts.log.committed);
         self.queues.retry_stalled(ctx.now);
         for _ in 0..STRIDES_AT_ONCE {
-            if !self.queues.has_ready() {
+            self.queues.give_passes();
+            if !self.queues.has_ready() || ctx.turn.is_spent() {
                 break;
             }
             let stride = self.queues.next_ready();
             self.prefetch_ready(ctx, parts.shards, &stride);
             stride.iter().for_each(|&id| self.advance(ctx, parts, id, Fresh::Nothing));
         }
-        self.behind = self.queues.has_ready();
+        self.queues.give_passes();
+        self.queues.refuse_hopeless(ctx);
+        let is_put_off = self.queues.awaits_log() && ctx.turn.is_spent();
+        self.behind = self.queues.has_ready() || is_put_off;
     }
 
     /// Takes a key queue as far as it can go. A record that has just been read for it is copied only
@@ -133,13 +138,13 @@ impl Writes {
     ) {
         let (ids, timers) = (&mut self.ids, &mut self.timers);
         self.queues.run(id, ctx.now, |queue| {
-            queue.refuse_due(ctx, ctx.now);
             let wait = take_steps(ctx, parts, (ids, timers), (id, queue), fresh);
             if wait.is_some() && !matches!(fresh, Fresh::Nothing) {
                 queue.kept.get_or_insert_default().add(fresh);
             }
             wait
         });
+        self.behind |= ctx.turn.is_spent();
         if !self.ids.chores.is_empty() {
             self.ids.chores.drain(..).for_each(|(of, chore)| self.queues.push_chore(of, chore));
         }
@@ -157,7 +162,13 @@ fn take_steps(
     (id, queue): (QueueId, &mut KeyQueue),
     fresh: Fresh<'_>,
 ) -> Option<Wait> {
+    queue.refuse_due(ctx, ctx.now);
     while let Some(task) = queue.task() {
+        if ctx.turn.is_spent() {
+            return Some(Wait::Turn);
+        }
+        // Each step goes over all the queued writes.
+        ctx.turn.pay(queue.writes().len() * size_of::<Queued>());
         let Some(shard) = parts.shards.get_mut(id.of.shard()) else {
             turn_away(ctx, queue, Unreadable::ForNow);
             while queue.pop_chore().is_some() {}
@@ -165,7 +176,8 @@ fn take_steps(
         };
         let (log, sketch) = (&mut *parts.log, &mut parts.reads.sketch);
         match (WriteStep { ctx, shard, log, sketch, ids, timers, queue, id }).step(task, fresh) {
-            Ok(()) => {}
+            Ok(()) => queue.give_pass_back(),
+            Err(Pause::Heavy(kib)) => return Some(Wait::Pass(kib)),
             Err(Pause::Reading) => return Some(Wait::Read),
             Err(Pause::Stalled) => return Some(Wait::Retry),
             Err(Pause::Crowded) => return Some(Wait::Log(log.committed)),

@@ -1,6 +1,8 @@
 //! Sums of decimal fractions, with the digits that Valkey gives on x86-64: it adds in 80-bit floating
 //! point and prints 17 decimal places, so that 0.1 and 0.2 make 0.3.
 
+use std::sync::LazyLock;
+
 use hotshard_format::write::Error;
 use num_bigint::BigUint;
 use rustc_apfloat::ieee::X87DoubleExtended as Extended;
@@ -9,29 +11,75 @@ use rustc_apfloat::{Float, Round, Status};
 /// No number that is read or printed is this long.
 pub const LONGEST: usize = 5 << 10;
 const PLACES: u32 = 17;
+/// Every number but zero lies between these powers of ten.
+const MAGNITUDES: (i64, i64) = (-4952, 4934);
+/// The highest power of five that a `u64` holds.
+const FIVES_IN_WORD: usize = 27;
 
-pub fn sum(one: &[u8], other: &[u8]) -> Result<String, Error> {
-    let (one, other) = parse(one).zip(parse(other)).ok_or(Error::NotAFloat)?;
+pub type Number = Extended;
+
+pub fn sum(one: Number, other: Number) -> Result<String, Error> {
     let sum = (one + other).value;
     sum.is_finite().then(|| print(sum)).ok_or(Error::NotFinite)
 }
 
-fn parse(text: &[u8]) -> Option<Extended> {
-    let text = str::from_utf8(text).ok().filter(|text| text.len() < LONGEST)?;
-    let mut text = text.to_ascii_lowercase();
-    if text.strip_prefix(['+', '-']).unwrap_or(&text).starts_with("0x") {
-        text += if text.contains('p') { "" } else { "p0" };
+pub fn parse(text: &[u8]) -> Result<Number, Error> {
+    let text = (text.len() < LONGEST).then(|| str::from_utf8(text).ok()).flatten();
+    text.and_then(|text| read(&text.to_ascii_lowercase())).ok_or(Error::NotAFloat)
+}
+
+fn read(text: &str) -> Option<Extended> {
+    let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
+    let signed = |number: Extended| if text.starts_with('-') { -number } else { number };
+    let hexadecimal = if unsigned.starts_with("0x") {
+        unsigned.to_owned() + if text.contains('p') { "" } else { "p0" }
     } else {
-        // The library reads more than C does. Rust's own grammar for decimals is C's.
-        let roughly = text.parse::<f64>().ok().filter(|number| !number.is_nan())?;
-        if text.contains("inf") {
-            return Some(if roughly < 0.0 { -Extended::INFINITY } else { Extended::INFINITY });
+        // Rust's own grammar for decimals is C's.
+        text.parse::<f64>().ok().filter(|number| !number.is_nan())?;
+        if unsigned.starts_with("inf") {
+            return Some(signed(Extended::INFINITY));
         }
-    }
-    let read = Extended::from_str_r(&text, Round::NearestTiesToEven).ok()?;
+        to_hexadecimal(unsigned)?
+    };
+    let read = Extended::from_str_r(&hexadecimal, Round::NearestTiesToEven).ok()?;
     let out_of_range = read.status.contains(Status::OVERFLOW)
         || read.status.contains(Status::UNDERFLOW) && read.value.is_zero();
-    (!out_of_range).then_some(read.value)
+    (!out_of_range).then(|| signed(read.value))
+}
+
+/// A number that rounds as this decimal does, or `None` if that is far out of range.
+///
+/// The library takes up to milliseconds over a decimal, which a list can hold thousands of.
+fn to_hexadecimal(decimal: &str) -> Option<String> {
+    let (digits, exponent) = decimal.split_once('e').unwrap_or((decimal, "0"));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let digits = [whole, fraction].concat();
+    let digits = digits.trim_start_matches('0');
+    if digits.is_empty() {
+        return Some("0x0p0".into());
+    }
+    let exponent = i64::from(exponent.parse::<i32>().ok()?) - fraction.len() as i64;
+    if !(MAGNITUDES.0..=MAGNITUDES.1).contains(&(exponent + digits.len() as i64)) {
+        return None;
+    }
+    let (digits, fives) = (digits.parse::<BigUint>().ok()?, power_of_five(exponent.unsigned_abs()));
+    let (above, below) = if exponent < 0 { (digits, fives) } else { (digits * fives, 1u8.into()) };
+    // More bits than are kept, and then one that says whether any were left out.
+    let shift = Extended::PRECISION as i64 + 4 + below.bits() as i64 - above.bits() as i64;
+    let (above, below) = (above << shift.max(0), below << (-shift).max(0));
+    let quotient = u128::try_from(&above / &below).ok()?;
+    let bits = quotient << 1 | u128::from(below * quotient != above);
+    Some(format!("0x{bits:x}p{}", exponent - shift - 1))
+}
+
+fn power_of_five(exponent: u64) -> BigUint {
+    static WORDS: LazyLock<Vec<BigUint>> = LazyLock::new(|| {
+        let next = |power: &BigUint| Some(power * 5u64.pow(FIVES_IN_WORD as u32));
+        let count = (LONGEST + MAGNITUDES.0.unsigned_abs() as usize) / FIVES_IN_WORD + 1;
+        std::iter::successors(Some(1u8.into()), next).take(count).collect()
+    });
+    let exponent = exponent as usize;
+    &WORDS[exponent / FIVES_IN_WORD] * 5u64.pow((exponent % FIVES_IN_WORD) as u32)
 }
 
 /// Rounds to [`PLACES`], ties to even, and leaves out trailing zeros.
@@ -59,6 +107,17 @@ fn print(number: Extended) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn sum(one: &[u8], other: &[u8]) -> Result<String, Error> {
+        super::sum(parse(one)?, parse(other)?)
+    }
+
+    /// What the library makes of a decimal.
+    fn slowly(text: &str) -> Option<u128> {
+        let read = Extended::from_str_r(text, Round::NearestTiesToEven).unwrap();
+        let is_lost = read.status.contains(Status::UNDERFLOW) && read.value.is_zero();
+        (read.value.is_finite() && !is_lost).then(|| read.value.to_bits())
+    }
 
     /// The expected texts are Valkey 9.1's.
     #[test]
@@ -92,7 +151,28 @@ mod tests {
         #[test]
         fn a_sum_reads_back(text in "[-+]?(0x)?[0-9]{0,30}\\.?[0-9]{0,30}([eEp][-+]?[0-9]{0,22})?") {
             if let Ok(printed) = sum(text.as_bytes(), b"0") {
-                assert!(printed.len() < LONGEST && parse(printed.as_bytes()).is_some());
+                assert!(printed.len() < LONGEST && parse(printed.as_bytes()).is_ok());
+            }
+        }
+
+        #[test]
+        fn a_decimal_is_read_as_the_library_reads_it(
+            digits in "[-+]?[0-9]{1,30}\\.?[0-9]{0,30}",
+            exponent in proptest::prop_oneof![-40..40, -5000..5000, -4990..-4920, 4890..4940],
+        ) {
+            let text = format!("{digits}e{exponent}");
+            assert_eq!(read(&text).map(Float::to_bits), slowly(&text), "{text}");
+        }
+
+        /// Halfway between two numbers, and as near to that on either side as its digits allow.
+        #[test]
+        fn a_tie_is_rounded_to_even(even in 1u128 << 62..1 << 63, odd: bool, halvings in 0u32..6000) {
+            let lower = 2 * even + u128::from(odd);
+            let tie = BigUint::from(2 * lower + 1) * power_of_five(halvings.into()) * 10u8;
+            for (digits, up) in [(&tie - 1u8, false), (tie.clone(), odd), (&tie + 1u8, true)] {
+                let rounded = Extended::from_u128(lower + u128::from(up)).value;
+                let expected = rounded.scalbn(1 - halvings as i32).to_bits();
+                assert_eq!(read(&format!("{digits}e-{}", halvings + 1)).map(Float::to_bits), Some(expected));
             }
         }
     }

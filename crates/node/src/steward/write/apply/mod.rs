@@ -1,14 +1,13 @@
 //! What each write does to a key.
 
 mod float;
+mod hash;
 #[cfg(test)]
 mod tests;
-
-use std::borrow::Cow;
+mod value;
 
 use hotshard_format::MAX_LIST_BYTES;
 use hotshard_format::MAX_VALUE;
-use hotshard_format::fields::{Fields, FieldsBuf};
 use hotshard_format::record::{Content, Kind, Record, Role};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::{Horizon, Seen, Until};
@@ -17,11 +16,12 @@ use hotshard_format::write::{
     Condition, Error, Expiry, ExpiryGuard, Outcome, Write, parse_counter,
 };
 
+use self::value::Value;
 use crate::steward::write::ids::Recent;
+use crate::turn::Turn;
 
-/// Each write to a hash goes through all of it. One list, or one group of writes, may go through
-/// this much, so that the steward's other keys do not wait long.
-pub const MOST_WORK: usize = 16 << 20;
+/// Making or copying a table takes about as long as copying this many bytes for each of its own.
+const TABLE_WORK: usize = 16;
 /// The most that a counter and the lengths of a field add to a hash.
 const FIELD_FRAMING: usize = 24;
 /// A value may reach this length however crowded the pool is, so that a budget can be set to any sum.
@@ -30,12 +30,14 @@ const LONGEST_COUNTER: usize = 20;
 /// What a key holds, as the writes of one group leave it.
 #[derive(Clone, Debug, Default)]
 pub struct State<'a> {
-    value: Option<Cow<'a, [u8]>>,
+    value: Option<Value<'a>>,
+    /// What the value is as a float, once a write has read it so.
+    float: Option<Result<float::Number, Error>>,
     kind: Kind,
     expires: Option<UnixMillis>,
     pub ids: Recent,
     pub changed: bool,
-    /// The bytes of hashes and ids that the writes have gone through.
+    /// What the writes have gone through beyond what they carry and return, as a [`Turn`] counts it.
     pub work: usize,
 }
 
@@ -49,6 +51,8 @@ pub struct Terms {
     pub until: Until,
     /// The most that a batch has room for, as this key's value and as one write's reply.
     pub room: usize,
+    /// A budget with nothing spent, by which a list is timed.
+    pub turn: Turn,
 }
 
 /// Whether the step's outcome may have a value as long as the key's.
@@ -94,7 +98,7 @@ pub fn is_blind(write: &Write) -> bool {
 
 impl<'a> From<Content<'a>> for State<'a> {
     fn from(Content { kind, value, expires }: Content<'a>) -> Self {
-        Self { value: Some(value.into()), kind, expires, ..Self::default() }
+        Self { value: Some(Value::Bytes(value.into())), kind, expires, ..Self::default() }
     }
 }
 
@@ -109,7 +113,23 @@ impl<'a> State<'a> {
 
     #[inline]
     fn content(&self) -> Option<Content<'_>> {
-        Some(Content { kind: self.kind, value: self.value.as_ref()?, expires: self.expires })
+        Some(Content {
+            kind: self.kind,
+            value: self.value.as_ref()?.bytes(),
+            expires: self.expires,
+        })
+    }
+
+    #[inline]
+    pub fn value_length(&self) -> usize {
+        self.value.as_ref().map_or(0, Value::len)
+    }
+
+    /// A copy to go back to, or to try writes on.
+    fn draft(&mut self) -> Self {
+        let each = if let Some(Value::Table(_)) = self.value { TABLE_WORK } else { 1 };
+        self.work += each * self.value_length() + self.ids.as_bytes().len();
+        self.clone()
     }
 
     /// The record that stores this, or none if the key needs no slot.
@@ -141,6 +161,7 @@ impl<'a> State<'a> {
         let (id, existed) = (write.id(), self.value.is_some());
         let mut outcome = Outcome { existed, kind: self.kind, ..Outcome::default() };
         let applied = self.change(write, terms, &mut outcome);
+        self.value.take_if(|value| self.kind == Kind::Hash && value.len() == 0);
         self.changed |= applied == Ok(true) || id.is_some();
         self.expire(terms.wall);
         let result = applied.map(|applied| Outcome { applied, ..outcome });
@@ -157,7 +178,7 @@ impl<'a> State<'a> {
         if self.value.is_some() && write.steps().iter().all(is_bounded) {
             return self.apply(write, terms);
         }
-        let before = self.clone();
+        let before = self.draft();
         let result = self.apply(write, terms);
         if length(self) <= length(&before) {
             return result;
@@ -170,7 +191,7 @@ impl<'a> State<'a> {
     pub fn expire(&mut self, wall: NotAhead) -> bool {
         let expired = self.value.is_some() && self.expires.is_some_and(|at| wall.has_reached(at));
         if expired || self.value.is_none() {
-            (self.value, self.kind, self.expires) = (None, Kind::default(), None);
+            (self.value, self.float, self.kind, self.expires) = Default::default();
         }
         self.changed |= expired;
         expired
@@ -182,7 +203,7 @@ impl<'a> State<'a> {
         Ok(match write {
             Write::Put { value, condition, expiry, return_old } => {
                 out.old = self.string_if(return_old)?;
-                self.holds(&condition)? && self.put(Kind::String, value, expiry, from)
+                self.holds(&condition)? && self.put(value, expiry, from)
             }
             Write::Delete { return_old } => {
                 out.old = self.string_if(return_old)?;
@@ -195,9 +216,10 @@ impl<'a> State<'a> {
             Write::IncrementOnce { by, expiry, .. } => self.increment(by, expiry, from, out)?,
             Write::Spend(amount) | Write::SpendOnce { amount, .. } => self.spend(amount, out)?,
             Write::IncrementFloat(by) => {
-                let sum = float::sum(self.of_kind(Kind::String)?.unwrap_or(b"0"), &by)?;
+                let sum = float::sum(self.float()?, float::parse(&by)?)?;
                 out.old = Some(sum.clone().into());
-                self.store(Kind::String, sum.into(), terms)?
+                fits(sum.len(), terms)?;
+                self.replace(sum.into())
             }
             Write::Expire { expiry, guard } => self.set_expiry(expiry, guard, from),
             Write::GetAndExpire(expiry) => {
@@ -206,21 +228,24 @@ impl<'a> State<'a> {
                     && self.set_expiry(expiry, ExpiryGuard::default(), from)
             }
             Write::Inspect | Write::Describe => {
-                out.old = self.value.as_deref().filter(|_| write == Write::Inspect).map(Vec::from);
+                out.old = self
+                    .value
+                    .as_ref()
+                    .filter(|_| write == Write::Inspect)
+                    .map(|it| it.bytes().into());
                 out.number = self.expires.unwrap_or_default().0.cast_signed();
                 false
             }
             Write::PutHash { fields, condition, expiry } => {
-                let distinct = Fields::default().with(fields.fields(), true).0;
-                self.holds(&condition)? && self.put(Kind::Hash, distinct.into_bytes(), expiry, from)
+                self.holds(&condition)? && self.put_hash(&fields, expiry, from)
             }
             Write::SetFields { fields, replace } => {
                 self.set_fields(&fields, replace, terms, out)?
             }
-            Write::DeleteFields(names) => self.delete_fields(&names, terms, out)?,
+            Write::DeleteFields(names) => self.delete_fields(&names, out)?,
             Write::IncrementField { name, by } => self.increment_field(&name, by, terms, out)?,
             Write::GetFields(names) => {
-                out.old = Some(self.fields()?.select(names.fields(), true).into_bytes());
+                out.old = Some(self.table()?.select(names.fields()));
                 false
             }
             Write::Atomic(steps) => self.apply_all(steps, terms, out)?,
@@ -233,29 +258,37 @@ impl<'a> State<'a> {
         terms: Terms,
         out: &mut Outcome,
     ) -> Result<bool, Error> {
-        self.work += self.value.as_deref().map_or(0, <[u8]>::len) + self.ids.as_bytes().len();
-        let mut draft = self.clone();
+        let (mut draft, mut turn) = (self.draft(), terms.turn);
         for step in steps {
+            turn.pay(step.payload());
             out.push_step(&draft.apply(step, terms));
-            let returned = out.old.as_ref().map_or(0, Vec::len);
-            if returned > terms.room.min(MAX_LIST_BYTES) || draft.work - self.work > MOST_WORK {
-                self.work = draft.work;
+            self.work = draft.work;
+            if out.old.as_ref().map_or(0, Vec::len) > terms.room.min(MAX_LIST_BYTES) {
                 return Err(Error::ListTooLong);
+            }
+            if turn.is_overrun() {
+                return Err(Error::TryAgain);
             }
         }
         *self = draft;
         Ok(out.applied)
     }
 
-    fn of_kind(&self, kind: Kind) -> Result<Option<&[u8]>, Error> {
-        match self.value.as_deref() {
-            Some(_) if self.kind != kind => Err(Error::WrongType),
-            value => Ok(value),
-        }
+    fn check_kind(&self, kind: Kind) -> Result<(), Error> {
+        (self.value.is_none() || self.kind == kind).then_some(()).ok_or(Error::WrongType)
+    }
+
+    fn string(&self) -> Result<Option<&[u8]>, Error> {
+        self.check_kind(Kind::String).map(|()| self.value.as_ref().map(Value::bytes))
+    }
+
+    fn float(&mut self) -> Result<float::Number, Error> {
+        let read = self.float.unwrap_or_else(|| float::parse(self.string()?.unwrap_or(b"0")));
+        *self.float.insert(read)
     }
 
     fn string_if(&self, wanted: bool) -> Result<Option<Vec<u8>>, Error> {
-        Ok(if wanted { self.of_kind(Kind::String)?.map(Vec::from) } else { None })
+        Ok(if wanted { self.string()?.map(Vec::from) } else { None })
     }
 
     fn holds(&self, condition: &Condition) -> Result<bool, Error> {
@@ -263,29 +296,23 @@ impl<'a> State<'a> {
             Condition::Always => true,
             Condition::Absent => self.value.is_none(),
             Condition::Present => self.value.is_some(),
-            Condition::Equals(wanted) => self.of_kind(Kind::String)? == Some(wanted),
+            Condition::Equals(wanted) => self.string()? == Some(wanted),
         })
     }
 
-    fn put(&mut self, kind: Kind, value: Vec<u8>, expiry: Expiry, from: NotBehind) -> bool {
+    fn put(&mut self, value: Vec<u8>, expiry: Expiry, from: NotBehind) -> bool {
         self.expires = self.resolve(expiry, from);
-        self.replace(kind, value)
+        self.replace(value)
     }
 
-    /// Replaces the value with one that the steward has built, and that may have outgrown the limit.
-    fn store(&mut self, kind: Kind, value: Vec<u8>, terms: Terms) -> Result<bool, Error> {
-        let fits = value.len() <= terms.room.min(MAX_VALUE);
-        fits.then(|| self.replace(kind, value)).ok_or(Error::ValueTooLong)
-    }
-
-    fn replace(&mut self, kind: Kind, value: Vec<u8>) -> bool {
-        self.value = (kind == Kind::String || !value.is_empty()).then_some(value.into());
-        self.kind = kind;
+    fn replace(&mut self, value: Vec<u8>) -> bool {
+        (self.value, self.float, self.kind) =
+            (Some(Value::Bytes(value.into())), None, Kind::String);
         true
     }
 
     fn counter(&self) -> Result<i64, Error> {
-        self.of_kind(Kind::String)?.map_or(Some(0), parse_counter).ok_or(Error::NotAnInteger)
+        self.string()?.map_or(Some(0), parse_counter).ok_or(Error::NotAnInteger)
     }
 
     fn increment(
@@ -297,60 +324,14 @@ impl<'a> State<'a> {
     ) -> Result<bool, Error> {
         out.number = self.counter()?.checked_add(by).ok_or(Error::Overflow)?;
         let expiry = if out.existed { Expiry::Keep } else { if_new };
-        Ok(self.put(Kind::String, out.number.to_string().into(), expiry, from))
+        Ok(self.put(out.number.to_string().into(), expiry, from))
     }
 
     fn spend(&mut self, amount: u64, out: &mut Outcome) -> Result<bool, Error> {
         let before = self.counter()?;
         let left = before.checked_sub_unsigned(amount).filter(|left| *left >= 0 && out.existed);
         out.number = left.unwrap_or(before);
-        Ok(left.is_some_and(|left| self.replace(Kind::String, left.to_string().into())))
-    }
-
-    fn fields(&mut self) -> Result<Fields<'_>, Error> {
-        self.work += self.value.as_deref().map_or(0, <[u8]>::len);
-        Ok(Fields::new(self.of_kind(Kind::Hash)?.unwrap_or_default()))
-    }
-
-    fn set_fields(
-        &mut self,
-        given: &FieldsBuf,
-        replace: bool,
-        terms: Terms,
-        out: &mut Outcome,
-    ) -> Result<bool, Error> {
-        let (all, added) = self.fields()?.with(given.fields(), replace);
-        out.number = added as i64;
-        let applies = added > 0 || replace && !given.fields().is_empty();
-        Ok(applies && self.store(Kind::Hash, all.into_bytes(), terms)?)
-    }
-
-    fn delete_fields(
-        &mut self,
-        names: &FieldsBuf,
-        terms: Terms,
-        out: &mut Outcome,
-    ) -> Result<bool, Error> {
-        let before = self.fields()?;
-        let kept = before.select(names.fields(), false);
-        out.number = (before.len() - kept.fields().len()) as i64;
-        Ok(out.number > 0 && self.store(Kind::Hash, kept.into_bytes(), terms)?)
-    }
-
-    fn increment_field(
-        &mut self,
-        name: &[u8],
-        by: i64,
-        terms: Terms,
-        out: &mut Outcome,
-    ) -> Result<bool, Error> {
-        let fields = self.fields()?;
-        let before = fields.get(name).map_or(Some(0), parse_counter);
-        out.number =
-            before.ok_or(Error::FieldNotAnInteger)?.checked_add(by).ok_or(Error::Overflow)?;
-        let field = FieldsBuf::from_iter([(name, out.number.to_string())]);
-        let all = fields.with(field.fields(), true).0;
-        self.store(Kind::Hash, all.into_bytes(), terms)
+        Ok(left.is_some_and(|left| self.replace(left.to_string().into())))
     }
 
     fn set_expiry(&mut self, expiry: Expiry, guard: ExpiryGuard, from: NotBehind) -> bool {
@@ -370,6 +351,11 @@ impl<'a> State<'a> {
             Expiry::At(time) => Some(time),
         }
     }
+}
+
+/// Whether a value that the steward has built is within the limit.
+fn fits(length: usize, terms: Terms) -> Result<(), Error> {
+    (length <= terms.room.min(MAX_VALUE)).then_some(()).ok_or(Error::ValueTooLong)
 }
 
 fn allows(guard: ExpiryGuard, old: Option<UnixMillis>, new: Option<UnixMillis>) -> bool {

@@ -1,12 +1,18 @@
+use hotshard_format::MAX_STEPS;
+use hotshard_format::fields::FieldsBuf;
 use hotshard_format::write::WriteId;
+use proptest::collection::vec;
+use proptest::prelude::*;
 
 use super::*;
+use crate::turn::tests::slow_clock;
 
 const TERMS: Terms = Terms {
     wall: NotAhead(UnixMillis(1)),
     from: NotBehind(UnixMillis(1)),
     until: Until::NEVER,
     room: 2 * MAX_VALUE,
+    turn: Turn::UNTIMED,
 };
 
 fn holding(value: &str, expires: Option<u64>) -> State<'_> {
@@ -125,7 +131,7 @@ fn a_hash_cannot_outgrow_a_value() {
     let (mut state, half) = (State::default(), "x".repeat(MAX_VALUE / 2));
     state.apply(set(&[("a", &half)], true), TERMS).unwrap();
     assert_eq!(state.apply(set(&[("b", &half)], true), TERMS), Err(Error::ValueTooLong));
-    assert_eq!(state.fields().unwrap().len(), 1);
+    assert_eq!(state.table().unwrap().iter().count(), 1);
 }
 
 #[test]
@@ -153,13 +159,87 @@ fn each_step_of_a_list_sees_the_last_and_has_its_own_result() {
 }
 
 #[test]
-fn a_list_that_returns_or_goes_through_too_much_changes_nothing() {
+fn a_list_that_returns_too_much_or_takes_too_long_changes_nothing() {
     let long = "x".repeat(MAX_VALUE / 2);
-    for (step, times) in [(Write::Inspect, 3), (set(&[("b", "1")], true), 40)] {
+    let slow = Terms { turn: Turn::timed_by(slow_clock), ..TERMS };
+    for (step, times, terms, error) in [
+        (Write::Inspect, 3, TERMS, Error::ListTooLong),
+        (Write::Describe, MAX_STEPS - 1, slow, Error::TryAgain),
+    ] {
         let mut state = profile();
         let steps = [vec![set(&[("a", &long)], true)], vec![step; times]].concat();
-        assert_eq!(state.apply(Write::Atomic(steps), TERMS), Err(Error::ListTooLong));
+        assert_eq!(state.apply(Write::Atomic(steps), terms), Err(error));
         assert_eq!((state.content(), state.changed), (profile().content(), false));
+    }
+}
+
+#[test]
+fn the_longest_list_goes_through_the_largest_hash_once() {
+    let stored = FieldsBuf::from_iter((0..100_000).map(|nth| (nth.to_string(), "1"))).into_bytes();
+    let step = |nth: usize| match (nth % 4, nth.to_string()) {
+        (0, name) => set(&[(&name, "2")], true),
+        (1, name) => Write::DeleteFields(FieldsBuf::names([name])),
+        (2, name) => Write::GetFields(FieldsBuf::names([name])),
+        (_, name) => Write::IncrementField { name: name.into(), by: 1 },
+    };
+    let mut state = State::from(Content { kind: Kind::Hash, value: &stored, expires: None });
+    let outcome = state.apply(Write::Atomic((0..MAX_STEPS).map(step).collect()), TERMS).unwrap();
+    assert_eq!(outcome.steps().flatten().filter(|it| it.applied).count(), MAX_STEPS / 4 * 3);
+    assert!(state.work < 2 * TABLE_WORK * stored.len());
+}
+
+#[test]
+fn a_float_is_read_anew_whenever_the_value_changes() {
+    let add = |by: &str| Write::IncrementFloat(by.into());
+    let mut state = holding("x", None);
+    for (write, expected) in [
+        (add("1"), Err(Error::NotAFloat)),
+        (put("1.5", Condition::Always, false), Ok(None)),
+        (add("inf"), Err(Error::NotFinite)),
+        (add("1"), Ok(Some("2.5"))),
+        (add("1"), Ok(Some("3.5"))),
+        (add("y"), Err(Error::NotAFloat)),
+        (Write::Delete { return_old: false }, Ok(None)),
+        (set(&[("a", "1")], true), Ok(None)),
+        (add("1"), Err(Error::WrongType)),
+        (Write::DeleteFields(FieldsBuf::names(["a"])), Ok(None)),
+        (add("1"), Ok(Some("1"))),
+    ] {
+        let found = state.apply(write, TERMS).map(|outcome| outcome.old);
+        assert_eq!(found, expected.map(|old| old.map(Vec::from)));
+    }
+}
+
+proptest! {
+    /// The twin goes through the whole encoded hash for each write.
+    #[test]
+    fn a_table_keeps_the_fields_that_a_list_would(
+        steps in vec((0..6, vec((vec(0u8..3, 0..3), vec(any::<u8>(), 0..200)), 0..8)), 1..20),
+    ) {
+        let (mut state, mut twin) = (State::default(), FieldsBuf::new());
+        for (action, pairs) in steps {
+            let (given, before) = (FieldsBuf::from_iter(pairs), twin.clone());
+            let (fields, named, before) = (given.clone(), given.fields(), before.fields());
+            let (write, after) = match action {
+                0 => (Write::DeleteFields(fields), before.select(named, false)),
+                1 => (Write::GetFields(fields), before.into()),
+                2 => {
+                    let (condition, expiry) = (Condition::Always, Expiry::Never);
+                    (Write::PutHash { fields, condition, expiry }, FieldsBuf::new().fields().with(named, true).0)
+                }
+                _ => (Write::SetFields { fields, replace: action > 3 }, before.with(named, action > 3).0),
+            };
+            let outcome = state.apply(write, TERMS).unwrap();
+            match action {
+                1 => assert_eq!(outcome.old, Some(before.select(named, true).into_bytes())),
+                2 => {}
+                _ => assert_eq!(outcome.number as usize, before.len().abs_diff(after.fields().len())),
+            }
+            twin = after;
+            let expected = Some(twin.fields().as_bytes()).filter(|bytes| !bytes.is_empty());
+            assert_eq!(state.content().map(|content| content.value), expected);
+            assert_eq!(state.value_length(), twin.fields().as_bytes().len());
+        }
     }
 }
 
@@ -180,9 +260,11 @@ fn in_a_crowded_pool_only_what_would_grow_is_refused() {
         (State::default(), always(""), false),
         (State::default(), Write::Increment(1), false),
     ] {
-        let (before, result) =
-            (state.value.clone(), state.apply_unless_it_grows(write.clone(), TERMS));
+        let (before, result) = (state.clone(), state.apply_unless_it_grows(write.clone(), TERMS));
         assert_eq!(result.err(), (!passes).then_some(Error::OutOfMemory), "{write:?}");
-        assert!(passes == state.changed && (passes || state.value == before), "{write:?}");
+        assert!(
+            passes == state.changed && (passes || state.content() == before.content()),
+            "{write:?}"
+        );
     }
 }

@@ -10,7 +10,7 @@ use super::filter::MOST_CHUNKS;
 use super::history::{History, Verdict};
 use super::recent::Recent;
 use super::search::Search;
-use super::{Histories, Ids, forgetting_time, most_recent};
+use super::{Histories, Ids, forgetting_time, most_in_list, most_recent};
 use crate::context::Context;
 
 /// What writing a chunk and deleting it costs, in ids that are written once more with their record.
@@ -79,9 +79,10 @@ impl<'a> Gate<'a> {
         if recent.chunks().are_lost() {
             return Passage::Refuse(Error::DataLoss);
         }
-        if count > most / 2 {
+        if count > most_in_list(&ctx.map.settings) {
             return Passage::Refuse(Error::ListTooLong);
         }
+        let most = most.max(count + 1);
         let unknown = self.check_chunks(ctx, own(), recent, ids);
         let listed = recent.list().len();
         let can_spill = listed < chunk_length(1, most) || self.has_room(ids);
@@ -112,8 +113,10 @@ impl<'a> Gate<'a> {
     ) {
         let (shard, key, seed) = (self.shard, self.key, ctx.map.settings.seed);
         let mut ask = |number| ids.ask(shard, key, number, seed);
-        let sought =
-            queue.flat_map(Write::steps).filter_map(Write::id).take(most_recent(&ctx.map.settings));
+        let sought = queue
+            .flat_map(Write::steps)
+            .filter_map(Write::id)
+            .take(most_in_list(&ctx.map.settings));
         if let Some(history) = self.history.as_mut().filter(|it| it.is_loaded() && !self.is_full) {
             sought.for_each(|id| _ = history.check(id, seed, &mut ask));
         } else if let Some(chunks) = self.unloaded.clone()

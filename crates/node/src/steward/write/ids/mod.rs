@@ -15,11 +15,11 @@ mod search;
 
 use std::time::Duration;
 
-use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::{Chunks, Seen, Until, chunk_fingerprint, chunk_key};
 use hotshard_format::time::Moment;
+use hotshard_format::{Fingerprint, MAX_STEPS};
 use hotshard_map::Settings;
 use rustc_hash::FxHashMap;
 
@@ -41,16 +41,23 @@ const SWEEP: Duration = Duration::from_secs(1);
 /// chunk is being written.
 const MOST_RECENT: usize = 8192;
 
-/// The most ids in a key's record, or in a chunk. They take at most a sixteenth of a segment.
+/// The most ids that gather in a key's record. They take at most a sixteenth of a segment.
 #[inline]
 pub fn most_recent(settings: &Settings) -> usize {
     MOST_RECENT.min(settings.segment_bytes as usize / 16 / size_of::<Seen>())
 }
 
+/// The most ids in one list, which with any real size of segment is one for each step. A record, and
+/// the chunk after it, may hold that many beside the one id that stays when the others go to a chunk.
+#[inline]
+pub fn most_in_list(settings: &Settings) -> usize {
+    MAX_STEPS.min(settings.segment_bytes as usize / 14 / size_of::<Seen>())
+}
+
 /// The most that a record's ids take, if it takes `stored` bytes now and is given `added` more.
 #[inline]
 pub fn most_bytes(settings: &Settings, stored: usize, added: usize) -> usize {
-    let most = most_recent(settings) * size_of::<Seen>();
+    let most = (most_in_list(settings) + 1) * size_of::<Seen>();
     size_of::<Chunks>() + most.min(stored + added * size_of::<Seen>())
 }
 

@@ -10,9 +10,11 @@ use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_map::Space;
 
 use super::{Applied, Known, Pause, WriteStep, longest_entry};
+use crate::channel::pool::Unreadable;
+use crate::large_replies::{LARGE_REPLY, large_bytes};
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
-use crate::steward::write::apply::{MOST_WORK, State, Terms, growth, is_blind, returns_value};
+use crate::steward::write::apply::{State, Terms, growth, is_blind, returns_value};
 use crate::steward::write::ids::{
     self, Gate, Passage, forgetting_time, lost_until, remember_until,
 };
@@ -94,6 +96,7 @@ impl WriteStep<'_> {
             Gate::open(self.ctx, (self.shard.id, &key), &mut state.ids, parts, closed);
         state.changed |= changed;
         let mut group = Group { key: &key, state, gate, has_place, lost };
+        let queued = self.queue.writes().len();
         let (replies, limit) = self.apply_queued(&mut group);
         let Group { state, gate, .. } = group;
         self.ids.meet(state.ids.newest_until());
@@ -101,7 +104,7 @@ impl WriteStep<'_> {
         gate.close(self.ctx, &state.ids, self.queue.writes().is_empty(), parts);
         self.count(&state, replies.len());
         let Some((position, old)) = place.filter(|_| state.changed) else {
-            if replies.is_empty() {
+            if self.queue.writes().len() == queued {
                 return Err(Pause::Stalled);
             }
             for (asker, result) in replies {
@@ -143,8 +146,11 @@ impl WriteStep<'_> {
         let may_begin = |next: &&Queued| {
             &next.key[..] == key && (may_store || space == Space::Full || !next.write.stores())
         };
+        // The first write pays for reading the value, which those after it share. So they have a
+        // budget of their own, or else a value that takes a whole turn would take one for each write.
+        let (mut share, queued) = (self.ctx.turn.fresh(), self.queue.writes().len());
         while bytes < self.most_replies()
-            && group.state.work < MOST_WORK
+            && !share.is_spent()
             && let Some(next) = self.queue.writes().front().filter(may_begin)
         {
             let passage = group.gate.pass(self.ctx, &next.write, &mut group.state.ids, self.ids);
@@ -153,18 +159,44 @@ impl WriteStep<'_> {
                 group.gate.look_ahead(self.ctx, later.map(|queued| &queued.write), self.ids);
                 break;
             }
+            let is_first = self.queue.writes().len() == queued;
             let queued = self.queue.pop_write().expect("it was there a moment ago");
-            limit = limit.min(queued.limit);
             let result = match passage {
                 Passage::Refuse(error) => Err(error),
+                _ if !self.has_room_for_reply(&queued, &group.state, bytes) => Err(Error::TryAgain),
                 _ => self.apply(group, queued.write),
             };
+            let work = std::mem::take(&mut group.state.work) + queued.length + large_bytes(&result);
+            self.ctx.turn.pay(work);
+            share.pay(if is_first { 0 } else { work });
+            if result == Err(Error::TryAgain) {
+                queued.asker.turn_away(self.ctx, Unreadable::ForNow);
+                continue;
+            }
+            limit = limit.min(queued.limit);
             self.ctx.counters.ids_refused += u64::from(matches!(result, Err(Error::TooManyIds)));
             bytes += MOST_REPLY
                 + result.as_ref().ok().and_then(|outcome| outcome.old.as_ref()).map_or(0, Vec::len);
             replies.push((queued.asker, result));
         }
         (replies, limit)
+    }
+
+    /// `made` is the length of the replies that this step has made so far.
+    #[inline]
+    pub(super) fn has_room_for_reply(
+        &mut self,
+        queued: &Queued,
+        to: &State<'_>,
+        made: usize,
+    ) -> bool {
+        let steps = queued.write.steps();
+        let values = steps.iter().filter(|step| returns_value(step)).count();
+        let longest =
+            || to.value_length() + queued.length + steps.iter().map(growth).sum::<usize>();
+        values == 0
+            || values * longest() < LARGE_REPLY
+            || queued.asker.has_room_for_reply(self.ctx, made)
     }
 
     #[inline]
@@ -182,7 +214,8 @@ impl WriteStep<'_> {
         let has_id = write.steps().iter().any(|step| step.id().is_some());
         let until = if has_id { remember_until(self.ctx) } else { Until::NEVER };
         let room = longest_entry(&self.ctx.map.settings) - key.len();
-        let terms = Terms { wall: self.ctx.wall, from: self.ctx.expiry_from, until, room };
+        let (wall, from, turn) = (self.ctx.wall, self.ctx.expiry_from, self.ctx.turn.fresh());
+        let terms = Terms { wall, from, until, room, turn };
         match self.ctx.map.globals.space {
             Space::Crowded => state.apply_unless_it_grows(write, terms),
             _ => state.apply(write, terms),

@@ -36,6 +36,8 @@ pub enum Pause {
     Stalled,
     /// The log's window is full.
     Crowded,
+    /// It is about to go through this many KiB, and needs a pass for that.
+    Heavy(u16),
     /// Its writes cannot be served here.
     TurnAway(Unreadable),
 }
@@ -97,6 +99,10 @@ impl WriteStep<'_> {
         if reads_only && !self.has_unlogged_read() {
             return Err(Pause::Stalled);
         }
+        let stored = found.iter().map(|(_, slot)| slot.size()).sum();
+        if task == Task::Write {
+            self.queue.lacks_pass(stored).map(Pause::Heavy).map_or(Ok(()), Err)?;
+        }
         self.read_records(&found, readings)?;
         if !reads_only {
             self.wait_for_window()?;
@@ -106,12 +112,14 @@ impl WriteStep<'_> {
             let record = readings.record(slot).or(slot.is_lost().then_some(None));
             (position, slot, record.unwrap_or_else(|| cached.as_ref().map(OwnedRecord::get)))
         });
-        match task {
+        let result = match task {
             _ if reads_only => self.read_unlogged(known),
             Task::Upkeep => self.relocate_or_expire(known),
             Task::Chore => self.do_chore(known),
             Task::Write => self.combine(known),
-        }
+        };
+        self.ctx.turn.pay(stored as usize);
+        result
     }
 
     /// This comes after the reads, so that a key queue waits for the log only once.

@@ -10,6 +10,8 @@ use hotshard_format::write::{Error, Write};
 use hotshard_map::Proposal;
 
 use super::{Known, Pause, WriteStep};
+use crate::channel::pool::Unreadable;
+use crate::large_replies::large_bytes;
 use crate::steward::write::apply::{State, Terms};
 use crate::steward::write::ids::forgetting_time;
 
@@ -33,7 +35,11 @@ impl WriteStep<'_> {
         known: impl Iterator<Item = Known<'r>> + Clone,
     ) -> Result<(), Pause> {
         let (records, mut from) = (known.map(|(.., record)| record), 0);
+        let queued = self.queue.writes().len();
         while let Some(nth) = self.next_read(from).filter(|_| self.ctx.may_answer()) {
+            if self.ctx.turn.is_spent() && self.queue.writes().len() < queued {
+                return Ok(());
+            }
             let key = &self.queue.writes()[nth].key[..];
             let is_own = |record: &Record<'_>| record.key == key && record.role != Role::Chunk;
             let own = records.clone().flatten().find(is_own);
@@ -50,10 +56,16 @@ impl WriteStep<'_> {
                 own.map(|it| State::of(it, forgetting_time(self.ctx))).unwrap_or_default();
             state.expire(wall);
             let queued = self.queue.remove_write(nth).expect("it was there a moment ago");
-            let terms = Terms { wall, from: self.ctx.expiry_from, until: Until::NEVER, room: 0 };
+            if !self.has_room_for_reply(&queued, &state, 0) {
+                queued.asker.turn_away(self.ctx, Unreadable::ForNow);
+                continue;
+            }
+            let (until, turn) = (Until::NEVER, self.ctx.turn.fresh());
+            let terms = Terms { wall, from: self.ctx.expiry_from, until, room: 0, turn };
             let is_lost = own.is_none() && records.clone().any(|record| record.is_none());
             let result =
                 if is_lost { Err(Error::DataLoss) } else { state.apply(queued.write, terms) };
+            self.ctx.turn.pay(state.work + large_bytes(&result));
             queued.asker.reply_with_proof(self.ctx, result);
         }
         Err(Pause::Stalled)
