@@ -1,6 +1,7 @@
 //! The map that coordinators agree on and nodes follow: who is a member, who stewards each shard,
 //! and where each table and segment lies. Also the messages between nodes and coordinators.
 
+mod acceptance;
 mod counters;
 mod deltas;
 mod map;

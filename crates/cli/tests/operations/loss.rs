@@ -140,19 +140,47 @@ fn a_repeat_of_a_spend_whose_id_was_lost_is_not_charged_again() {
     succeeds(&mut local.command("load budgets.dump --if-absent"));
 
     for (key, ids) in spends {
-        for id in 0..ids {
-            eventually("the repeat has its first reply or is refused for good", || {
-                match bidder.spend_once(key, 1, id.to_string()).wait() {
-                    Ok(outcome) => assert_eq!(outcome.number, 999 - id as i64, "{key}"),
-                    Err(Error::DataLoss) => {}
-                    Err(_) => return false,
-                }
-                true
-            });
-        }
+        (0..ids).for_each(|id| assert_not_charged_again(&bidder, key, id));
         assert_eq!(read(&bidder, key), Ok(Some((1000 - ids).to_string().into())));
         eventually("a spend with no id goes on", || bidder.spend(key, 1).wait().is_ok());
     }
+}
+
+/// Tries a repeat until it has its first reply or is refused for good.
+fn assert_not_charged_again(bidder: &Store, key: &str, id: usize) {
+    eventually("the repeat is answered", || {
+        match bidder.spend_once(key, 1, id.to_string()).wait() {
+            Ok(outcome) => assert_eq!(outcome.number, 999 - id as i64, "{key}"),
+            Err(Error::DataLoss) => {}
+            Err(_) => return false,
+        }
+        true
+    });
+}
+
+#[test]
+fn spends_that_come_while_a_loss_is_accepted_do_not_hide_the_lost_ids() {
+    let mut local = Local::with(|spec| spec.add_flags(Role::Node, ["--remember-ids=3600"]));
+    let bidder = local.embed();
+    for nth in 0..200 {
+        let () = local.redis(0).set(budget(nth), 1000).unwrap();
+        spend(&bidder, &budget(nth), 0);
+    }
+    succeeds(&mut local.command("dump budgets.dump"));
+    let all = || {
+        [Role::MemoryServer, Role::Node].into_iter().flat_map(|it| (0..3).map(move |nth| (it, nth)))
+    };
+    all().for_each(|(role, nth)| local.cluster.kill(role, nth).unwrap());
+    all().for_each(|(role, nth)| local.cluster.restart(role, nth).unwrap());
+    eventually("the loss shows", || read(&bidder, &budget(0)) == Err(Error::DataLoss));
+    let mut accepting = Running::start(&mut local.command("accept-loss --wait 60"));
+    while accepting.0.try_wait().unwrap().is_none() {
+        let spends = Vec::from_iter((0..200).map(|nth| bidder.spend_once(budget(nth), 5, "later")));
+        spends.into_iter().for_each(|it| _ = it.wait());
+    }
+    assert!(accepting.0.wait().unwrap().success());
+    succeeds(&mut local.command("load budgets.dump --if-absent"));
+    (0..200).for_each(|nth| assert_not_charged_again(&bidder, &budget(nth), 0));
 }
 
 #[test]

@@ -24,16 +24,17 @@ impl Cleaner {
     }
 
     /// Begins a round that deletes what is lost, unless one is under way. Segments that are not yet
-    /// sealed are left to a later one.
+    /// sealed are left to a later one. Stewards give no table up before a round has recorded the acceptance.
     pub fn forfeit(view: View) -> Option<Step> {
         let state = |id| view.map.segment(id).map(|row| row.state);
         let first = view.state.round.as_ref().and_then(|round| round.victims.first());
-        if first.is_some_and(|id| state(*id) == Some(SegmentState::Forfeit)) {
+        let is_news = !view.map.has_accepted_losses() && !Self::lost_shards(view).is_empty();
+        if first.is_some_and(|id| state(*id) == Some(SegmentState::Forfeit)) && !is_news {
             return None;
         }
         let mut sealed = view.map.all_segments().filter(|(_, row)| row.state.writer().is_none());
         let is_damaged = |id| view.map.is_marked(Mark::LostRecords(id));
-        sealed.any(|(id, row)| row.replicas.is_empty() || is_damaged(id)).then(|| {
+        (is_news || sealed.any(|(id, row)| row.replicas.is_empty() || is_damaged(id))).then(|| {
             let damaged = damaged(view).map(|(id, row)| (id, row.born)).collect();
             Step::Forfeit { ordinal: view.state.tally.rounds_begun, damaged }
         })

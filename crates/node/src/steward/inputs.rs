@@ -75,7 +75,8 @@ impl Steward {
 
     /// An operator has accepted that the tables of this epoch are lost.
     pub fn forfeit(&mut self, ctx: &Context, id: ShardId, epoch: Epoch) {
-        self.shards.get_mut(id).into_iter().for_each(|shard| shard.forfeit(ctx, epoch));
+        let shard = self.shards.get_mut(id).filter(|_| ctx.map.has_accepted_losses());
+        shard.into_iter().for_each(|shard| shard.forfeit(ctx, epoch));
         self.hasten_review();
     }
 

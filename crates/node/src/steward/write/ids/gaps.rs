@@ -24,6 +24,11 @@ impl Gaps {
         }
     }
 
+    /// Whether a chunk that is absent may have been lost.
+    pub fn may_cover(&self, number: u64) -> bool {
+        self.absent >= Some(number)
+    }
+
     /// Takes note that none of a chunk's ids outlasts `until`.
     pub fn ends(&mut self, number: u64, until: Until) {
         self.ends.insert(number, until);

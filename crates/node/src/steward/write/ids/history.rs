@@ -249,10 +249,15 @@ impl History {
     pub fn read(&mut self, number: u64, ids: Option<&[Seen]>, seed: u64) {
         let sought = self.reading.remove(&number).expect("only a chunk that is needed is read");
         self.lost |= ids.is_none();
+        let is_missing = ids.is_none_or(|ids| ids.is_empty() && self.gaps.may_cover(number));
         let ids = ids.unwrap_or_default();
         if !self.is_loaded() && self.is_unread(number) {
             self.unread -= 1;
             self.add(number, ids, seed);
+            if is_missing {
+                // The record must go on naming it, or the next steward would not miss its ids.
+                self.chunks[(number - self.first) as usize].until = self.until;
+            }
         }
         if !sought.is_empty() {
             self.found.extend(sought.iter().map(|&id| ((id, number), None)));
@@ -274,5 +279,36 @@ impl History {
             self.spill.as_ref().map_or(Until::default(), |spill| Seen::latest(&spill.ids));
         let is_sparse = self.filter.bytes() as u64 > 4 * (u64::from(self.ids) + 64) * BYTES_FOR_ID;
         self.until.max(spilled).has_come(horizon) || self.is_loaded() && !self.lost && is_sparse
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use hotshard_format::time::Uptime;
+
+    use super::*;
+
+    /// Only the record outlasts a move, so it has to go on naming what is missing.
+    #[test]
+    fn a_record_names_a_missing_chunk_until_its_ids_would_have_been_forgotten() {
+        let chunks = Chunks::new(0..1, 100, Until::after(Uptime(100), Duration::ZERO));
+        let named_at = |found: Option<&[Seen]>, after_loss: bool, uptime| {
+            let (mut history, mut recent) = (History::new(chunks), Recent::default());
+            recent.set_chunks(chunks);
+            history.load(drop);
+            found.filter(|_| after_loss).into_iter().for_each(|ids| history.note(0, ids));
+            history.read(0, found, 0);
+            history.update(
+                &mut recent,
+                BatchNumber(0),
+                (Horizon::at(Uptime(uptime), Duration::ZERO), 0),
+            );
+            recent.chunks().numbers().count()
+        };
+        assert_eq!([50, 200].map(|uptime| named_at(Some(&[]), true, uptime)), [1, 0], "given up");
+        assert_eq!([50, 200].map(|uptime| named_at(None, false, uptime)), [1, 0], "lost");
+        assert_eq!(named_at(Some(&[]), false, 50), 0, "expired");
     }
 }
