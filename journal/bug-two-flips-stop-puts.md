@@ -1,4 +1,4 @@
-# Two flipped bits and a dead server stop all puts (open)
+# Two flipped bits and a dead server stopped all puts
 
 Date: 2027-01-07
 
@@ -6,20 +6,35 @@ Found by a tester of the fix for damaged slots.
 
 ## How it showed
 
-Two bits flipped in one slot, and the server with the other table died. Puts to all shards then stopped in a pool that was 5% live, and `accept-loss --give-up-down-servers` said that nothing was lost. One flipped bit does no harm.
+Two bits flipped in one slot, and the server with the other table died. Puts to all shards then stopped in a pool that was 5% live, and `accept-loss --give-up-down-servers` said that nothing was lost. One flipped bit did no harm.
 
 ## The cause
 
-The check in each slot brought it. A slot that cannot be read or mended keeps every round of cleaning from ending.
+The check in each slot brought it. A slot that cannot be read may point into any segment, so no round of cleaning can end, and no rebuild can load its shard. Two flipped bits could be noticed but not put right.
 
 ## The fix
 
-None yet.
+Exactly 64 pairs of bits explain any syndrome of two flips. The judge now asks the records about each such *reading* that fits the bucket (`steward/shard/judge.rs`). It takes the result if all readings that are borne out
+say the same apart from the version, and it takes the highest version, since one that is too high only skips some. The slot is then mended, and cleaning and repair go on.
 
-## The test
+That made a new way to be wrong. Replay and catch-up leave a slot that they cannot read, because it may be newer than their change. That was safe only while nobody could correct it, for its old record would bear the old content out.
+So they now overwrite it with a cell that has no reading.
 
-`tools/known-issues/cases/two_flips_stop_all_puts.py` is expected to fail.
+## What was tried and dropped
 
-## The cost
+- *The first version changed nothing.* Most readings point at no record, and a reading counted as refuted only when both replicas of that place had said so, one of which was on the dead server. While another table may come back, one replica's word is now enough if the other is down.
+- *Sparing only the segments that were there when the slot was found.* The cleaner is usually the one to find it, and by then that is the whole pool.
+- *Searching the victims for records that the slot might own.* Deletes are cleaned away, and a hot key has a dead record in every segment, so too much would be spared. After a page of zeros, all would be.
+- *Readings for three flips or a changed byte.* A replay takes most of those for one flip, and may pass over them. They would also cost about a thousand reads of records for each slot.
 
-None yet.
+## Tests
+
+`two_flipped_bits_are_put_right_in_the_only_table_within_reach` in `crates/cli/tests/operations/tables.rs`, and a property of the readings in `cell.rs`.
+The test of a slot that is ruined in both tables now flips 24 bits, since it got its key back with two.
+
+## What it costs, and what it does not cover
+
+A slot with two flips costs a few dozen reads of records, once.
+
+A slot with worse damage, whose only other replica is on a server that is down, still stops cleaning unless its steward has the index in memory. Where it points is known only to that server, and freeing segments could destroy an acknowledged write.
+`status` names the server, and `accept-loss --give-up-down-servers` or `remove` ends the wait. The same holds for two flips if the readings disagree, or if one of them has a version past 2^33.

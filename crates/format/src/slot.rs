@@ -113,10 +113,10 @@ impl Slot {
         self.with(SEGMENT, segment.0.into()).with(OFFSET, ((self.offset() + offset) / 8).into())
     }
 
-    /// This slot, with the version that follows that of `previous`.
+    /// This slot, with the version that follows that of `previous`. Only an unused slot has version zero.
     #[inline]
     pub fn after(self, previous: Self) -> Self {
-        self.with(VERSION, (previous.version() + 1) % VERSIONS)
+        self.with(VERSION, ((previous.version() + 1) % VERSIONS).max(1))
     }
 
     /// Whether its version is later than that of `other`, which is for the same position.

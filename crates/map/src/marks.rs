@@ -18,6 +18,8 @@ pub enum Mark {
     Doubtful(ShardId),
     /// The server is down, and its replica of a damaged record or slot may be the only good one.
     Needed(ServerId, Place),
+    /// The shard's first tables are fresh memory, and its steward has yet to write their unused slots.
+    Unwritten(ShardId),
 }
 
 /// Where damage lies.
@@ -37,6 +39,12 @@ impl Map {
     #[inline]
     pub fn has_checks(&self, shard: ShardId) -> bool {
         !self.is_marked(Mark::Unchecked(shard))
+    }
+
+    /// Whether every slot in the shard's tables has been written, so that zeros there are damage.
+    #[inline]
+    pub fn is_written(&self, shard: ShardId) -> bool {
+        self.has_checks(shard) && !self.is_marked(Mark::Unwritten(shard))
     }
 
     pub fn shards_with_lost_slots(&self) -> impl Iterator<Item = ShardId> {

@@ -25,8 +25,12 @@ pub struct Advance {
     new: Slot,
     /// When the swap left, the table had no slots of an older pool format.
     has_checks: bool,
+    /// Nor had it unwritten ones.
+    is_written: bool,
     /// It was not stale, so this is a replay.
     is_current: bool,
+    /// It only makes sure that no correction brings back what `seen` was.
+    ruins: bool,
 }
 
 #[derive(Default)]
@@ -39,7 +43,7 @@ pub struct Advancing {
 
 impl Advancing {
     pub fn push(&mut self, shard: ShardId, server: ServerId, position: u32, new: Slot) {
-        let seen = Cell::default();
+        let seen = Cell::of(Slot::UNUSED);
         self.todo.push(Advance {
             shard,
             server,
@@ -47,6 +51,8 @@ impl Advancing {
             seen,
             new,
             has_checks: false,
+            is_written: false,
+            ruins: false,
             is_current: false,
         });
     }
@@ -76,8 +82,9 @@ impl Advancing {
             };
             let is_current = ctx.shard(advance.shard).tables.stale_on(advance.server).is_none();
             let has_checks = ctx.map.has_checks(advance.shard);
-            let advance = Advance { has_checks, is_current, ..advance };
-            let new = Cell::of(advance.new);
+            let is_written = ctx.map.is_written(advance.shard);
+            let advance = Advance { has_checks, is_written, is_current, ..advance };
+            let new = if advance.ruins { Cell::ruined() } else { Cell::of(advance.new) };
             let swap = Verb::Swap {
                 offset: table.offset + u64::from(advance.position) * SLOT_BYTES as u64,
                 expected: advance.seen.as_bytes(),
@@ -98,18 +105,26 @@ impl Advancing {
         if found == advance.seen {
             return;
         }
-        self.damaged
-            .extend((advance.has_checks && found.sound().is_none()).then_some(advance.shard));
-        if advance.replaces(found) {
-            self.todo.push(Advance { seen: found, ..advance });
+        let is_damaged = advance.has_checks && found.sound().is_none() && !advance.is_unused(found);
+        self.damaged.extend(is_damaged.then_some(advance.shard));
+        let replaces = advance.replaces(found);
+        if replaces || advance.has_checks && found.readings().next().is_some() {
+            self.todo.push(Advance { seen: found, ruins: !replaces, ..advance });
         }
     }
 }
 
 impl Advance {
-    /// A cell whose version cannot be told may be the newer one, so it stays. It goes on failing its
-    /// check until the steward mends it from the other table.
+    fn is_unused(&self, found: Cell) -> bool {
+        !self.is_written && found.is_blank()
+    }
+
+    /// A cell whose version cannot be told may be the newer one, so it is not replaced. It goes on
+    /// failing its check until the steward mends it from the other table.
     fn replaces(&self, found: Cell) -> bool {
+        if self.is_unused(found) {
+            return true;
+        }
         // Only a successor's change can be newer than a tail, and that is of this format.
         if self.is_current && !self.has_checks && !found.has_a_check() && found.sound().is_none() {
             return true;
@@ -130,8 +145,19 @@ mod tests {
         let first = Slot::in_batch(7, 0, 24, false).after(Slot::UNUSED);
         let (new, later) = (first.after(first), first.after(first.after(first)));
         let (shard, server, position, seen) = Default::default();
-        let advance =
-            Advance { shard, server, position, seen, new, has_checks: true, is_current: true };
+        let (has_checks, is_written, is_current, ruins) = (true, true, true, false);
+        let advance = Advance {
+            shard,
+            server,
+            position,
+            seen,
+            new,
+            has_checks,
+            is_written,
+            is_current,
+            ruins,
+        };
+        assert!(!advance.replaces(Cell::default()), "zeros may have been a newer slot");
         let flipped = |slot, bit: usize| {
             let mut bytes = *Cell::of(slot).as_bytes();
             bytes[bit / 8] ^= 1 << (bit % 8);

@@ -45,10 +45,10 @@ pub struct Damage {
 /// its check, and holds a slot that fits there and is not lost.
 #[inline]
 pub fn are_plain(bytes: &[u8], numbers: impl IntoIterator<Item = u32>, buckets: u32) -> bool {
+    let unused = Cell::of(Slot::UNUSED);
     bytes.chunks(BUCKET_BYTES as usize).zip(numbers).all(|(bytes, number)| {
         let is_plain = |slot: Slot| slot.fits(number, buckets) && !slot.is_lost();
-        Cell::all_in(bytes)
-            .all(|cell| cell == Cell::default() || cell.sound().is_some_and(is_plain))
+        Cell::all_in(bytes).all(|cell| cell == unused || cell.sound().is_some_and(is_plain))
     })
 }
 

@@ -18,7 +18,7 @@ import rig
 
 MIB = 1 << 20
 TABLES = 16384  # where tables begin, and the grid on which segments are placed from the top
-BATCH_HEAD, RECORD_HEAD, SLOT = struct.Struct("<QQQQII"), struct.Struct("<QQHHI"), 16
+BATCH_HEAD, RECORD_HEAD = struct.Struct("<QQQQII"), struct.Struct("<QQHHI")
 
 
 @dataclass
@@ -108,19 +108,9 @@ class Region:
         ]
         return max(found, key=lambda it: it[0].number, default=None)
 
-    def slots(self, table_bytes: int) -> dict[int, int]:
-        """The used slots in the first `table_bytes` of tables, by their offsets."""
-        data = self.read(TABLES, table_bytes)
-        slots = {TABLES + at: int.from_bytes(data[at : at + SLOT], "little") for at in range(0, len(data), SLOT)}
-        return {at: slot for at, slot in slots.items() if tag(slot)}
-
 
 def padded(length: int) -> int:
     return length + -length % 8
-
-
-def tag(slot: int) -> int:
-    return slot & 0xFFFFFFFF
 
 
 def records(data: bytes, base: int, at: int, end: int) -> list[Record]:

@@ -143,10 +143,10 @@ impl World {
             && !self.faults.excuses.data_lost
         {
             Some("a table is stale".into())
-        } else if map.all_shards().any(|(id, _)| !map.has_checks(id))
+        } else if map.all_shards().any(|(id, _)| !map.is_written(id))
             && !self.faults.excuses.data_lost
         {
-            Some("a table lacks its checks".into())
+            Some("a table lacks its checks or its unused slots".into())
         } else {
             None
         }

@@ -202,7 +202,10 @@ pub enum Flips {
     One,
     /// Up to three bits or one byte, on the one server that [`Fault::Damage`] befalls.
     Several,
-    /// One bit or two in every replica, which excuses every error but no wrong answer.
+    /// A run of zeros on that server, from part of a slot to many pages. Tables that are still being
+    /// written are spared.
+    Zeros,
+    /// One bit, two bits or zeros in every replica, which excuses every error but no wrong answer.
     Ruin,
 }
 

@@ -75,6 +75,7 @@ impl World {
                 }
                 Change::Mark(mark, is_set) => paths.push(match mark {
                     Mark::Unchecked(_) => ("tables given their checks", !is_set),
+                    Mark::Unwritten(_) => ("first tables written", !is_set),
                     Mark::Doubtful(_) => ("doubtful tables gone over", !is_set),
                     Mark::Needed(..) => ("servers needed for damage", *is_set),
                     Mark::LostSlots(_) => ("lost slots", *is_set),

@@ -3,7 +3,7 @@
 use hotshard_control::State;
 use hotshard_format::cell::Cell;
 use hotshard_format::ids::MapVersion;
-use hotshard_format::slot::SLOT_BYTES;
+use hotshard_format::slot::{SLOT_BYTES, Slot};
 use hotshard_map::Settings;
 use hotshard_wire::verb::Verb;
 
@@ -22,7 +22,7 @@ impl Plan {
     pub fn with_damaged_tables(mut self) -> Self {
         let mut dice = Dice::new(self.seed.rotate_left(16));
         // While links stay cut, the group must serve every key, also with the good replica out of reach.
-        let all = [Flips::One, Flips::One, Flips::Several, Flips::Several, Flips::Ruin];
+        let all = [Flips::One, Flips::One, Flips::Several, Flips::Zeros, Flips::Ruin];
         let flips = if self.cuts.is_empty() { dice.pick(&all) } else { Flips::One };
         let (longest_gap, mut at) =
             (dice.spread(20 * MILLI, SECOND), dice.between(0, self.load.span));
@@ -47,6 +47,7 @@ impl Plan {
 struct Position {
     places: Vec<(usize, u64)>,
     has_checks: bool,
+    is_written: bool,
 }
 
 impl World {
@@ -59,6 +60,7 @@ impl World {
                 places: Vec::from_iter(tables.iter().map(|&(s, base)| (s, base + within))),
                 has_checks: map.has_checks(id)
                     && map.settings.pool_format == hotshard_format::POOL_FORMAT,
+                is_written: map.is_written(id),
             })
         });
         all.collect()
@@ -75,23 +77,41 @@ impl World {
     }
 
     pub(crate) fn damage_tables(&mut self, s: usize, flips: Flips, one_in: u32) {
-        let s = if flips == Flips::Several { *self.faults.damaged.get_or_insert(s) } else { s };
+        let is_one_server = matches!(flips, Flips::Several | Flips::Zeros);
+        let s = if is_one_server { *self.faults.damaged.get_or_insert(s) } else { s };
         let excuses = &mut self.faults.excuses;
         if flips == Flips::Ruin {
             (excuses.data_lost, excuses.double_loss) = (true, true);
         }
-        for Position { places, has_checks } in self.positions() {
-            if !has_checks || self.dice.below(one_in as usize) > 0 {
+        // How many more halves of cells the present run of zeros takes.
+        let mut run = 0;
+        for Position { places, has_checks, is_written } in self.positions() {
+            if !has_checks || run == 0 && self.dice.below(one_in as usize) > 0 {
                 continue;
+            }
+            let mut zeroed = 0;
+            if flips == Flips::Zeros {
+                let begins_halfway = run == 0 && self.dice.percent(20);
+                run = if run == 0 { self.dice.spread(1, 4096) } else { run };
+                for half in u32::from(begins_halfway)..2 {
+                    zeroed |= u128::from(if run > 0 { u64::MAX } else { 0 }) << (64 * half);
+                    run = run.saturating_sub(1);
+                }
+            } else if flips == Flips::Ruin && self.dice.percent(20) {
+                zeroed = u128::MAX;
             }
             let is_hit = |place: &&(usize, u64)| match flips {
                 Flips::One => place.0 == s,
-                Flips::Several => place.0 == s && places.len() == 2,
+                Flips::Several | Flips::Zeros => place.0 == s && places.len() == 2,
                 Flips::Ruin => true,
             };
-            for &place in places.iter().filter(is_hit) {
-                if self.cell(place).sound().is_some() {
-                    let flipped = flips.draw(&mut self.dice);
+            for &place in places.iter().filter(is_hit).filter(|_| is_written || zeroed == 0) {
+                let cell = self.cell(place);
+                if cell.sound().is_some() || !is_written && cell == Cell::default() {
+                    let flipped = match zeroed {
+                        0 => flips.draw(&mut self.dice),
+                        _ => u128::from_le_bytes(*cell.as_bytes()) & zeroed,
+                    };
                     self.change_cell(place, flipped);
                     self.tally.add("slots damaged", 1);
                 }
@@ -109,7 +129,8 @@ impl World {
         for Position { places, .. } in self.positions() {
             for &place in &places {
                 let cell = self.cell(place);
-                let bare = cell.corrected().expect("at most one bit has flipped").bits();
+                let slot = cell.corrected().or(cell.is_blank().then_some(Slot::UNUSED));
+                let bare = slot.expect("at most one bit has flipped").bits();
                 self.change_cell(place, u128::from_le_bytes(*cell.as_bytes()) ^ bare);
             }
             let bit = self.dice.below(128 * 8);
@@ -139,6 +160,7 @@ impl Flips {
         let two = (1u128 | 1 << gap).rotate_left(first);
         match self {
             Self::One => 1 << first,
+            Self::Zeros => unreachable!("what zeros flip depends on the cell"),
             Self::Ruin => dice.pick(&[1 << first, two]),
             Self::Several => {
                 let byte = u128::from(dice.between(1, 255)) << (first / 8 * 8);

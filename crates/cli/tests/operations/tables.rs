@@ -1,6 +1,7 @@
 //! Slots whose bytes change in a memory server's RAM.
 
 use hotshard_cluster::{Role, Signal, Spec};
+use hotshard_format::BUCKET_BYTES;
 use hotshard_format::cell::Cell;
 use hotshard_format::slot::{SLOT_BYTES, Slot};
 use hotshard_wire::region::FIRST_EXTENT;
@@ -10,13 +11,12 @@ use redis::Commands;
 use crate::damage::{outlast_the_leader, problems, run};
 use crate::support::{Content, Local, PATIENCE, eventually};
 
-/// More than the one table takes.
-const TABLE_BYTES: u32 = 1 << 20;
+const EXPECTED_KEYS: u64 = 2000;
 
 /// One shard, whose tables lie at the start of both servers.
 pub fn one_shard(spec: &mut Spec) {
     (spec.nodes, spec.memory_servers, spec.shards) = (2, 2, 1);
-    spec.expected_keys = Some(2000);
+    spec.expected_keys = Some(EXPECTED_KEYS);
 }
 
 fn cluster(policy: &str) -> Local {
@@ -27,12 +27,13 @@ fn cluster(policy: &str) -> Local {
 }
 
 pub fn table(local: &Local, server: usize) -> Vec<u128> {
-    let read = Verb::Read { offset: FIRST_EXTENT, length: TABLE_BYTES };
+    let length = hotshard_control::Config::buckets_for(EXPECTED_KEYS, 1) * BUCKET_BYTES as u32;
+    let read = Verb::Read { offset: FIRST_EXTENT, length };
     run(local, server, &[read]).as_chunks().0.iter().copied().map(u128::from_le_bytes).collect()
 }
 
 /// The table and the positions of its keys, once both servers have them all.
-pub fn table_at_rest(local: &Local, keys: usize) -> (Vec<u128>, Vec<usize>) {
+pub fn tables_alike(local: &Local, keys: usize) -> (Vec<u128>, Vec<usize>) {
     let (mut cells, mut used) = Default::default();
     eventually("the tables are alike", || {
         cells = table(local, 0);
@@ -40,6 +41,12 @@ pub fn table_at_rest(local: &Local, keys: usize) -> (Vec<u128>, Vec<usize>) {
         used.len() == keys && cells == table(local, 1)
     });
     (cells, used)
+}
+
+/// The same, once the unused slots are written too.
+fn table_at_rest(local: &Local, keys: usize) -> (Vec<u128>, Vec<usize>) {
+    eventually("no slot is zero", || (0..2).all(|server| !table(local, server).contains(&0)));
+    tables_alike(local, keys)
 }
 
 /// Flips the given bits at each position.
@@ -55,7 +62,8 @@ pub fn flip(local: &Local, server: usize, flips: impl IntoIterator<Item = (usize
 
 /// Flips each bit in one used slot, and in one unused slot of a bucket that a key has.
 pub fn flip_every_bit(local: &Local, server: usize, cells: &[u128], used: &[usize]) {
-    let mut unused = Vec::from_iter(used.iter().map(|at| at | 15).filter(|&at| cells[at] == 0));
+    let mut unused =
+        Vec::from_iter(used.iter().map(|at| at | 15).filter(|&at| cells[at] as u32 == 0));
     unused.dedup();
     for positions in [used, &unused] {
         flip(local, server, positions.iter().copied().zip((0..128).map(|bit| 1 << bit)));
@@ -113,6 +121,49 @@ fn no_flipped_bit_in_either_table_changes_an_answer_or_stops_a_put() {
     }
 }
 
+#[test]
+fn zeros_in_either_table_change_no_answer_and_are_mended() {
+    for (policy, server) in [("static", 0), ("static", 1), ("pooled", 0), ("pooled", 1)] {
+        let mut local = cluster(policy);
+        let content = local.fill(500);
+        let (cells, used) = table_at_rest(&local, content.len());
+        // A page, and beyond it the whole slot of each key or one half of it.
+        let page = (0..1024).map(|at| (at, !0));
+        let masks = [!0, !0 << 64, !0 >> 64].into_iter().cycle();
+        let zeroed = page.chain(used.iter().copied().filter(|&at| at >= 1024).zip(masks));
+        flip(&local, server, zeroed.map(|(at, mask)| (at, cells[at] & mask)));
+        assert_serves(&local, &content);
+        let now = table(&local, server);
+        flip(&local, server, (0..now.len()).map(|at| (at, now[at])).filter(|it| it.1 != 0));
+        restart_nodes(&mut local);
+        assert_serves(&local, &content);
+        assert_eq!(redis::cmd("DBSIZE").query(&mut local.redis(1)), Ok(content.len()));
+        let () = local.redis(0).mset(&Vec::from_iter(&content)).unwrap();
+        table_at_rest(&local, content.len());
+    }
+}
+
+/// The server with the other table stays down, so a slot that could not be read would stop all cleaning.
+#[test]
+fn two_flipped_bits_are_put_right_in_the_only_table_within_reach() {
+    let mut local = cluster("pooled");
+    let content = local.fill(500);
+    let (cells, used) = table_at_rest(&local, content.len());
+    local.cluster.kill(Role::MemoryServer, 1).unwrap();
+    eventually("it is down", || local.cluster.status().unwrap()["memory_servers"] == 1);
+    // One bit of the tag, and one of the tag, the size or the location.
+    let pairs = (0..64).map(|nth| 1 << (nth % 16) | 1 << (20 + nth));
+    flip(&local, 0, used.iter().copied().zip(pairs));
+    let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
+    for (key, value) in &content {
+        eventually("the key is read", || {
+            let read = client.get_connection().and_then(|mut it| it.get::<_, Option<Vec<u8>>>(key));
+            read.inspect(|read| assert_eq!(read.as_ref(), Some(value))).is_ok()
+        });
+    }
+    eventually("the table is mended", || table(&local, 0) == cells);
+}
+
 /// Three flipped bits in the version can make a slot look newer than a change, which then passes over it.
 #[test]
 fn a_slot_that_looks_newer_than_a_change_is_mended_unasked() {
@@ -166,7 +217,7 @@ fn a_slot_that_is_ruined_in_both_tables_is_lost_until_that_is_accepted() {
         let position = table_at_rest(&local, 1).1[0];
         let content = local.fill(500);
         table_at_rest(&local, 1 + content.len());
-        (0..2).for_each(|server| flip(&local, server, [(position, 0b11)]));
+        (0..2).for_each(|server| flip(&local, server, [(position, 0xFF_FFFF)]));
         restart_nodes(&mut local);
 
         let is_lost = |local: &Local, line: &[&str]| {

@@ -18,7 +18,7 @@ use redis::Commands;
 
 use crate::damage::{read_region, run};
 use crate::support::{Content, Local, PATIENCE, PROGRAM, eventually, fails, succeeds};
-use crate::tables::{flip_every_bit, one_shard, table, table_at_rest};
+use crate::tables::{flip_every_bit, one_shard, table, tables_alike};
 
 const NODES: usize = 3;
 const SERVERS: usize = 3;
@@ -307,7 +307,7 @@ fn slots_get_their_checks_although_bits_have_flipped_in_one_table() {
             spec.nodes = NODES;
         });
         let content = local.fill(500);
-        let (cells, used) = table_at_rest(&local, content.len());
+        let (cells, used) = tables_alike(&local, content.len());
         everything_but_the_pool()
             .for_each(|(role, index)| local.cluster.kill(role, index).unwrap());
         flip_every_bit(&local, server, &cells, &used);

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
-use hotshard_map::{Placement, Shard, Tables};
+use hotshard_map::{Mark, Placement, Shard, Tables};
 
 use super::{State, poolable};
 use crate::Policy;
@@ -96,6 +96,7 @@ impl State {
                 handed_over: none,
             };
             formed.put_shard(id, row);
+            formed.set_mark(Mark::Unwritten(id), !self.is_of_older_release());
         }
         *self = formed;
     }

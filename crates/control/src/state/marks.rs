@@ -60,6 +60,7 @@ impl State {
                 continue;
             }
             self.set_mark(Mark::Unchecked(id), false);
+            self.set_mark(Mark::Unwritten(id), false);
             self.set_mark(Mark::Doubtful(id), false);
             let needed = self.map.needed_replicas().filter(|(_, at)| *at == Place::Tables(id));
             for (server, place) in Vec::from_iter(needed) {

@@ -405,9 +405,11 @@ fn a_short_silence_of_all_servers_costs_no_table() {
 #[test]
 fn a_node_far_behind_gets_the_whole_map() {
     let mut cluster = Cluster::formed(&Shape::default());
-    let snapshot = postcard::to_stdvec(cluster.control().state()).unwrap();
+    let snapshot = cluster.control().state().encode();
     for coordinator in &mut cluster.coordinators {
-        coordinator.control.install(postcard::from_bytes(&snapshot).unwrap(), cluster.now);
+        coordinator
+            .control
+            .install(hotshard_control::State::decode(&snapshot).unwrap(), cluster.now);
     }
     cluster.nodes.push(Node::new(4, u64::MAX));
     cluster.run(ms(5000));

@@ -43,6 +43,22 @@ fn damage_in_one_table_gives_no_error_through_moves() {
 }
 
 #[test]
+fn zeros_in_one_table_give_no_error_through_moves_and_replays() {
+    assert_reaches(
+        &["doubtful tables gone over", "tails with records", "whole scans"],
+        12,
+        |seed| {
+            let zeros = (0, Who::AnyServer, flips(Flips::Zeros, 50));
+            let reshape = (MILLI, Who::Owner, Fault::Reshape { moved: Some(true), owned: None });
+            let mut scenes =
+                Vec::from_iter((1..4).map(|nth| at(300 * nth, Who::Owner, &[zeros, reshape])));
+            scenes.push(on(1200, Cue::Swap, &[zeros, (0, Who::Subject, crash(100))]));
+            Plan { scenes, ..quiet(seed) }
+        },
+    );
+}
+
+#[test]
 fn a_replay_raises_damaged_slots() {
     assert_reaches(&["slots damaged", "tails with records"], 20, |seed| {
         let both = [0, 1].map(|s| (0, server(s), flips(Flips::One, 1)));

@@ -65,6 +65,12 @@ impl WriteBack {
 
     #[inline]
     fn send(&mut self, ctx: &mut Context, swap: Swap) {
+        if !ctx.map.is_written(swap.of.shard()) && swap.old == Cell::of(Slot::UNUSED) {
+            // The table may still have zeros there.
+            let (expected, new) = (&[0; SLOT_BYTES], swap.old.as_bytes());
+            let verb = Verb::Swap { offset: swap.offset, expected, new };
+            let _ = ctx.pool.send(swap.server, &[verb], Purpose::Nothing);
+        }
         let new = Cell::of(swap.new);
         let verb =
             Verb::Swap { offset: swap.offset, expected: swap.old.as_bytes(), new: new.as_bytes() };

@@ -1,7 +1,7 @@
 //! Brings buckets from the tables into the index, and mends the tables on the way.
 //!
 //! The primary table is believed where its cells pass their checks. If one fails, or the table is of
-//! an older pool format, the other table is read too, and each position is [judged](super::judge).
+//! an older pool format, the other table is read too, and the two are [reconciled](super::reconcile).
 //!
 //! What is read is current if it comes from a table of this epoch: write-backs travel on the same
 //! link, and a bucket leaves memory only after its write-backs are answered.
@@ -9,15 +9,14 @@
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use hotshard_format::cell::Cell;
 use hotshard_format::ids::{Epoch, ServerId};
-use hotshard_format::slot::{BUCKET_SLOTS, SLOT_BYTES, Slot, buckets_of};
+use hotshard_format::slot::buckets_of;
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
 
 use super::ShardState;
-use super::judge::Case;
+use super::reconcile::Reconciling;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
 use crate::damage::are_plain;
@@ -49,7 +48,7 @@ struct Opinion {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Fetched {
     Failed,
-    /// The buckets are in memory. This many of their cells were not as they should be in all tables.
+    /// The buckets are in memory, unless they were only renewed. This many runs of their cells were not as they should be in a table.
     Installed {
         flaws: u32,
     },
@@ -155,7 +154,7 @@ impl ShardState {
         Some(self.reconcile(ctx, queues, &fetch, &opinions))
     }
 
-    /// Finds out what each position holds, installs that, and writes it where a table has something else.
+    /// Installs what the tables' `opinions` come to, unless that cannot be told yet.
     #[cold]
     fn reconcile(
         &mut self,
@@ -164,65 +163,17 @@ impl ShardState {
         fetch: &Fetch,
         opinions: &[(Extent, &[u8])],
     ) -> Fetched {
-        let (shard, buckets, has_checks) =
-            (self.id, self.index.buckets(), ctx.map.has_checks(self.id));
-        let are_all = opinions.len() == ctx.shard(shard).tables.all_replicas().count();
-        let slots = BUCKET_SLOTS as u32;
         let numbers = self.runs(fetch).into_iter().flatten();
-        let positions = numbers.flat_map(|bucket| bucket * slots..(bucket + 1) * slots);
-        let (mut good, mut flaws, mut damaged, mut is_settled) = (Vec::new(), 0, 0, true);
-        for (at, position) in positions.enumerate() {
-            let cells = opinions
-                .iter()
-                .flat_map(|(_, bytes)| Cell::all_in(&bytes[at * SLOT_BYTES..]).next());
-            let (cells, bucket) = (ArrayVec::<_, 2>::from_iter(cells), position / slots);
-            let is_here = self.index.has_bucket(bucket);
-            let slot = match is_here {
-                true => self.index.slots(bucket).nth((position % slots) as usize),
-                false => self
-                    .witnesses
-                    .judge(ctx, Case { shard, bucket, buckets, cells: &cells, are_all }),
-            };
-            let Some(slot) = slot else {
-                is_settled = false;
-                continue;
-            };
-            self.index.note_loss(position, slot);
-            let new = Cell::of(slot);
-            good.push(*new.as_bytes());
-            for (&(table, _), &cell) in opinions.iter().zip(&cells) {
-                // Beside a bucket in memory, a sound cell that differs is a write-back on its way.
-                let is_sound = cell.sound().is_some_and(|it| it.fits(bucket, buckets));
-                if cell == new || is_here && is_sound && (has_checks || cell.has_a_check()) {
-                    continue;
-                }
-                flaws += 1;
-                let is_only_old = !has_checks && cell.is_bare() && cell.unchecked() == slot;
-                if is_only_old && !matches!(fetch.waiter, Waiter::Renewal)
-                    || is_here && self.is_changing(queues, position, slot)
-                {
-                    continue;
-                }
-                damaged += u64::from(!is_only_old && (has_checks || !is_here));
-                // A swap cannot replace a newer slot. The table is in the map, so the barrier keeps
-                // its memory from other use until the swap has run.
-                let offset = table.offset + u64::from(position) * SLOT_BYTES as u64;
-                let swap = Verb::Swap { offset, expected: cell.as_bytes(), new: new.as_bytes() };
-                let _ = ctx.pool.send(table.server, &[swap], Purpose::Nothing);
-            }
-        }
-        ctx.note_damaged_slots(shard, damaged);
-        if !is_settled {
+        let renews = matches!(fetch.waiter, Waiter::Renewal);
+        let Some((good, flaws)) = Reconciling::run(ctx, (self, queues), renews, numbers, opinions)
+        else {
             return Fetched::Failed;
+        };
+        // What is kept in memory, and how fast it is loaded, is for the loader to say.
+        if !renews {
+            self.install(fetch, &good);
         }
-        self.install(fetch, good.as_flattened());
         Fetched::Installed { flaws }
-    }
-
-    /// Whether the tables may be ahead of the index at this position, which holds `slot`.
-    fn is_changing(&self, queues: &mut KeyQueues, position: u32, slot: Slot) -> bool {
-        self.unpublished.reserved.contains(&position)
-            || queues.logged_mut(Fingerprint::new(self.id, slot.tag())).is_some()
     }
 
     fn install(&mut self, fetch: &Fetch, bytes: &[u8]) {

@@ -1,19 +1,18 @@
 //! Decides what a position holds, when the tables' cells for it fail their checks or differ.
 //!
 //! A cell that passes is believed. If none does, each gives the slot that it was if only one bit has
-//! flipped, and such a slot is believed once its record has borne it out. If nothing is left and no
-//! table can still be asked, the slot is lost.
+//! flipped, or else those that it may have been if two have. Such a slot is believed once its record
+//! has borne it out. If nothing is left and no table can still be asked, the slot is lost.
 
 use std::time::Duration;
 
-use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::cell::Cell;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
-use hotshard_map::Place;
+use hotshard_map::{Extent, Place};
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
@@ -39,6 +38,8 @@ pub struct Case<'a> {
     pub cells: &'a [Cell],
     /// The shard has no other table, not even a stale one.
     pub are_all: bool,
+    /// Two flipped bits may be searched for now.
+    pub may_search: bool,
 }
 
 #[derive(Default)]
@@ -56,7 +57,7 @@ pub struct Witnesses(FxHashMap<u128, Testimony>);
 impl Witnesses {
     /// The slot, or nothing if that cannot be told yet.
     pub fn judge(&mut self, ctx: &mut Context, case: Case<'_>) -> Option<Slot> {
-        let Case { shard, bucket, buckets, cells, are_all } = case;
+        let Case { shard, bucket, buckets, cells, are_all, .. } = case;
         let has_checks = ctx.map.has_checks(shard);
         let fits = |slot: &Slot| slot.fits(bucket, buckets);
         // An older format's cell may pass by chance, also when it is damaged.
@@ -83,25 +84,59 @@ impl Witnesses {
         let correctable = cells.iter().filter(|cell| has_checks || !cell.is_bare());
         let corrected = correctable.filter_map(|cell| cell.corrected());
         let corrected = corrected.filter(|slot| are_all || slot.version() < FAR_VERSION);
-        let doubtful = said().chain(corrected).filter(fits);
-        let heard = doubtful.map(|slot| (slot, self.ask(ctx, case, slot)));
-        let heard = ArrayVec::<_, 4>::from_iter(heard);
-        if heard.iter().any(|(_, is_true)| is_true.is_none()) {
-            return None;
-        }
-        let likely = || heard.iter().filter(|(_, is_true)| *is_true == Some(true)).map(|it| it.0);
+        // Zeros are no rival of a slot that is borne out, since nothing but damage makes them.
+        let doubtful = said().filter(|&slot| slot != Slot::UNUSED).chain(corrected);
+        let likely = self.borne_out(ctx, case, doubtful)?;
+        let likely = || likely.iter().copied();
         // A flipped bit can lead to an older record of the same key, and that is no less sound.
         let is_rivalled = |slot: &Slot| {
             likely()
                 .any(|other| !(other.says_the_same(*slot) || has_checks && slot.is_after(other)))
         };
         let lost = || Slot::lost_in(bucket, buckets).after(cells[0].unchecked());
-        let slot =
-            newest(likely()).filter(|slot| !is_rivalled(slot)).or_else(|| are_all.then(lost));
+        let slot = match newest(likely()) {
+            Some(slot) => Some(slot).filter(|slot| !is_rivalled(slot)),
+            None if !ctx.map.is_written(shard) && cells.iter().any(|cell| cell.is_blank()) => {
+                Some(Slot::UNUSED)
+            }
+            None if has_checks => self.search(ctx, case)?,
+            None => None,
+        };
+        let slot = slot.or_else(|| are_all.then(lost));
         if slot.is_none() {
             ctx.need_servers(Place::Tables(shard), ctx.shard(shard).tables.clone().all_replicas());
         }
         slot
+    }
+
+    /// The slot that cells with two flipped bits must have been, if there is one, once that is known.
+    ///
+    /// No writer leaves such a cell behind: it replaces it, or else [ruins](Cell::ruined) it.
+    fn search(&mut self, ctx: &mut Context, case: Case<'_>) -> Option<Option<Slot>> {
+        case.may_search.then_some(())?;
+        let likely = self.borne_out(ctx, case, case.cells.iter().flat_map(|it| it.readings()))?;
+        // The true version is among them, and one that is too high only skips some.
+        let highest = likely.iter().copied().max_by_key(|slot| slot.version());
+        Some(highest.filter(|slot| {
+            likely.iter().all(|other| other.says_the_same(*slot))
+                && (case.are_all || slot.version() < FAR_VERSION)
+        }))
+    }
+
+    /// Those of the slots that fit and that their records bear out, once that is known of all.
+    fn borne_out(
+        &mut self,
+        ctx: &mut Context,
+        case: Case<'_>,
+        slots: impl Iterator<Item = Slot>,
+    ) -> Option<Vec<Slot>> {
+        let (mut likely, mut are_known) = (Vec::new(), true);
+        for slot in slots.filter(|slot| slot.fits(case.bucket, case.buckets)) {
+            let is_true = self.ask(ctx, case, slot);
+            are_known &= is_true.is_some();
+            likely.extend((is_true == Some(true)).then_some(slot));
+        }
+        are_known.then_some(likely)
     }
 
     /// Whether the slot's record bears it out, once that is known.
@@ -123,6 +158,11 @@ impl Witnesses {
         unheard.retain(|replica| !testimony.against.contains(&replica.server));
         if testimony.bears_out || unheard.is_empty() {
             return Some(testimony.bears_out);
+        }
+        // Most readings of a cell point at no record, and must not all wait for a server that is down.
+        let is_down = |it: &Extent| ctx.map.servers.get(&it.server).is_some_and(|row| !row.up);
+        if !are_all && !testimony.against.is_empty() && unheard.iter().all(is_down) {
+            return Some(false);
         }
         if testimony.asking.due(ctx.now, ASK_AGAIN) {
             // While another table may come back, the record is not the only way to tell.
@@ -177,6 +217,10 @@ mod tests {
         Cell::all_in(&bits.to_le_bytes()).next().unwrap()
     }
 
+    fn case(cells: &[Cell], are_all: bool) -> Case<'_> {
+        Case { shard: ShardId(0), bucket: 0, buckets: 1, cells, are_all, may_search: true }
+    }
+
     #[test]
     fn an_old_slot_that_a_flipped_version_kept_from_a_change_never_wins() {
         let mut ctx = Context::new(Config::for_tests());
@@ -189,9 +233,7 @@ mod tests {
             for bit in 85..127 {
                 let (behind, good) = (cell(old.bits() | 1 << bit), cell(new.bits()));
                 for cells in [&[behind, good], &[good, behind]] {
-                    let case =
-                        Case { shard: ShardId(0), bucket: 0, buckets: 1, cells, are_all: true };
-                    let slot = Witnesses::default().judge(&mut ctx, case).unwrap();
+                    let slot = Witnesses::default().judge(&mut ctx, case(cells, true)).unwrap();
                     // One that passes this format's check by chance cannot be told from a true one.
                     assert!(
                         slot == new || behind.sound().is_some() && !slot.is_visible(),
@@ -218,7 +260,7 @@ mod tests {
         {
             let slot = Slot::from_bits(version << 84);
             let cells = &[cell(u128::from_le_bytes(*Cell::of(slot).as_bytes()) ^ 1 << 90)];
-            let case = Case { shard: ShardId(0), bucket: 0, buckets: 1, cells, are_all };
+            let case = case(cells, are_all);
             assert_eq!(Witnesses::default().judge(&mut ctx, case), is_taken.then_some(slot));
         }
     }

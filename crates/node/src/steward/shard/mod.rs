@@ -6,6 +6,7 @@ pub mod index;
 mod judge;
 pub mod load;
 pub mod rebuild;
+mod reconcile;
 pub mod renew;
 pub mod reshape;
 mod set;

@@ -1,7 +1,8 @@
 //! Clears the marks that the map has on a shard's tables, by going over all their pages.
 //!
-//! Tables of an older pool format get their checks, in place and while writes go on, so that needs
-//! no free space. Doubtful ones are mended. Lost slots are reported, and deleted once an operator has accepted the loss.
+//! Tables of an older pool format get their checks, and a new cluster's get their unused slots. That
+//! is done in place and while writes go on, so it needs no free space.
+//! Doubtful ones are mended. Lost slots are reported, and deleted once an operator has accepted the loss.
 
 use hotshard_format::ids::{Epoch, ShardId};
 use hotshard_format::slot::{BUCKET_SLOTS, Slot};
@@ -17,9 +18,9 @@ use crate::steward::write::key_queue::KeyQueues;
 
 /// The most pages that are being read, each of another shard.
 const IN_FLIGHT: u32 = 4;
-/// The most cells that are rewritten in a second. A page's reads count as this many.
-const CELLS_PER_SECOND: u64 = 400_000;
-const CELLS_FOR_PAGE: u64 = 64;
+/// The most swaps in a second. A page's reads count as this many.
+const SWAPS_PER_SECOND: u64 = 400_000;
+const SWAPS_FOR_PAGE: u64 = 64;
 
 /// One shard's progress.
 #[derive(Default)]
@@ -122,20 +123,20 @@ impl Renewer {
         let Fetched::Installed { flaws } = fetched else { return };
         let is_done = flaws == 0 && page == Some(shard.renewal.page) && can_finish(ctx, shard);
         shard.renewal.page += u32::from(is_done);
-        self.pace.spend(ctx.last_pool_round, CELLS_FOR_PAGE + u64::from(flaws), CELLS_PER_SECOND);
+        self.pace.spend(ctx.last_pool_round, SWAPS_FOR_PAGE + u64::from(flaws), SWAPS_PER_SECOND);
         self.queue.push(shard.id);
     }
 }
 
 fn is_suspect(ctx: &Context, id: ShardId) -> bool {
-    !ctx.map.has_checks(id) || ctx.map.is_marked(Mark::Doubtful(id))
+    !ctx.map.is_written(id) || ctx.map.is_marked(Mark::Doubtful(id))
 }
 
 /// A stale table has to be gone over too, so it must first catch up or be replaced. An operator does
-/// not wait for that, unless checks are missing.
+/// not wait for that, unless slots have yet to be written.
 fn can_finish(ctx: &Context, shard: &ShardState) -> bool {
     ctx.shard(shard.id).tables.stale.is_empty()
-        || shard.renewal.forfeits && ctx.map.has_checks(shard.id)
+        || shard.renewal.forfeits && ctx.map.is_written(shard.id)
 }
 
 fn delete_lost(ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues) {
