@@ -57,6 +57,19 @@ pub struct Gossip {
     pub(crate) standing: Standing,
 }
 
+impl Gossip {
+    /// Whether the nodes would be served at least as well under its sender as under the other's.
+    pub fn stands_as_well_as(&self, other: &Self) -> bool {
+        self.standing >= other.standing
+    }
+
+    /// The same from a coordinator that is not to be offered the lead.
+    #[must_use]
+    pub fn without_standing(self) -> Self {
+        Self { standing: Standing::default(), ..self }
+    }
+}
+
 /// Asks the driver to shake hands with a memory server, look at its claim word and whether it wants
 /// to leave, and hand this back with the result. It should give up after about a second.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use hotshard_format::time::Moment;
 use hotshard_link::clock;
 use tokio::time::timeout;
 
-use crate::peer::{Account, Peer};
+use crate::peer::{self, Account, Peer};
 use crate::shared::Shared;
 use crate::{era, leadership};
 
@@ -17,6 +17,8 @@ const FRESH_ANSWERS: Duration = Duration::from_millis(900);
 pub enum Needed {
     #[error("without it, no majority of coordinators would serve")]
     ForMajority,
+    #[error("without it, no majority of coordinators would have a disk that works")]
+    ForDisk,
     #[error("without it, no majority of coordinators would reach one another")]
     AsLink,
     #[error("without it, some node would hold no lease; that node's list may be out of date")]
@@ -55,17 +57,21 @@ fn judge(shared: &Shared, began: Option<Moment>) -> Result<(), Needed> {
     if rest.len() <= half {
         return Err(Needed::ForMajority);
     }
+    rest.retain(|(_, it)| !it.flaws.disk_hangs);
+    if rest.len() <= half {
+        return Err(Needed::ForDisk);
+    }
     let all = rest.clone();
     rest.retain(|(id, one)| {
         let both_ways =
             |(other, it): &&(u64, &Account)| one.reaches.contains(other) && it.reaches.contains(id);
         all.iter().filter(both_ways).count() >= half
     });
-    let grants = |member| rest.iter().filter(|(_, it)| it.hears.contains(member)).count();
-    let heard = shared.roster.heard.lock().clone();
+    let grants = |member| rest.iter().filter(|(_, it)| it.hears().contains(member)).count();
+    let own = peer::own_account(shared);
     if rest.len() <= half {
         Err(Needed::AsLink)
-    } else if heard.iter().any(|member| grants(member) == half) {
+    } else if own.hears().iter().any(|member| grants(member) == half) {
         Err(Needed::ForLeases)
     } else if !era::pool_assures(shared, rest.iter().map(|(_, it)| *it)) {
         Err(Needed::ForPool)

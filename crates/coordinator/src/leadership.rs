@@ -1,12 +1,14 @@
 //! Follows Raft's progress: decides when this coordinator may campaign, tells the desk when it has
 //! caught up and when it leads, and hands leadership over.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hotshard_link::clock;
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::desk::Event;
@@ -23,6 +25,28 @@ const LEADER_SILENCE: Duration = Duration::from_secs(1);
 /// A drained coordinator campaigns after all if it has heard of no leader for this long.
 const DRAINED_PATIENCE: Duration = Duration::from_secs(3);
 const HAND_OVER_LIMIT: Duration = Duration::from_secs(2);
+/// For how long one that has failed to take the lead is passed over. It doubles with each failure.
+const PASSED_OVER: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(30));
+
+/// The coordinators whose last offer of the lead failed: when, and for how long that counts. Each such
+/// offer costs an election.
+#[derive(Default)]
+pub struct Offers(Mutex<BTreeMap<u64, (Instant, Duration)>>);
+
+impl Offers {
+    fn is_due(&self, id: u64) -> bool {
+        self.0.lock().get(&id).is_none_or(|(failed, pause)| failed.elapsed() >= *pause)
+    }
+
+    fn record(&self, id: u64, taken: bool) {
+        let failures = &mut *self.0.lock();
+        let last = failures.remove(&id).filter(|(failed, _)| failed.elapsed() < 2 * PASSED_OVER.1);
+        if !taken {
+            let pause = last.map_or(PASSED_OVER.0, |(_, pause)| (2 * pause).min(PASSED_OVER.1));
+            failures.insert(id, (Instant::now(), pause));
+        }
+    }
+}
 
 /// Runs until Raft or the desk fails.
 pub async fn supervise(shared: &Shared, raft: &Raft) -> Error {
@@ -37,7 +61,8 @@ pub async fn supervise(shared: &Shared, raft: &Raft) -> Error {
         }
         led_at = led_at.max(latest.last_leader_contact).max(latest.last_quorum_acked);
         let leaderless_for = led_at.map_or(Duration::MAX, |at| at.elapsed());
-        let calm = Instant::now() < *calm_until.borrow_and_update();
+        let calm = Instant::now() < *calm_until.borrow_and_update()
+            || !shared.turns.has_come(&shared.roster, latest.current_leader, leaderless_for);
         if campaigning != (!calm && may_campaign(shared, leaderless_for)) {
             campaigning = !campaigning;
             raft.runtime_config().elect(campaigning);
@@ -52,6 +77,7 @@ pub async fn supervise(shared: &Shared, raft: &Raft) -> Error {
                 return Error::Raft("it ended unasked".into());
             },
             _ = calm_until.changed() => {}
+            () = shared.turns.changed.notified() => {}
             () = sleep(REVIEW) => {}
         }
     }
@@ -128,8 +154,9 @@ pub async fn step_aside(shared: &Shared) -> bool {
     shared.monitor.edit().health.drained = true;
     let Some(raft) = shared.raft.get().filter(|raft| raft.is_leader()) else { return true };
     let matched = raft.metrics().borrow_watched().replication.clone().unwrap_or_default();
-    match successors(shared).iter().max_by_key(|peer| matched.get(&peer.id)) {
-        Some(next) => transfer(raft, next).await,
+    let merit = |peer: &&Peer| (!shared.fitness.outranks(peer.id), matched.get(&peer.id));
+    match successors(shared).iter().max_by_key(merit) {
+        Some(next) => transfer(raft, next).await.is_some(),
         None => false,
     }
 }
@@ -137,18 +164,23 @@ pub async fn step_aside(shared: &Shared) -> bool {
 /// Gives leadership to the first of the `wanted` coordinators that can take it.
 pub async fn hand_over(shared: &Shared, wanted: &[u64]) {
     let able = successors(shared);
-    let next = wanted.iter().find_map(|id| able.iter().find(|peer| peer.id == *id));
+    let is_open = |id: &&u64| shared.offers.is_due(**id) && !shared.fitness.outranks(**id);
+    let mut wanted = wanted.iter().filter(is_open);
+    let next = wanted.find_map(|id| able.iter().find(|peer| peer.id == *id));
     if let Some((raft, next)) = shared.raft.get().filter(|raft| raft.is_leader()).zip(next) {
-        transfer(raft, next).await;
+        shared.offers.record(next.id, transfer(raft, next).await == Some(next.id));
     }
 }
 
-async fn transfer(raft: &Raft, next: &Peer) -> bool {
+/// Returns the other coordinator that leads afterwards.
+async fn transfer(raft: &Raft, next: &Peer) -> Option<u64> {
     tracing::info!(to = next.id, "handing leadership over");
-    let another_leads = |now: &Metrics| now.current_leader.is_some_and(|leader| leader != now.id);
+    let term = raft.metrics().borrow_watched().current_term;
+    let is_over = |now: &Metrics| now.current_leader.is_some() && now.current_term > term;
     let transfer = async {
-        raft.trigger().transfer_leader(next.id).await.is_ok()
-            && raft.wait(None).metrics(another_leads, "hand-over").await.is_ok()
+        raft.trigger().transfer_leader(next.id).await.ok()?;
+        let now = raft.wait(None).metrics(is_over, "hand-over").await.ok()?;
+        now.current_leader.filter(|leader| *leader != now.id)
     };
-    timeout(HAND_OVER_LIMIT, transfer).await.unwrap_or(false)
+    timeout(HAND_OVER_LIMIT, transfer).await.ok()?
 }

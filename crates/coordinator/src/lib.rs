@@ -12,6 +12,7 @@ mod desk;
 mod drain;
 mod era;
 mod error;
+mod fitness;
 mod leadership;
 mod lineup;
 mod listener;
@@ -22,6 +23,7 @@ mod restart;
 mod run;
 mod shared;
 mod store;
+mod turns;
 
 pub use config::Config;
 pub use era::Doubt;

@@ -1,19 +1,25 @@
 //! Puts the parts of a coordinator together.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
 
 use crate::peer::{self, Network, Roster};
 use crate::raft::Raft;
 use crate::shared::Shared;
 use crate::store::{self, Machine};
 use crate::{
-    Config, Error, Monitor, Phase, desk, era, leadership, lineup, listener, raft, restart,
+    Config, Error, Monitor, Phase, desk, era, fitness, leadership, lineup, listener, raft, restart,
 };
+
+/// How long a coordinator that has been told to stop waits for its disk.
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Runs a coordinator on this thread until `shutdown` resolves, and then hands leadership over.
 /// `shutdown` is polled inside a tokio runtime, so it may wait for one of tokio's signals.
@@ -23,11 +29,33 @@ pub fn run(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     config.check()?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(serve(config, monitor, shutdown));
+    runtime.shutdown_timeout(DISK_PATIENCE);
+    outcome
+}
+
+async fn serve(
+    config: Config,
+    monitor: Monitor,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    let mut shutdown = pin!(futures_util::future::maybe_done(shutdown));
     let listener = hotshard_link::listen(config.listen, config.secret.as_ref())?;
     let (events, queue) = mpsc::channel(desk::QUEUE);
+    let opening = spawn_blocking({
+        let (config, events, monitor) = (config.clone(), events.clone(), monitor.clone());
+        move || store::open(&config.data, config.id, config.voters(), events, &monitor)
+    });
+    let opened = tokio::select! {
+        opened = opening => opened.map_err(std::io::Error::from)?,
+        () = async {
+            shutdown.as_mut().await;
+            sleep(DISK_PATIENCE).await;
+        } => return Ok(()),
+    };
     let (log, machine) =
-        store::open(&config.data, config.id, config.voters(), events.clone(), &monitor)
-            .map_err(|cause| Error::Folder { path: config.data.clone(), cause })?;
+        opened.map_err(|cause| Error::Folder { path: config.data.clone(), cause })?;
     if config.vouch && log.vote().is_none() {
         return Err(Error::NothingToVouchFor(config.data));
     }
@@ -43,6 +71,10 @@ pub fn run(
     let shared = Arc::new(Shared {
         secret: config.secret.clone(),
         roster,
+        spares: Default::default(),
+        fitness: Default::default(),
+        turns: Default::default(),
+        offers: Default::default(),
         log,
         raft: OnceLock::new(),
         floor: Mutex::new(None),
@@ -53,23 +85,21 @@ pub fn run(
         monitor,
     });
     lineup::follow_moves(&shared);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async {
-        tokio::spawn(listener::accept_all(shared.clone(), TcpListener::from_std(listener)?));
-        let mut roll_calls = JoinSet::new();
-        for peer in shared.roster.others() {
-            roll_calls.spawn(peer::call_roll(shared.clone(), peer.id));
-        }
-        tokio::select! {
-            failed = take_part(&shared, &config, machine, queue) => failed,
-            Some(ended) = roll_calls.join_next() => Err(ended.map_err(std::io::Error::from)?),
-            () = async {
-                shutdown.await;
-                let _alone = shared.draining.lock().await;
-                leadership::step_aside(&shared).await;
-            } => Ok(()),
-        }
-    })
+    tokio::spawn(listener::accept_all(shared.clone(), TcpListener::from_std(listener)?));
+    let mut roll_calls = JoinSet::new();
+    for peer in shared.roster.others() {
+        roll_calls.spawn(peer::call_roll(shared.clone(), peer.id));
+        tokio::spawn(peer::keep_spares(shared.clone(), peer.id));
+    }
+    tokio::select! {
+        failed = take_part(&shared, &config, machine, queue) => failed,
+        Some(ended) = roll_calls.join_next() => Err(ended.map_err(std::io::Error::from)?),
+        () = async {
+            shutdown.await;
+            let _alone = shared.draining.lock().await;
+            leadership::step_aside(&shared).await;
+        } => Ok(()),
+    }
 }
 
 /// Returns only on failure. Dropping it stops the desk.
@@ -91,6 +121,7 @@ async fn take_part(
     tokio::select! {
         error = leadership::supervise(shared, raft) => Err(error),
         error = era::keep_watch(shared) => Err(error.into()),
+        () = fitness::keep_fit(shared) => unreachable!("it never returns"),
         () = shared.desk.closed() => Err(Error::Desk),
     }
 }

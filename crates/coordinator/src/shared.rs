@@ -8,14 +8,21 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::desk::Event;
-use crate::peer::Roster;
+use crate::fitness::Fitness;
+use crate::leadership::Offers;
+use crate::peer::{Roster, Spares};
 use crate::raft::{LogId, Raft};
 use crate::store::Log;
+use crate::turns::Turns;
 use crate::{Monitor, era};
 
 pub struct Shared {
     pub secret: Option<Secret>,
     pub roster: Roster,
+    pub spares: Spares,
+    pub fitness: Fitness,
+    pub offers: Offers,
+    pub turns: Turns,
     pub log: Log,
     /// Empty while this coordinator is still asking the others.
     pub raft: OnceLock<Raft>,

@@ -2,12 +2,10 @@
 
 import os
 import subprocess
-import urllib.error
-import urllib.request
 
 import redis
 
-from rig import need, now, sleep, wait
+from rig import need, now, wait
 
 KEYS = [f"key:{i}" for i in range(400)]  # enough to touch all 64 shards
 
@@ -33,21 +31,6 @@ def leader(c):
     return need(c.wait(lambda s: s.get("leading"), 10), "no coordinator leads")["coordinator"]
 
 
-def http(process, path):
-    try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{process.metrics}{path}", timeout=3) as reply:
-            return reply.status, reply.read().decode()
-    except urllib.error.HTTPError as error:
-        return error.code, error.read().decode()
-    except OSError as error:
-        return None, str(error)
-
-
-def gauge(process, name):
-    rows = [line.split() for line in http(process, "/metrics")[1].splitlines()]
-    return next((float(row[1]) for row in rows if row and row[0] == name), None)
-
-
 def each(node, command, *rest, keys=KEYS):
     """The reply or the error for one command on every key, sent in one pipeline."""
     pipeline = node.redis(timeout=6).pipeline(transaction=False)
@@ -68,17 +51,6 @@ def served_after(node, seconds, since=None):
     """The seconds until a write of every key succeeds, or None."""
     since = since or now()
     return now() - since if wait(lambda: not refused(node), seconds, 0.02) else None
-
-
-def longest_stall(node, seconds, value="v", step=0.02):
-    """Writes every key over and over, and returns the longest time between two rounds without an error."""
-    last, longest, end = now(), 0.0, now() + seconds
-    while now() < end:
-        failed = refused(node, value)
-        longest = max(longest, now() - last)
-        last = last if failed else now()
-        sleep(step)
-    return longest
 
 
 def took(seconds, limit):
@@ -103,19 +75,3 @@ class Hosts:
 
 def on_host(process, ip, port):
     process.address = flag(process, "--listen", f"{ip}:{port}")
-
-
-def hanging_disks(c):
-    """Call before entering. Returns `hang(coordinator)`, after which that one's fsync and fdatasync never return."""
-    source = r"""
-        #include <stdlib.h>
-        #include <sys/syscall.h>
-        #include <unistd.h>
-        static void hang(void) { while (access(getenv("HANG"), F_OK) == 0) usleep(20000); }
-        int fsync(int fd) { hang(); return syscall(SYS_fsync, fd); }
-        int fdatasync(int fd) { hang(); return syscall(SYS_fdatasync, fd); }
-    """
-    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", f"{c.folder}/hang.so"], input=source, text=True, check=True)
-    for process in c.coordinators:
-        process.env = {"LD_PRELOAD": f"{c.folder}/hang.so", "HANG": f"{c.folder}/{process.name}.hangs"}
-    return lambda process: open(process.env["HANG"], "w").close()

@@ -70,8 +70,9 @@ async fn status(shared: &Shared) -> io::Result<Answer> {
     let mut coordinators = Vec::new();
     for peer in shared.roster.all() {
         let health = if peer.id == id { Some(own) } else { peer.present().map(|it| it.health) };
+        let flaws = peer.present().map_or(shared.fitness.flaws(), |it| it.flaws);
         let problem = match health.map(|health| health.phase) {
-            Some(Phase::Serving) => None,
+            Some(Phase::Serving) => flaws.complaint(),
             Some(Phase::CatchingUp) => Some("is catching up"),
             Some(Phase::Asking) => Some("is waiting to hear from the others"),
             None => Some("does not answer"),

@@ -86,6 +86,7 @@ pub fn start(
         let (inbox, messages) = mpsc::channel(QUEUE);
         tokio::spawn(proposer::propose_all(raft, proposed, shared.monitor.clone()));
         let desk = Desk {
+            configured: config.servers.clone(),
             control: Control::new(seed, config, state, clock::now()),
             shared,
             links: BTreeMap::new(),
@@ -113,6 +114,8 @@ type Received = (LinkId, Option<ToCoordinator>);
 
 struct Desk {
     control: Control,
+    /// The memory servers that the configuration names.
+    configured: Vec<String>,
     shared: Arc<Shared>,
     links: BTreeMap<LinkId, NodeLink>,
     next_link: u64,
@@ -156,7 +159,9 @@ impl Desk {
             let has_news = is_due || !event_batch.is_empty();
             event_batch.drain(..).for_each(|event| self.handle(event, now));
             if has_news && self.caught_up {
-                self.shared.era.follow(self.control.state().map(), &self.shared.monitor.status());
+                let map = self.control.state().map();
+                self.shared.era.follow(map, &self.shared.monitor.status());
+                self.shared.fitness.reach.follow(map, &self.configured);
             }
             message_batch.drain(..).for_each(|(link, message)| self.receive(link, message, now));
         }

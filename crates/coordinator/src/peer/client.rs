@@ -22,7 +22,7 @@ pub struct Client {
     link: Option<Link>,
 }
 
-struct Link {
+pub struct Link {
     connection: Connection,
     address: String,
     run: Run,
@@ -38,7 +38,7 @@ impl Client {
         let address = self.shared.roster.address(self.id);
         let link = match self.link.take() {
             Some(link) if link.address == address => link,
-            _ => within(CONNECT_LIMIT, self.dial(address)).await?,
+            _ => dial(&self.shared, self.id).await?,
         };
         let far_end = (link.run, link.connection.peer_address()?);
         self.link = Some(link);
@@ -50,22 +50,6 @@ impl Client {
         self.link = None;
     }
 
-    async fn dial(&self, address: String) -> io::Result<Link> {
-        let Shared { secret, roster, log, .. } = &*self.shared;
-        let (mut connection, _) =
-            Connection::dial(&address, Role::Coordinator, Role::Coordinator, secret.as_ref())
-                .await?;
-        let hello = Hello {
-            from: roster.id,
-            run: roster.run,
-            to: self.id,
-            voters: roster.voters(),
-            cluster: log.notes().cluster,
-        };
-        let run = connection.call::<Answer<Run>>(&hello).await?.map_err(io::Error::other)?;
-        Ok(Link { connection, address, run })
-    }
-
     /// Returns an answer only from the run that counts when it arrives. The link is kept only after
     /// a whole exchange, so a call that is dropped midway cannot leave its answer for the next one.
     pub async fn call<T: DeserializeOwned>(
@@ -74,10 +58,17 @@ impl Client {
         limit: Duration,
     ) -> io::Result<T> {
         self.link.take_if(|link| !self.shared.roster.counts(self.id, link.run));
+        if self.link.is_none() {
+            let Shared { roster, spares, .. } = &*self.shared;
+            let address = roster.address(self.id);
+            self.link =
+                spares.take(self.id, |it| it.address == address && roster.counts(self.id, it.run));
+        }
         self.connect().await?;
         let mut link = self.link.take().expect("it has just connected");
         self.check(link.run)?;
-        let answer: Answer<T> = within(limit, link.connection.call(call)).await?;
+        let answer = within(limit, link.connection.call(call)).await;
+        let answer: Answer<T> = answer.inspect_err(|_| self.shared.spares.discard(self.id))?;
         self.check(link.run)?;
         self.link = Some(link);
         answer.map_err(io::Error::other)
@@ -89,4 +80,32 @@ impl Client {
         }
         Err(io::Error::other("the process there is not the one that counts"))
     }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        if let Some(link) = self.link.take() {
+            self.shared.spares.put(self.id, link);
+        }
+    }
+}
+
+pub async fn dial(shared: &Shared, id: u64) -> io::Result<Link> {
+    let Shared { secret, roster, log, .. } = shared;
+    let address = roster.address(id);
+    let hello = Hello {
+        from: roster.id,
+        run: roster.run,
+        to: id,
+        voters: roster.voters(),
+        cluster: log.notes().cluster,
+    };
+    within(CONNECT_LIMIT, async {
+        let (mut connection, _) =
+            Connection::dial(&address, Role::Coordinator, Role::Coordinator, secret.as_ref())
+                .await?;
+        let run = connection.call::<Answer<Run>>(&hello).await?.map_err(io::Error::other)?;
+        Ok(Link { connection, address, run })
+    })
+    .await
 }

@@ -7,6 +7,7 @@ mod network;
 mod roll_call;
 mod roster;
 mod server;
+mod spares;
 
 use std::time::Duration;
 
@@ -18,8 +19,10 @@ pub use roll_call::call_roll;
 pub use roster::{Peer, Roster};
 use serde::{Deserialize, Serialize};
 pub use server::{own_account, serve};
+pub use spares::{Spares, keep_spares};
 
 use crate::Health;
+use crate::fitness::Flaws;
 use crate::lineup::Lineup;
 use crate::raft::{LogId, SnapshotMeta, Types, Vote};
 use crate::store::Image;
@@ -71,14 +74,24 @@ pub struct Account {
     /// The coordinators that it finds at another socket than the one where they last served.
     pub displaced: Vec<u64>,
     pub vouched: bool,
-    /// The other coordinators that answer it, and the members that it grants leases to.
+    /// The other coordinators that answer it, and those to which it can open no new link.
     pub reaches: Vec<u64>,
-    pub hears: Vec<Incarnation>,
+    pub cannot_dial: Vec<u64>,
+    /// The incarnations of the memory servers that it can dial.
+    pub reaches_servers: Vec<u64>,
+    pub flaws: Flaws,
+    /// Its newest gossip.
+    pub said: Option<Gossip>,
     /// How long ago the pool last showed it no later era than its own.
     pub assured_for: Option<Duration>,
 }
 
 impl Account {
+    /// The members that it grants leases to.
+    pub fn hears(&self) -> &[Incarnation] {
+        self.said.as_ref().map_or(&[], |said| &said.heard)
+    }
+
     /// Whether its log has more than the first entry, which an empty folder has too.
     pub fn has_log(&self) -> bool {
         self.last.is_some_and(|last| last.index > 0)

@@ -47,6 +47,7 @@ impl RaftNetworkFactory<Types> for Network {
     async fn new_client(&mut self, target: u64, _: &EmptyNode) -> Caller {
         Caller {
             id: target,
+            shared: self.shared.clone(),
             client: Client::new(self.shared.clone(), target),
             ballot: self.ballot.clone(),
         }
@@ -55,6 +56,7 @@ impl RaftNetworkFactory<Types> for Network {
 
 pub struct Caller {
     id: u64,
+    shared: Arc<Shared>,
     client: Client,
     ballot: Arc<Mutex<Ballot>>,
 }
@@ -83,6 +85,7 @@ impl RaftNetworkV2<Types> for Caller {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Called<VoteResponse<Types>> {
+        self.shared.turns.take_part(&self.shared.roster);
         self.call(Call::PreVote(request), QUICK).await
     }
 
@@ -91,6 +94,7 @@ impl RaftNetworkV2<Types> for Caller {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Called<VoteResponse<Types>> {
+        self.shared.turns.take_part(&self.shared.roster);
         let term = request.vote.leader_id.term;
         let (response, runs): (VoteResponse<Types>, _) =
             self.call(Call::Vote(request), WITH_SYNC).await?;

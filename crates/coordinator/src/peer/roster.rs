@@ -10,7 +10,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hotshard_control::Gossip;
-use hotshard_format::ids::Incarnation;
 use hotshard_format::time::Moment;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -42,6 +41,8 @@ pub struct Peer {
     assured: Option<Moment>,
     /// When the roll call was sent that `account` or `trouble` came from.
     pub asked: Option<Moment>,
+    /// About the shortest time that a roll call has lately taken.
+    round_trip: Option<Duration>,
 }
 
 impl Peer {
@@ -58,8 +59,8 @@ pub struct Roster {
     peers: watch::Sender<Vec<Peer>>,
     retired: Mutex<Vec<VecDeque<Run>>>,
     gossip: Mutex<Vec<Option<Gossip>>>,
-    /// The members that this coordinator grants leases to, by its last gossip.
-    pub heard: Mutex<Vec<Incarnation>>,
+    /// This coordinator's newest gossip.
+    pub said: Mutex<Option<Gossip>>,
     nudges: Vec<Notify>,
 }
 
@@ -78,6 +79,7 @@ impl Roster {
             socket: None,
             assured: None,
             asked: None,
+            round_trip: None,
         };
         Self {
             id,
@@ -85,7 +87,7 @@ impl Roster {
             peers: watch::Sender::new((0..).zip(addresses).map(peer).collect()),
             retired: Mutex::new(vec![VecDeque::new(); addresses.len()]),
             gossip: Mutex::new(vec![None; addresses.len()]),
-            heard: Mutex::default(),
+            said: Mutex::default(),
             nudges: addresses.iter().map(|_| Notify::new()).collect(),
         }
     }
@@ -162,6 +164,8 @@ impl Roster {
                 Ok(account) => account,
                 Err(trouble) => return peer.trouble = Some(trouble),
             };
+            let took = call.end - call.start;
+            peer.round_trip = Some(peer.round_trip.map_or(took, |it| took.min(it + it / 4)));
             if self.is_counted_by(&account) {
                 peer.introduced.get_or_insert(call.end);
                 // One that is still asking has yet to learn whether the others agree with it.
@@ -184,6 +188,12 @@ impl Roster {
         ages().chain([Duration::ZERO]).filter(is_enough).min().unwrap_or(Duration::MAX)
     }
 
+    /// The round trip to the furthest coordinator that answers.
+    pub fn round_trip(&self) -> Duration {
+        let peers = self.peers.borrow();
+        peers.iter().filter_map(|it| it.present().and(it.round_trip)).max().unwrap_or_default()
+    }
+
     pub fn all_answer(&self) -> bool {
         self.peers.borrow().iter().all(|peer| peer.id == self.id || peer.present().is_some())
     }
@@ -203,7 +213,7 @@ impl Roster {
 
     /// Sends `gossip` to every other coordinator, in place of any that is still unsent.
     pub fn spread(&self, gossip: Gossip) {
-        self.heard.lock().clone_from(&gossip.heard);
+        *self.said.lock() = Some(gossip.clone());
         self.gossip.lock().fill(Some(gossip));
         self.nudges.iter().for_each(Notify::notify_one);
     }

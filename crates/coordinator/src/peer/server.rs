@@ -58,6 +58,8 @@ fn account(shared: &Shared, caller: &Hello, gossip: Option<Gossip>) -> Account {
     if !roster.counts(caller.from, caller.run) {
         roster.nudge(caller.from).notify_one();
     } else if let Some(gossip) = gossip {
+        let is_lesser = shared.fitness.outranks(caller.from);
+        let gossip = if is_lesser { gossip.without_standing() } else { gossip };
         // More will come, so it can be dropped if the desk is behind.
         shared.desk.try_send(Event::Gossip(gossip)).ok();
     }
@@ -81,7 +83,10 @@ pub fn own_account(shared: &Shared) -> Account {
             .filter(|it| it.present().is_some())
             .map(|it| it.id)
             .collect(),
-        hears: shared.roster.heard.lock().clone(),
+        cannot_dial: shared.spares.failing(),
+        reaches_servers: shared.fitness.reach.reached(),
+        flaws: shared.fitness.flaws(),
+        said: shared.roster.said.lock().clone(),
         vouched: shared.vouched.load(Relaxed),
         assured_for: shared.era.assured_for(notes.lineup.era, clock::now().moment),
         lineup: notes.lineup,
@@ -122,7 +127,11 @@ async fn dispatch(shared: &Shared, raft: &Raft, call: Call) -> Answer<Vec<u8>> {
         }
         Call::Vote(request) => {
             may_lead(request.last_log_id)?;
-            answer(raft.vote(request).await.map(|response| (response, shared.roster.runs())))
+            let response = raft.vote(request).await;
+            if response.as_ref().is_ok_and(|it| it.vote_granted) {
+                shared.turns.take_part(&shared.roster);
+            }
+            answer(response.map(|response| (response, shared.roster.runs())))
         }
         Call::Snapshot(vote, meta, snapshot) => {
             answer(raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await)

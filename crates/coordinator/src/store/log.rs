@@ -20,6 +20,8 @@ use crate::raft::{Entry, LogId, Types, Vote};
 const BACKLOG: usize = 1024;
 /// The longest that a slow disk keeps a coordinator from campaigning.
 const LONGEST_CALM: Duration = Duration::from_secs(5);
+/// How long the last changes may take before the process goes on without them. None has been acknowledged.
+const LAST_WRITES: Duration = Duration::from_secs(1);
 
 type Job = (Change, IOFlushed<Types>);
 
@@ -29,33 +31,54 @@ pub struct Log(Arc<Inner>);
 struct Inner {
     contents: Mutex<Contents>,
     calm_until: watch::Sender<Instant>,
+    writes: Arc<Mutex<Writes>>,
     jobs: mpsc::Sender<Job>,
     /// Dropped after `jobs`, whose closing ends the thread.
     _writer: Writer,
 }
 
-struct Writer(Option<thread::JoinHandle<()>>);
+#[derive(Default)]
+struct Writes {
+    /// When the one began that is under way.
+    began: Option<Instant>,
+    /// When the last one began and ended.
+    last: Option<(Instant, Instant)>,
+}
+
+/// Its channel closes once the thread has closed the file.
+struct Writer(Mutex<std::sync::mpsc::Receiver<()>>);
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        if let Some(thread) = self.0.take() {
-            thread.join().ok();
-        }
+        self.0.get_mut().recv_timeout(LAST_WRITES).ok();
     }
 }
 
 impl Log {
     pub(super) fn start(disk: Disk, contents: Contents, monitor: Monitor) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel(BACKLOG);
-        let thread = thread::Builder::new()
-            .name("hotshard-disk".into())
-            .spawn(move || write_all(&disk, queue, &monitor))?;
+        let (running, ended) = std::sync::mpsc::channel();
+        let writes = Arc::<Mutex<Writes>>::default();
+        let timed = writes.clone();
+        thread::Builder::new().name("hotshard-disk".into()).spawn(move || {
+            write_all(&disk, queue, &timed, &monitor);
+            drop((disk, running));
+        })?;
         Ok(Self(Arc::new(Inner {
             contents: Mutex::new(contents),
             calm_until: watch::Sender::new(Instant::now()),
             jobs,
-            _writer: Writer(Some(thread)),
+            writes,
+            _writer: Writer(Mutex::new(ended)),
         })))
+    }
+
+    /// How long the present write has taken, or the last one took if that is recent and longer.
+    pub fn write_time(&self) -> Duration {
+        let Writes { began, last, .. } = *self.0.writes.lock();
+        let recent = last.filter(|(_, ended)| ended.elapsed() < LONGEST_CALM);
+        let took = recent.map(|(began, ended)| ended - began);
+        took.max(began.map(|began| began.elapsed())).unwrap_or_default()
     }
 
     /// The newest vote, which may not have reached the disk yet.
@@ -115,10 +138,16 @@ impl Log {
 
 /// Writes whatever has gathered with one sync. It ends at the first error, so that no later change
 /// lands without the ones before it.
-fn write_all(disk: &Disk, mut queue: mpsc::Receiver<Job>, monitor: &Monitor) {
+fn write_all(
+    disk: &Disk,
+    mut queue: mpsc::Receiver<Job>,
+    writes: &Mutex<Writes>,
+    monitor: &Monitor,
+) {
     let mut jobs = Vec::new();
     while queue.blocking_recv_many(&mut jobs, BACKLOG) > 0 {
-        let began = std::time::Instant::now();
+        let began = Instant::now();
+        writes.lock().began = Some(began);
         if let Err(error) = disk.write(jobs.iter().map(|(change, _)| change)) {
             tracing::error!(%error, "cannot write the log");
             for (_, done) in jobs {
@@ -126,6 +155,7 @@ fn write_all(disk: &Disk, mut queue: mpsc::Receiver<Job>, monitor: &Monitor) {
             }
             return;
         }
+        *writes.lock() = Writes { began: None, last: Some((began, Instant::now())) };
         jobs.drain(..).for_each(|(_, done)| done.io_completed(Ok(())));
         let counters = &mut monitor.edit().counters;
         counters.syncs += 1;

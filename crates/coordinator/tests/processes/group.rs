@@ -71,6 +71,7 @@ fn coordinator_process() {
         std::process::exit(1);
     });
     let config = serde_json::from_str::<Launch>(&launch).unwrap().config();
+    crate::faults::FOLDER.set(config.data.clone()).unwrap();
     let terminated = async { signal(SignalKind::terminate()).unwrap().recv().await.unwrap() };
     hotshard_coordinator::run(config, Monitor::default(), terminated).unwrap();
 }

@@ -2,6 +2,8 @@
 
 mod admin;
 mod disks;
+mod faults;
+mod fitness;
 mod five;
 mod full_size;
 mod group;
