@@ -133,4 +133,9 @@ pub(crate) enum Step {
         server: ServerId,
         socket: SocketAddr,
     },
+    /// An unexpected process has begun to answer at this address, or with `None` has ceased to.
+    Sight {
+        address: String,
+        incarnation: Option<u64>,
+    },
 }

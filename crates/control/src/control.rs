@@ -3,6 +3,8 @@
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::{Change, Grant, Renewal, ToCoordinator, ToNode};
 
+use crate::ages::Ages;
+use crate::cleaner::Stock;
 use crate::clock::{Clock, TICK};
 use crate::feed::Feed;
 use crate::leader::group::Group;
@@ -33,6 +35,8 @@ pub(crate) struct Shared {
     pub group: Group,
     pub moves: Moves,
     pub second: Second,
+    pub ages: Ages,
+    pub stock: Stock,
     clock: Clock,
 }
 
@@ -53,9 +57,10 @@ impl Control {
         let clock = Clock::new(now.moment);
         let mut leases = Leases::new(seed, now.moment);
         leases.follow(&state.map, clock.at(now.moment));
-        let (group, moves) = Default::default();
+        let (group, moves, ages, stock) = Default::default();
         let second = Second::new(&state.map, now.moment);
-        let shared = Shared { seed, config, state, leases, group, moves, second, clock };
+        let shared =
+            Shared { seed, config, state, leases, group, moves, second, ages, stock, clock };
         Self { shared, feed: Feed::default(), leader: None, outbox: Vec::new() }
     }
 
@@ -65,12 +70,13 @@ impl Control {
 
     /// Applies the next committed entry.
     pub fn apply(&mut self, command: Command, now: Now) {
-        let Shared { state, leases, moves, clock, .. } = &mut self.shared;
+        let Shared { state, leases, moves, stock, clock, .. } = &mut self.shared;
         let awake = clock.advance(now.moment);
         let tag = command.tag;
         let (delta, moved) = state.apply_and_list_moves(command);
+        stock.applied(state, awake);
         if let Some(leader) = &mut self.leader {
-            leader.applied(tag, state);
+            leader.applied(tag);
         }
         let Some(delta) = delta else { return };
         moves.note(&moved, now.moment, leases.caught_up);
@@ -100,9 +106,12 @@ impl Control {
 
     /// Says whether this coordinator leads. Repeating a value does nothing.
     pub fn set_leading(&mut self, leading: bool, now: Now) {
-        self.shared.clock.advance(now.moment);
+        let awake = self.shared.clock.advance(now.moment);
         if leading == self.leader.is_some() {
             return;
+        }
+        if leading {
+            self.shared.stock.begin_to_lead(&self.shared.state, awake);
         }
         self.leader = leading.then(|| Leader::new(self.shared.view(now)));
         if leading {
@@ -119,6 +128,10 @@ impl Control {
             (ToCoordinator::Renew(renewal), _) => self.renew(link, &renewal, now),
             _ if !self.feed.follows(link, &self.shared.state.map) => {}
             (ToCoordinator::Reach(from, reach), _) => self.shared.group.told(from, reach, awake),
+            (ToCoordinator::Grown(bytes), _) => self.shared.stock.grown(bytes),
+            (ToCoordinator::Survey(from, survey), _) if self.shared.state.may_propose(from) => {
+                self.shared.stock.surveyed(from, &survey);
+            }
             (message, Some(leader)) => leader.received(message, self.shared.view(now)),
             (_, None) => {}
         }
@@ -177,8 +190,10 @@ impl Control {
     pub fn poll(&mut self, now: Now, out: &mut Vec<Output>) -> Moment {
         let awake = self.shared.clock.advance(now.moment);
         out.append(&mut self.outbox);
-        let Shared { state, leases, group, second, .. } = &mut self.shared;
+        let Shared { state, leases, group, second, ages, stock, .. } = &mut self.shared;
         second.follow(&state.map, now.moment);
+        ages.follow(state, leases, awake);
+        stock.follow(state, awake);
         group.review(state, leases, self.leader.is_some(), awake);
         let map = &state.map;
         leases.poll(map, (now.moment, awake), group.standing(), out);

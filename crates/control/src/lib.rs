@@ -2,6 +2,7 @@
 //! space, cleaning, and where shards go. There are no sockets, threads or clocks here, so the real
 //! coordinator and the simulator drive the same [`Control`].
 
+mod ages;
 mod cleaner;
 mod clock;
 mod command;

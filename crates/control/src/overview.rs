@@ -53,7 +53,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         segments: state.census.count(|kind, _| kind == Kind::Segment),
         pool_bytes: up().map(|server| server.region_bytes).sum(),
         pool_used_bytes: up().map(|server| server.used_bytes).sum(),
-        live_bytes: leader.and_then(|leader| leader.cleaner.live_bytes()),
+        live_bytes: leader.and(view.stock.live_bytes()),
         room_after_loss_bytes: leader
             .filter(|_| state.formed())
             .and_then(|leader| leader.cleaner.room_after_loss(view)),

@@ -145,6 +145,11 @@ impl Coordinators {
         }
     }
 
+    /// The same to each coordinator, for what the next leader must know too.
+    pub fn tell_all(&mut self, message: &ToCoordinator) {
+        (0..self.all.len()).for_each(|which| self.tell(which, message));
+    }
+
     /// Makes the next poll renew with whoever leads.
     pub fn hurry_renewal(&mut self) {
         self.all.iter_mut().filter(|one| one.leading).for_each(|leader| leader.renewal.reset());

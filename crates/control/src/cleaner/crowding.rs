@@ -13,7 +13,7 @@ use crate::leader::View;
 /// every survey.
 const RELIEF: f64 = 0.98;
 
-/// What the live data has grown by since this coordinator came to lead, in bytes.
+/// What the live data has grown by since this coordinator began to count, in bytes.
 #[derive(Debug, Default)]
 pub(super) struct Growth {
     total: i64,
@@ -26,6 +26,10 @@ pub(super) struct Growth {
 }
 
 impl Growth {
+    pub fn add(&mut self, bytes: i64) {
+        self.total = self.total.saturating_add(bytes);
+    }
+
     pub fn round_began(&mut self) {
         self.begun = self.total;
     }
@@ -52,18 +56,15 @@ fn limit(view: View) -> Option<f64> {
 }
 
 impl Cleaner {
-    pub fn grown(&mut self, bytes: i64) {
-        self.growth.total = self.growth.total.saturating_add(bytes);
-    }
-
     /// What stewards are told while there is more than the reserve.
     pub(super) fn crowding(&self, view: View) -> Space {
         // An earlier leader's verdict stands until this one has its own.
         let stands = view.map.globals.space == Space::Crowded && self.may_be_crowded(view);
-        if stands && self.growth.start.is_none() {
+        if stands && view.stock.growth.start.is_none() {
             return Space::Crowded;
         }
-        let live = self.growth.live_bytes() as f64 / f64::from(view.map.settings.segment_bytes);
+        let live =
+            view.stock.growth.live_bytes() as f64 / f64::from(view.map.settings.segment_bytes);
         let share = if view.map.globals.space == Space::Crowded { RELIEF } else { 1.0 };
         let is_over = limit(view).is_some_and(|limit| live >= limit * share);
         if is_over { Space::Crowded } else { Space::Ample }
@@ -77,7 +78,7 @@ impl Cleaner {
     /// Whether puts are refused on findings that changes during their round have blurred.
     pub(super) fn doubts_crowding(&self, view: View) -> bool {
         view.map.globals.space == Space::Crowded
-            && self.growth.blur > view.map.settings.segment_bytes.into()
+            && view.stock.growth.blur > view.map.settings.segment_bytes.into()
     }
 }
 

@@ -6,10 +6,10 @@ use hotshard_format::ids::ServerId;
 use tracing::warn;
 
 use super::{Cleaner, DENSE};
+use crate::ages::{Aged, OWN_WATCH};
 use crate::command::Step;
 use crate::leader::View;
 use crate::pool::usable;
-use crate::state::Kind;
 
 const STANDSTILL: Duration = Duration::from_secs(2);
 
@@ -22,20 +22,14 @@ impl Cleaner {
     /// another server may have failed, or the data grown, and writes then need this one.
     pub(super) fn call_off_drain(&mut self, view: View) -> Option<Step> {
         let others = view.map.servers.values().filter(|row| usable(row)).count();
-        let left = |id| view.state.census.count(|_, homes| homes.include(id));
-        let draining =
-            view.map.servers.iter().filter(|(id, row)| row.draining && row.up && left(**id) > 0);
-        let draining = Vec::from_iter(draining.map(|(id, _)| *id));
         // What is being moved takes its room twice, so only a drain that stands still is judged again.
-        let drafts = view.state.census.count(|kind, _| kind == Kind::Draft);
-        let all_left: u64 = draining.iter().copied().map(left).sum();
-        if all_left != self.draining.0 || drafts > 0 {
-            self.draining = (all_left, view.awake);
-        }
-        let is_stuck = view.awake - self.draining.1 >= STANDSTILL;
+        let Aged { value: left, since } = view.ages.drain;
+        let is_stuck = left.is_some()
+            && view.awake - since >= STANDSTILL
+            && view.awake - self.began >= OWN_WATCH;
         let mut is_needed =
             |id| others < 2 || is_stuck && self.fits_without(id, view) == Some(false);
-        let server = draining.into_iter().find(|id| is_needed(*id))?;
+        let server = view.state.drains().map(|(id, _)| id).find(|id| is_needed(*id))?;
         warn!(%server, "calling off a drain, since the other memory servers have no room");
         Some(Step::DrainServer { server, draining: false, revision: view.state.roster.revision })
     }
@@ -72,7 +66,7 @@ impl Cleaner {
         let bytes = |segments: f64| segments * DENSE * f64::from(view.map.settings.segment_bytes);
         let live = match self.is_plain(server, view) {
             Some(_) => bytes(self.needed(view)),
-            None => self.live_bytes().and(Some(self.growth.live_bytes()))? as f64,
+            None => view.stock.found().and(Some(view.stock.growth.live_bytes()))? as f64,
         };
         Some((bytes(segments_without(server, view) as f64) - live).floor() as i64)
     }

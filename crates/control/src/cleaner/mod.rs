@@ -8,6 +8,7 @@ mod loss;
 mod marks;
 mod shortage;
 mod sites;
+mod stock;
 mod supervision;
 mod survey;
 mod victims;
@@ -15,21 +16,21 @@ mod victims;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId};
+use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
 use hotshard_format::time::REQUEST_LIMIT;
-use hotshard_map::{Counters, Proposal, Server, Space, Survey};
+use hotshard_map::{Counters, Proposal, Server, Space};
 use tracing::warn;
 
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::leader::{ServerWatch, View};
 use crate::pool::{Supply, usable};
-use crate::state::{Homes, Kind, State, Tally};
+use crate::state::{Homes, Kind, Tally};
 use balance::Balance;
-use crowding::Growth;
 use marks::{Demand, Marks};
 use shortage::Shortage;
 pub(crate) use sites::Clearer;
+pub(crate) use stock::Stock;
 use supervision::Running;
 use survey::Findings;
 use victims::{Candidate, Selection, candidates};
@@ -79,20 +80,17 @@ pub(crate) struct Cleaner {
     demand: Demand,
     clearer: Clearer,
     balance: Balance,
-    growth: Growth,
-    /// The newest round's findings. Some may arrive after it has ended.
-    gathering: Option<Findings>,
-    findings: Option<(Awake, Findings)>,
+    /// When this coordinator came to lead.
+    began: Awake,
+    /// The round of the newest findings that it has looked at.
+    surveyed: Option<MapVersion>,
     running: Option<Running>,
-    abandoned: u32,
     /// The last round that was abandoned, until the segments that it emptied are known.
     stuck: Option<MapVersion>,
     shortage: Option<Shortage>,
     /// Some decision waits for fresh findings.
     wants_survey: bool,
     planned: Plan,
-    /// How many replicas the draining servers have left, and since when.
-    draining: (u64, Awake),
     /// The births of segments that a round could not empty, because a live record has no good replica.
     damaged: BTreeMap<SegmentId, MapVersion>,
 }
@@ -103,35 +101,14 @@ impl Cleaner {
             demand: Demand::new(view),
             clearer: Clearer::default(),
             balance: Balance::default(),
-            growth: Growth::default(),
-            gathering: None,
-            findings: None,
+            began: view.awake,
+            surveyed: None,
             running: None,
-            abandoned: 0,
-            stuck: None,
+            stuck: view.stock.abandoned.map(|(round, _)| round),
             shortage: None,
             wants_survey: false,
             planned: Plan::default(),
-            draining: Default::default(),
             damaged: BTreeMap::new(),
-        }
-    }
-
-    /// Only a round that begins while this coordinator leads sends it all its surveys.
-    pub fn applied(&mut self, state: &State) {
-        let map = &state.map;
-        let begun = map.globals.round.filter(|round| *round == map.version);
-        if begun.is_some() && self.gathering.as_ref().map(|findings| findings.round) != begun {
-            self.gathering = Some(Findings::new(state));
-            self.growth.round_began();
-        }
-    }
-
-    pub fn surveyed(&mut self, from: Incarnation, survey: &Survey) {
-        let finished = self.findings.as_mut().map(|(_, findings)| findings);
-        let mut both = self.gathering.iter_mut().chain(finished);
-        if let Some(findings) = both.find(|findings| findings.round == survey.round) {
-            findings.add(from, survey);
         }
     }
 
@@ -146,17 +123,18 @@ impl Cleaner {
         }
     }
 
-    pub fn live_bytes(&self) -> Option<u64> {
-        self.findings.as_ref().map(|(_, findings)| findings.live_bytes)
-    }
-
     /// For how long puts have been stopped, once that is longer than they can wait.
     pub fn long_shortage(&self, view: View) -> Option<Duration> {
         Some(view.awake - self.shortage.as_ref()?.since).filter(|span| *span > REQUEST_LIMIT)
     }
 
-    fn recent_findings(&self, view: View) -> Option<&Findings> {
-        self.findings.as_ref().filter(|(at, _)| view.awake - *at < STALE).map(|(_, found)| found)
+    fn recent_findings<'a>(&self, view: View<'a>) -> Option<&'a Findings> {
+        view.shared
+            .stock
+            .findings
+            .as_ref()
+            .filter(|(at, _)| view.awake - *at < STALE)
+            .map(|(_, found)| found)
     }
 
     pub fn decide(
@@ -193,23 +171,20 @@ impl Cleaner {
     /// Between rounds, takes in what the last one has shown, and sees whether a survey is needed.
     fn take_stock(&mut self, supply: Supply, view: View, totals: &Counters, servers: &ServerWatch) {
         // A short round may have come and gone since the last call.
-        if self.planned.finished < view.state.tally.rounds_finished {
-            self.abandoned = 0;
-            if let Some((gain, shortage)) = self.planned.promised.take().zip(self.shortage.as_mut())
-            {
-                shortage.learn(gain, supply, view);
-            }
+        if self.planned.finished < view.state.tally.rounds_finished
+            && let Some((gain, shortage)) = self.planned.promised.take().zip(self.shortage.as_mut())
+        {
+            shortage.learn(gain, supply, view);
         }
-        if let Some(findings) = self.gathering.take_if(|found| found.complete(&view.state)) {
-            self.growth.round_surveyed(findings.live_bytes);
-            (self.findings, self.wants_survey) = (Some((view.awake, findings)), false);
-        }
-        let are_old = self.findings.as_ref().is_none_or(|(at, found)| {
+        let findings = view.stock.found();
+        let round = findings.map(|found| found.round);
+        self.wants_survey &= std::mem::replace(&mut self.surveyed, round) >= round;
+        let are_old = view.stock.findings.as_ref().is_none_or(|(at, found)| {
             let opened = view.state.tally.segments_opened - found.opened;
             opened > supply.capacity / RESURVEY_SHARE + view.map.members.len() as u64
                 || view.awake - *at > RESURVEY_AFTER && self.planned.wrote(totals)
         });
-        let (findings, calm) = (self.findings.as_ref().map(|(_, it)| it), servers.is_calm(view));
+        let calm = servers.is_calm(view);
         self.balance.review(findings, calm, view);
         self.wants_survey |= are_old
             && (self.doubts_room_after_loss(view) || self.may_be_crowded(view))
@@ -244,7 +219,7 @@ impl Cleaner {
     fn needed(&self, view: View) -> f64 {
         // Until the next survey, whatever has been written since the last one counts as live.
         let (surveyed, opened) =
-            self.findings.as_ref().map_or((0, 0), |(_, found)| (found.live_bytes, found.opened));
+            view.stock.found().map_or((0, 0), |found| (found.live_bytes, found.opened));
         let segments = view.state.census.count(|kind, _| kind == Kind::Segment);
         let since = view.state.tally.segments_opened - opened;
         let surveyed = surveyed as f64 / f64::from(view.map.settings.segment_bytes);
@@ -287,7 +262,7 @@ impl Cleaner {
             return None;
         }
 
-        let findings = self.findings.as_ref().map(|(_, findings)| findings);
+        let findings = view.stock.found();
         let mut all = candidates(&view.state, findings, supply);
         all.retain(|each| !self.damaged.contains_key(&each.id));
         // A stuck round may have emptied most of its victims, which only a new survey can show.

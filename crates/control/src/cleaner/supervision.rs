@@ -7,7 +7,7 @@ use hotshard_map::Counters;
 use tracing::warn;
 
 use super::{Cleaner, owed};
-use crate::clock::Awake;
+use crate::ages::{Aged, taken_over};
 use crate::command::Step;
 use crate::leader::View;
 use crate::pool::Supply;
@@ -22,8 +22,8 @@ const STARVED: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) struct Running {
     round: MapVersion,
-    /// The pending shards and the count of relocations when it last advanced, and when that was.
-    advanced: ((usize, u64), Awake),
+    /// The pending shards and the count of relocations.
+    advanced: Aged<(usize, u64)>,
 }
 
 impl Cleaner {
@@ -36,30 +36,27 @@ impl Cleaner {
         view: View,
         totals: &Counters,
     ) -> Option<Step> {
-        let advanced = ((round.pending.len(), totals.relocations + totals.forfeits), view.awake);
-        let running = match &mut self.running {
-            Some(running) if running.round == name => running,
-            other => other.insert(Running { round: name, advanced }),
-        };
-        if running.advanced.0 != advanced.0 {
-            running.advanced = advanced;
-        }
         let unreadable =
             |id| view.map.segment(id).is_some_and(|s| !Homes::of(&s.replicas).readable(view.map));
         let starved = supply.free <= supply.deep
             || round.live_bytes > 0 && round.victims.iter().copied().any(unreadable);
-        let patience = if starved { STARVED } else { STALL * (1 << self.abandoned.min(4)) };
+        let patience = if starved { STARVED } else { STALL * (1 << view.stock.failures().min(4)) };
+        let value = (round.pending.len(), totals.relocations + totals.forfeits);
+        let running = match &mut self.running {
+            Some(running) if running.round == name => running,
+            other => {
+                let since = taken_over(view.ages.round.since, patience, view.awake);
+                other.insert(Running { round: name, advanced: Aged { value, since } })
+            }
+        };
+        running.advanced.follow(value, view.awake);
         // One that was planned before a server was lost could use up the segments that deletes need.
         let is_too_large = (1..=supply.deep.min(owed(view))).contains(&supply.free);
-        if view.awake - running.advanced.1 < patience && !is_too_large {
+        if view.awake - running.advanced.since < patience && !is_too_large {
             return None;
         }
         warn!(pending = round.pending.len(), "abandoning a cleaning round that is stuck");
-        if round.live_bytes == 0 {
-            // Dead victims need no room, so the findings may have missed a shard.
-            self.findings = None;
-        }
-        (self.running, self.abandoned, self.stuck) = (None, self.abandoned + 1, Some(name));
+        (self.running, self.stuck) = (None, Some(name));
         Some(Step::AbandonRound(name))
     }
 }

@@ -1,14 +1,15 @@
 //! The leader's watch over nodes: the barrier, evictions and recoveries.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, MapVersion};
+use hotshard_format::ids::Incarnation;
 use hotshard_format::time::REQUEST_LIMIT;
 use hotshard_map::{Map, MemberState, Reach};
 use tracing::warn;
 
 use super::View;
+use crate::ages::OWN_WATCH;
 use crate::clock::Awake;
 use crate::command::Step;
 
@@ -26,20 +27,12 @@ const _: () = assert!(KEEP_RECOVERY.as_millis() > 2 * REQUEST_LIMIT.as_millis())
 /// An eviction that is not in the map by then is taken to be lost.
 const COMMITTED_WITHIN: Duration = Duration::from_secs(2);
 
-/// When a recovery last advanced.
-#[derive(Debug, Default)]
-struct Stage {
-    /// Its attempt, whether the tail is decided, and whether it is done.
-    reached: (u32, bool, bool),
-    since: Awake,
-    reassigned: u32,
-}
-
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct MemberWatch {
-    /// Unsettled versions that something waits for, with when the wait began.
-    awaited: VecDeque<(MapVersion, Awake)>,
-    stages: BTreeMap<Incarnation, Stage>,
+    /// When this coordinator came to lead.
+    began: Awake,
+    /// When each recovery was last found stuck.
+    stuck: BTreeMap<Incarnation, Awake>,
     next_eviction: Awake,
     /// When each recent eviction was decided.
     decided: BTreeMap<Incarnation, Awake>,
@@ -64,6 +57,11 @@ pub(super) fn finish_evictions(view: View) -> impl Iterator<Item = Step> {
 }
 
 impl MemberWatch {
+    pub(super) fn new(view: View) -> Self {
+        let (stuck, decided) = Default::default();
+        Self { began: view.awake, stuck, next_eviction: view.awake + OWN_WATCH, decided }
+    }
+
     /// While the lead is `changing_hands`, it is for the next leader to say who is left out.
     pub(super) fn decide(&mut self, view: View, changing_hands: bool, steps: &mut Vec<Step>) {
         if !view.leases.has_news {
@@ -78,7 +76,6 @@ impl MemberWatch {
             .filter_map(|id| Some((id, verdict(id)?)))
             .filter(|(id, _)| is_in_the_way(*id, view))
             .collect();
-        self.note_awaited(view);
         if doomed.is_empty() && view.awake >= self.next_eviction {
             doomed.extend(self.wedged(view).map(|id| (id, "it holds up a barrier".to_owned())));
         }
@@ -98,28 +95,14 @@ impl MemberWatch {
         self.decided.contains_key(&id)
     }
 
-    fn note_awaited(&mut self, view: View) {
-        let globals = view.map.globals;
-        self.awaited.retain(|(version, _)| *version > globals.settled);
-        let newest = self.awaited.back().map_or(globals.settled, |(version, _)| *version);
-        // Only the oldest few can be overdue, so the rest need not be timed yet.
-        if globals.awaited > newest && self.awaited.len() < 256 {
-            self.awaited.push_back((globals.awaited, view.awake));
-        }
-    }
-
     /// A member that is heard, but does not confirm a barrier.
-    fn wedged(&mut self, view: View) -> Option<Incarnation> {
+    fn wedged(&self, view: View) -> Option<Incarnation> {
         let heard = || members(view).filter(|id| view.leases.hears(*id, view.awake));
-        if heard().next().is_none() {
-            // Nobody can confirm a barrier to a leader that hears nobody.
-            self.awaited.clear();
-        }
         let overdue = |id, limit| {
             let is_writing = view.group.reach(id).is_some_and(|reach| !reach.writing_to.is_empty());
-            let first = self.awaited.iter().find(|(version, _)| *version > view.leases.settled(id));
+            let first = view.ages.barriers.iter().find(|aged| aged.value > view.leases.settled(id));
             let limit = if is_writing { BACKLOGGED_AFTER } else { limit };
-            first.is_some_and(|(_, since)| view.awake - *since > limit)
+            first.is_some_and(|aged| view.awake - aged.since > limit)
         };
         let late = members(view).filter(|id| overdue(*id, WEDGED_AFTER));
         let many = late.count() * 2 > members(view).count();
@@ -127,26 +110,24 @@ impl MemberWatch {
     }
 
     fn watch_recoveries(&mut self, view: View, steps: &mut Vec<Step>) {
-        self.stages.retain(|id, _| view.map.recoveries.contains_key(id));
+        self.stuck.retain(|id, _| view.map.recoveries.contains_key(id));
         for (&evicted, row) in &view.map.recoveries {
-            let reached = (row.attempt, row.tail.is_some(), row.done);
-            let new = Stage { reached, since: view.awake, reassigned: 0 };
-            let stage = self.stages.entry(evicted).or_insert(new);
-            if stage.reached != reached {
-                (stage.reached, stage.since) = (reached, view.awake);
-            }
-            let waited = view.awake - stage.since;
-            let is_stuck = waited >= RECOVERER_PATIENCE * (1 << stage.reassigned.min(4))
+            let stage = &view.ages.recoveries[&evicted];
+            let since =
+                stage.reached.since.max(self.stuck.get(&evicted).copied().unwrap_or_default());
+            let is_stuck = view.awake - since
+                >= RECOVERER_PATIENCE * (1 << stage.reassigned.min(4))
+                && view.awake - self.began >= OWN_WATCH
                 || row.recoverer.is_some_and(|id| view.group.left_out(id).is_some());
             let could_take_over = |id| {
                 let member = view.map.members.get(&id);
                 Some(id) != row.recoverer && member.is_some_and(|it| it.applicant.index_budget > 0)
             };
-            if row.done && waited >= KEEP_RECOVERY {
+            if row.done && view.awake - stage.reached.since >= KEEP_RECOVERY {
                 steps.push(Step::Forget(evicted));
             } else if !row.done && is_stuck && view.group.fit().any(could_take_over) {
                 warn!(node = %evicted, "a recovery is stuck; trying another recoverer");
-                (stage.since, stage.reassigned) = (view.awake, stage.reassigned + 1);
+                self.stuck.insert(evicted, view.awake);
                 steps.push(Step::Reassign { evicted, attempt: row.attempt });
             }
         }

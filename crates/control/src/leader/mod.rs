@@ -1,5 +1,6 @@
 //! What only the leader does. All of it is rebuilt from the state and from fresh reports when
-//! another coordinator takes over. The exception is [`group`], which followers work out too.
+//! another coordinator takes over. The exceptions are [`group`], [`crate::ages`] and the cleaner's
+//! stock, which followers work out too.
 
 mod batcher;
 pub(crate) mod group;
@@ -25,7 +26,7 @@ use crate::command::{Hints, Step};
 use crate::control::Shared;
 use crate::feed::Feed;
 use crate::planner::Planner;
-use crate::{Output, Probe, Probed, State};
+use crate::{Output, Probe, Probed};
 use batcher::Batcher;
 use group::{LASTING, OUTDONE};
 use loss::Acceptance;
@@ -82,7 +83,7 @@ impl Leader {
     pub fn new(view: View) -> Self {
         Self {
             batcher: Batcher::new((view.seed.id << 56).wrapping_add(view.now.0)),
-            members: MemberWatch::default(),
+            members: MemberWatch::new(view),
             reports: Reports::default(),
             servers: ServerWatch::default(),
             cleaner: Cleaner::new(view),
@@ -100,9 +101,8 @@ impl Leader {
         }
     }
 
-    pub fn applied(&mut self, tag: u64, state: &State) {
+    pub fn applied(&mut self, tag: u64) {
         self.batcher.applied(tag);
-        self.cleaner.applied(state);
     }
 
     pub fn received(&mut self, message: ToCoordinator, view: View) {
@@ -130,10 +130,6 @@ impl Leader {
             }
             ToCoordinator::Report(from, report) if state.may_propose(from) => {
                 self.reports.record(from, *report, view.awake);
-            }
-            ToCoordinator::Grown(bytes) => self.cleaner.grown(bytes),
-            ToCoordinator::Survey(from, survey) if state.may_propose(from) => {
-                self.cleaner.surveyed(from, &survey);
             }
             _ => {}
         }

@@ -11,6 +11,7 @@ use hotshard_format::time::Moment;
 use tracing::{info, warn};
 
 use super::View;
+use crate::ages::taken_over;
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::io::Notice;
@@ -180,12 +181,16 @@ impl Probes {
     /// Returns the server that answered, if it is in the map and wants to leave.
     pub fn probed(&mut self, probe: Probe, result: Probed, view: View) -> Option<ServerId> {
         let target = self.targets.get_mut(&probe.address)?;
-        let before = target.found();
+        let (before, is_first) = (target.found(), target.last.is_none());
         (target.last, target.claimed) = (Some((probe.known, result)), probe.claims);
         target.asked = probe.began;
         (target.next, target.waiting_since) = (view.awake + PROBE_EVERY, None);
         if target.found() != before {
-            (target.since, target.refusal) = (view.awake, None);
+            // The first result may only confirm what earlier leaders have seen.
+            let sighted = view.ages.sightings.get(&probe.address);
+            let sighted = sighted.filter(|it| is_first && Some(it.value) == target.found());
+            let since = sighted.map_or(view.awake, |it| taken_over(it.since, LASTING, view.awake));
+            (target.since, target.refusal) = (since, None);
         }
         let Probed::Found { incarnation, leaving, .. } = result else { return None };
         target.released = probe.notice == Some((incarnation, Notice::Released));
@@ -288,6 +293,7 @@ impl Probes {
         for (address, target) in self.targets.iter().filter(|(it, _)| roster.watches(it)) {
             self.follow(address, target, view, steps);
         }
+        self.note_sightings(view, steps);
         for (address, target) in self.targets.iter().filter(|(it, _)| self.wanted.contains_key(*it))
         {
             if target.claimed && target.found().is_some() && self.objection(address, view).is_none()
@@ -295,6 +301,22 @@ impl Probes {
                 let revision = roster.revision;
                 steps.push(Step::Watch { address: address.clone(), watched: true, revision });
                 self.follow(address, target, view, steps);
+            }
+        }
+    }
+
+    /// Keeps the log's list of unexpected processes true, so that the next leader need not time them anew.
+    fn note_sightings(&self, view: View, steps: &mut Vec<Step>) {
+        let state = &view.state;
+        for (address, target) in self.targets.iter().filter(|(_, it)| it.last.is_some()) {
+            let own = state.server_at(address).map(|id| view.map.servers[&id].incarnation);
+            let is_unexpected = |found: &u64| match own {
+                Some(own) => own != *found,
+                None => state.roster.watches(address) && state.server_with(*found).is_some(),
+            };
+            let incarnation = target.found().filter(is_unexpected);
+            if state.additions.sightings.get(address) != incarnation.as_ref() {
+                steps.push(Step::Sight { address: address.clone(), incarnation });
             }
         }
     }

@@ -66,6 +66,8 @@ pub(crate) struct Additions {
     pub drained: Drained,
     /// Where the name of each server that has one last led to it.
     pub sockets: BTreeMap<ServerId, SocketAddr>,
+    /// The incarnations that answer at addresses which are not theirs in the map.
+    pub sightings: BTreeMap<String, u64>,
 }
 
 /// The shards of one steward.
@@ -195,6 +197,7 @@ impl State {
             }
             Step::ServerGone(server) => self.remove_server(server),
             Step::Locate { server, socket } => self.locate(server, socket),
+            Step::Sight { address, incarnation } => self.sight(address, incarnation),
             Step::Readdress { server, from, to } => self.readdress(server, from, to),
             Step::Upgrade { pool_format } => self.upgrade(pool_format),
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),

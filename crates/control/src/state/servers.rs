@@ -118,6 +118,13 @@ impl State {
         }
     }
 
+    pub(super) fn sight(&mut self, address: String, incarnation: Option<u64>) {
+        match incarnation {
+            Some(incarnation) => self.additions.sightings.insert(address, incarnation),
+            None => self.additions.sightings.remove(&address),
+        };
+    }
+
     pub(super) fn readdress(&mut self, id: ServerId, from: String, to: String) {
         if self.server_at(&from) != Some(id) || !self.roster.watches(&to) {
             return;
@@ -156,6 +163,19 @@ impl State {
         if let Some(row) = self.map.servers.get(&id).filter(|row| sound && row.swept < version) {
             self.change(Change::Server(id, Some(Server { swept: version, ..row.clone() })));
         }
+    }
+
+    /// The servers that are up and draining, each with the replicas that it still has.
+    pub(crate) fn drains(&self) -> impl Iterator<Item = (ServerId, u64)> {
+        let draining = self.map.servers.iter().filter(|(_, row)| row.draining && row.up);
+        let left = draining.map(|(&id, _)| (id, self.census.count(|_, homes| homes.include(id))));
+        left.filter(|(_, left)| *left > 0)
+    }
+
+    /// The sum of those replicas, unless there are none or a table is being rebuilt.
+    pub(crate) fn left_to_drain(&self) -> Option<u64> {
+        let left: u64 = self.drains().map(|(_, left)| left).sum();
+        (left > 0 && self.census.count(|kind, _| kind == Kind::Draft) == 0).then_some(left)
     }
 
     /// One that is up stays until nodes have stopped reading what was retired on it.

@@ -69,11 +69,11 @@ impl Node {
         }
         let grown = ctx.grown - self.life.told_grown;
         if grown.unsigned_abs() >= ctx.map.settings.segment_bytes.into() {
-            self.coordinators.tell_leader(&ToCoordinator::Grown(grown));
+            self.coordinators.tell_all(&ToCoordinator::Grown(grown));
             self.life.told_grown = ctx.grown;
         }
         for survey in ctx.surveys.drain(..) {
-            self.coordinators.tell_leader(&ToCoordinator::Survey(ctx.me, survey));
+            self.coordinators.tell_all(&ToCoordinator::Survey(ctx.me, survey));
         }
         if !ctx.proposals.is_empty() {
             self.coordinators

@@ -127,8 +127,11 @@ impl Node {
             out.extend((0..COORDINATORS).map(|id| (id, reach.clone())));
         }
         for message in for_leader {
+            let is_for_all = matches!(message, ToCoordinator::Survey(..) | ToCoordinator::Grown(_));
             out.extend(
-                (0..COORDINATORS).filter(|id| self.leaders[*id]).map(|id| (id, message.clone())),
+                (0..COORDINATORS)
+                    .filter(|id| is_for_all || self.leaders[*id])
+                    .map(|id| (id, message.clone())),
             );
         }
         out
