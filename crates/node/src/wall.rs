@@ -46,6 +46,8 @@ pub struct WallClocks {
     bounds: Option<[Reading; 2]>,
     /// From each other member's newest frame.
     peers: BTreeMap<Incarnation, Reading>,
+    /// That of the last to go. It stands in while there is no other, for as long as its bounds tell.
+    departed: Option<Reading>,
 }
 
 impl WallClocks {
@@ -67,7 +69,7 @@ impl WallClocks {
     }
 
     pub fn forget(&mut self, peer: Incarnation) {
-        self.peers.remove(&peer);
+        self.departed = self.peers.remove(&peer).or(self.departed);
     }
 
     #[inline]
@@ -91,7 +93,9 @@ impl WallClocks {
             let (from, to) = (peer.least(moment), peer.most(moment));
             from <= most && least <= to && !(from..=to).contains(&wall)
         };
-        2 * self.peers.values().filter(sides_with_them).count() > self.peers.len()
+        let voters =
+            self.peers.values().chain(self.departed.iter().filter(|_| self.peers.is_empty()));
+        2 * voters.filter(sides_with_them).count() > self.peers.len()
     }
 }
 
@@ -131,7 +135,9 @@ mod tests {
     #[test]
     fn the_other_nodes_say_whether_the_node_or_the_coordinators_are_wrong() {
         for error in [HOUR, -HOUR] {
-            for (own, theirs) in [(error, 0), (0, error)] {
+            for (own, theirs, leaves) in
+                [(error, 0, false), (0, error, false), (error, 0, true), (0, error, true)]
+            {
                 let mut clocks = WallClocks::default();
                 let (lease_from, shown) = (Some(at(NOW)), wall(NOW, theirs));
                 clocks.granted(
@@ -139,6 +145,9 @@ mod tests {
                     at(NOW),
                 );
                 clocks.heard(Incarnation(1), wall(NOW - 300, 0), [at(NOW - 301), at(NOW)]);
+                if leaves {
+                    clocks.forget(Incarnation(1));
+                }
                 let (judging, setting) = clocks.read(Now { moment: at(NOW), wall: wall(NOW, own) });
                 assert!(judging.0 <= wall(NOW, 0) && setting.0 >= wall(NOW, 0));
                 assert!(own == 0 || setting.0.0 - judging.0.0 <= 1);
