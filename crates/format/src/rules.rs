@@ -21,6 +21,8 @@ pub enum Rule {
     WriteThrough,
     /// A new steward or table takes no write until the old readers have let go.
     Barrier,
+    /// An old steward that is evicted before it has let go is fenced before its heir writes.
+    FenceBeforeHeir,
     /// A write is visible only once invalidations of its key's copies are queued.
     Recall,
     /// A steward answers from its memory only once something that it sent later shows that it may.

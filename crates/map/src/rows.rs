@@ -169,6 +169,12 @@ pub struct Shard {
 }
 
 impl Shard {
+    /// Never settled. It is `handed_over` while an old steward that may not have seen the move is
+    /// evicted, but not yet fenced.
+    pub const AWAITS_FENCE: MapVersion = MapVersion(u64::MAX);
+}
+
+impl Shard {
     /// Takes out the current table on this server. Direct readers lose a primary, so then the shard
     /// turns owned.
     pub fn unmap_table(&mut self, server: ServerId) -> Option<Extent> {

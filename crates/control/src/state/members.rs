@@ -37,6 +37,7 @@ impl State {
         if self.map.members.get(&id).is_some_and(|member| member.state == MemberState::Evicting) {
             self.tally.evictions += 1;
             self.remove_member(id);
+            self.await_fence(id);
         }
     }
 

@@ -5,6 +5,7 @@ mod ageing;
 mod census;
 mod deal;
 mod drained;
+mod hand_over;
 mod in_place;
 mod marks;
 mod members;
@@ -68,6 +69,8 @@ pub(crate) struct Additions {
     pub sockets: BTreeMap<ServerId, SocketAddr>,
     /// The incarnations that answer at addresses which are not theirs in the map.
     pub sightings: BTreeMap<String, u64>,
+    /// The steward that last handed each shard over.
+    pub givers: BTreeMap<ShardId, Incarnation>,
 }
 
 /// The shards of one steward.

@@ -93,6 +93,7 @@ impl State {
         if let Some(mut row) = self.undecided(from, evicted, attempt) {
             self.pin_in_place(evicted, &mut row, &tail);
             self.change(Change::Recovery(evicted, Some(Recovery { tail: Some(tail), ..row })));
+            self.fenced(evicted);
         }
     }
 

@@ -125,7 +125,7 @@ impl State {
         row.placement = possible.unwrap_or(stay(true));
         row.epoch = epoch.next();
         if row.placement.steward != from {
-            row.handed_over = self.barrier();
+            row.handed_over = self.hand_over(id, from);
             self.tally.moves += 1;
             self.effects.moved.push(id);
         }

@@ -72,7 +72,11 @@ impl Reading {
             }
         }
         if self.scans.iter().any(|(.., scan)| scan.is_lost) {
-            return Some(Survivors::lost());
+            // The evicted node can prove itself by any one of its segments.
+            let is_closed = |(reader, _, scan): &(LogReader, Progress, Scan)| {
+                scan.is_lost || reader.servers().any(is_fenced)
+            };
+            return self.scans.iter().all(is_closed).then(Survivors::lost);
         }
         if self.scans.iter().any(|&(_, progress, _)| progress != Progress::Done) {
             return None;
@@ -157,6 +161,24 @@ mod tests {
 
     use super::*;
     use crate::Config;
+
+    #[test]
+    fn a_lost_log_is_not_decided_while_another_segment_has_no_fence() {
+        let (evicted, ctx) = (Incarnation(1), &mut Context::new(Config::for_tests()));
+        let (seat, trim, recoverer, room, tail) = Default::default();
+        let row = Recovery { seat, trim, recoverer, attempt: 0, room, tail, done: false };
+        ctx.map.settings.segment_bytes = 1 << 20;
+        let both = [1, 2].map(|id| Extent { server: ServerId(id), offset: 0 }).into();
+        for (id, replicas) in [(0, Default::default()), (1, both)] {
+            let open =
+                Segment { born: MapVersion(3), replicas, state: SegmentState::Open(evicted) };
+            ctx.map.change(Change::Segment(SegmentId(id), Some(open)));
+        }
+        let mut reading = Reading::default();
+        assert!(reading.poll(ctx, evicted, &row).is_none());
+        reading.fence_swapped(evicted, ServerId(2), 0, Some(&[0; 8]));
+        assert!(reading.poll(ctx, evicted, &row).is_some_and(|log| log.lost));
+    }
 
     /// The task went to another recoverer and back between two polls, and that one freed a spare.
     #[test]

@@ -43,6 +43,27 @@ pub fn frozen_direct_reader(seed: u64) -> Plan {
     plan
 }
 
+/// It stops once it has proposed a move, and wakes up alone with two servers that nobody can fence.
+pub fn frozen_giver(seed: u64) -> Plan {
+    let policy = [Policy::Static, Policy::Pooled][seed as usize % 2];
+    let mut plan = frozen(seed, policy, &[], Hosts(0), LONG);
+    (plan.setup.servers, plan.setup.shards, plan.load.keys) = (4, 4, 12);
+    let pair = [[0, 1], [2, 3], [0, 2], [1, 3], [0, 3], [1, 2]][seed as usize / 2 % 6];
+    let island = [Host::Node(0), Host::Server(pair[0]), Host::Server(pair[1])];
+    let outside = island.iter().fold(Hosts::ALL, |all, host| all.without(Hosts::only(*host)));
+    let (sent, giver) = (500 * MICRO, Who::Host(island[0]));
+    let apart = island.map(|host| (sent, Who::Host(host), cut(outside, Way::Both, LONG + 300)));
+    let acts = [&apart[..], &[(sent, giver, Fault::Freeze(LONG * MILLI))]].concat();
+    let moved = Fault::Reshape { moved: Some(true), owned: Some(policy == Policy::Static) };
+    plan.scenes = vec![on(499, Cue::ProposeReshape, &acts), at(500, giver, &[(0, giver, moved)])];
+    plan
+}
+
+#[test]
+fn a_steward_that_is_frozen_in_a_move_answers_nothing_stale() {
+    assert_reaches(&["cued scenes", "recoveries"], 36, frozen_giver);
+}
+
 #[test]
 fn a_frozen_owner_answers_nothing_stale() {
     assert_reaches(&["recoveries", "lookups_local"], 6, frozen_owner);

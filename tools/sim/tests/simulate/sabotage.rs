@@ -4,7 +4,7 @@ use hotshard_control::Policy;
 use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
-use crate::frozen::{frozen_direct_reader, frozen_owner};
+use crate::frozen::{frozen_direct_reader, frozen_giver, frozen_owner};
 use crate::ids::{
     busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
 };
@@ -135,6 +135,7 @@ rules! {
     direct_read_check: DirectReadCheck, reads_of_outgrown_tables;
     write_through: WriteThrough, themed(Theme::Moves);
     barrier: Barrier, themed(Theme::Moves);
+    fence_before_heir: FenceBeforeHeir, frozen_giver;
     recall: Recall, themed(Theme::Copies);
     proof: Proof, frozen_owner;
     vouch_for_tables: VouchForTables, frozen_direct_reader;
