@@ -77,6 +77,8 @@ pub enum Rule {
     RefuseLostIds,
     /// Ids are dated and forgotten by the map's count of seconds, and not by a wall clock.
     SharedClock,
+    /// The time that has passed for all is forgotten only when the keys that expire by it are deleted.
+    ReapBeforeForgetting,
 }
 
 /// Whether `rule` is in force.

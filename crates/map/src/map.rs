@@ -98,6 +98,8 @@ pub struct Additions {
     pub owed: BTreeMap<(SegmentId, ServerId), BTreeMap<u32, Bytes>>,
     pub marks: BTreeSet<Mark>,
     pub passed: Passed,
+    /// The shards that have no key left which expires by that time. With the last one, it is forgotten.
+    pub reaped: BTreeSet<ShardId>,
 }
 
 /// A wall time that has passed for every node, whatever its clock says. It lets a steward call a key
@@ -108,6 +110,12 @@ pub struct Passed {
     /// The version that raised it, and what it was before.
     pub raised: MapVersion,
     pub before: UnixMillis,
+}
+
+impl Passed {
+    pub fn is_none(self) -> bool {
+        self == Self::default()
+    }
 }
 
 /// The time by which ids age.
@@ -139,7 +147,9 @@ pub enum Change {
     Owed(SegmentId, ServerId, Option<(u32, Bytes)>),
     /// Sets or clears it.
     Mark(Mark, bool),
+    /// No shard is reaped up to the new time.
     Passed(Passed),
+    Reaped(Vec<ShardId>),
 }
 
 /// The changes that make `version` from the version before it.
@@ -161,7 +171,10 @@ impl Map {
             Change::Recovery(id, row) => set(&mut self.recoveries, id, row),
             Change::Mark(mark, true) => drop(self.additions.marks.insert(mark)),
             Change::Mark(mark, false) => drop(self.additions.marks.remove(&mark)),
-            Change::Passed(passed) => self.additions.passed = passed,
+            Change::Passed(passed) => {
+                (self.additions.passed, self.additions.reaped) = (passed, BTreeSet::new());
+            }
+            Change::Reaped(shards) => self.additions.reaped.extend(shards),
             Change::Ageing(ageing) => self.additions.ageing = ageing,
             Change::LastForfeit(version) => self.additions.last_forfeit = version,
             Change::InPlace(id, row) => set(&mut self.additions.tails_in_place, id, row),
@@ -191,7 +204,7 @@ impl Map {
         self.additions.owed.contains_key(&(id, server))
     }
 
-    /// No member judges expiry by an earlier time than this, now or ever again.
+    /// No member judges expiry by an earlier time than this, for as long as a key has such an expiry.
     pub fn passed_for_all(&self) -> UnixMillis {
         let Passed { time, raised, before } = self.additions.passed;
         if raised <= self.globals.settled { time } else { before }

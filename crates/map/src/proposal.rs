@@ -98,4 +98,6 @@ pub enum Proposal {
     Passed(UnixMillis),
     /// A record or slot is damaged, and its other replica is on this server. If that is down, it is marked.
     Needed { server: ServerId, place: Place },
+    /// These shards have no key left that expires by the time that passed in this version.
+    Reaped { raised: MapVersion, shards: Vec<ShardId> },
 }

@@ -1,5 +1,6 @@
 //! The map's side of time: how ids age, which may have been lost, and what has expired for all.
 
+use hotshard_format::ids::{MapVersion, ShardId};
 use hotshard_format::time::{UnixMillis, Uptime};
 use hotshard_map::{Ageing, Change, Passed};
 
@@ -23,6 +24,19 @@ impl State {
         if time > before && raised <= self.map.globals.settled {
             let raised = self.barrier();
             self.change(Change::Passed(Passed { time, raised, before }));
+        }
+    }
+
+    /// The time is forgotten once no key depends on it, so a wrong one does not outlive its clock's correction.
+    pub(super) fn reaped(&mut self, raised: MapVersion, mut shards: Vec<ShardId>) {
+        let (all, map) = (self.map.shards.len(), &self.map.additions);
+        shards.retain(|id| id.index() < all && !map.reaped.contains(id));
+        if raised != map.passed.raised || shards.is_empty() {
+            return;
+        }
+        self.change(Change::Reaped(shards));
+        if self.map.additions.reaped.len() == all {
+            self.change(Change::Passed(Passed::default()));
         }
     }
 

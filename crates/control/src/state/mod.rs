@@ -251,6 +251,7 @@ impl State {
                 self.owe(from, evicted, attempt, replica, part);
             }
             Proposal::Passed(time) => self.pass(time),
+            Proposal::Reaped { raised, shards } => self.reaped(raised, shards),
             Proposal::Paid { replica, born } => self.paid(replica, born),
             Proposal::TailDamaged { evicted } => self.tail_damaged(from, evicted),
             Proposal::LogDamaged { shard, epoch, server } => {

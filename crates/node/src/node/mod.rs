@@ -105,7 +105,7 @@ impl Node {
         (self.ctx.now, self.ctx.own_wall) = (now.moment.max(self.ctx.now), now.wall);
         let (wall, from) = self.wall_clocks.read(now);
         let passed = self.ctx.map.additions.passed.time;
-        (self.ctx.wall.0, self.ctx.expiry_from.0) = (wall.0.max(passed), from.0.max(passed));
+        (self.ctx.wall.0, self.ctx.expiry_from) = (wall.0.max(passed), from);
     }
 
     #[inline]

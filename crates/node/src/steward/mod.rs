@@ -34,6 +34,7 @@ use self::shard::renew::Renewer;
 use self::shard::reshape::Reshaper;
 use self::spare::{Reading, Spare};
 use self::upkeep::clean::Cleaner;
+use self::upkeep::passed::Clearance;
 use self::upkeep::reap::Reaper;
 pub use self::write::queue_table::QueueId;
 use self::write::{Parts, Writes};
@@ -61,6 +62,7 @@ pub struct Steward {
     reshaper: Reshaper,
     cleaner: Cleaner,
     reaper: Reaper,
+    clearance: Clearance,
     budget: Budget,
     spare: Spare,
     /// The writes that it was sent, less the bulk ones.
@@ -158,6 +160,8 @@ impl Steward {
         self.write_back.poll(ctx, &mut self.log, &self.shards.ids);
         self.cleaner.poll(ctx, &mut self.shards, &self.log, &mut self.writes.queues);
         self.reaper.poll(ctx, &mut self.shards, &mut self.writes, self.spare.rate());
+        let expiring = (&self.shards, &self.writes.timers, &self.reaper);
+        self.clearance.poll(ctx, expiring, self.log.finished);
         self.writes.release_bulk(ctx, &self.spare);
         self.serve(ctx);
         self.scans.poll(ctx, (&self.shards, &self.log));

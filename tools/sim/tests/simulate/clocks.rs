@@ -3,7 +3,7 @@
 use hotshard_sim::*;
 
 use crate::ids::busy_counters;
-use crate::script::{assert_reaches, at, crash, plan};
+use crate::script::{assert_reaches, at, crash, cut, plan, server};
 
 const HOUR: i64 = 3_600_000;
 
@@ -92,4 +92,22 @@ fn ids_are_forgotten_although_all_wall_clocks_go_back() {
         plan.scenes = vec![at(1000, Who::Owner, &step(Hosts::ALL, -HOUR))];
         plan
     });
+}
+
+/// Keys expire while one of two servers is away, and then all clocks turn out to have been an hour ahead.
+pub fn ahead_with_no_room(seed: u64) -> Plan {
+    let mut plan = expiring_keys(seed, &[]);
+    (plan.setup.servers, plan.setup.shards, plan.load.span) = (2, 3, 14 * SECOND);
+    plan.load.rate = 100;
+    plan.scenes = vec![
+        at(300, server(0), &[(0, Who::Subject, cut(Hosts::ALL, Way::Both, 7500))]),
+        at(4000, Who::Owner, &step(Hosts::ALL, -HOUR)),
+    ];
+    plan
+}
+
+/// While the map has that time, writes with an expiry are refused, and in the end nothing excuses that.
+#[test]
+fn a_wrong_time_that_has_passed_for_all_ends_with_its_correction() {
+    assert_reaches(&["expiries with no delete"], 6, ahead_with_no_room);
 }

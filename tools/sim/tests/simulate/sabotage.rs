@@ -4,6 +4,7 @@ use hotshard_control::Policy;
 use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
+use crate::clocks::ahead_with_no_room;
 use crate::frozen::{frozen_direct_reader, frozen_giver, frozen_owner};
 use crate::ids::{
     busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
@@ -162,5 +163,6 @@ rules! {
     load_chunks: LoadChunks, busy_counters;
     forget_lost_ids: ForgetLostIds, records_lost_while_ids_spill;
     refuse_lost_ids: RefuseLostIds, records_lost_while_ids_spill;
+    reap_before_forgetting: ReapBeforeForgetting, ahead_with_no_room;
     shared_clock: SharedClock, steward_in_the_past;
 }

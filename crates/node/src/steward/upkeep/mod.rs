@@ -2,5 +2,6 @@
 
 pub mod clean;
 mod effort;
+pub mod passed;
 pub mod reap;
 pub mod timers;

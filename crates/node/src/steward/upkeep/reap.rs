@@ -71,13 +71,20 @@ impl Reaper {
         }
     }
 
+    /// Whether each of the shard's records that expire was given a timer, or is in upkeep.
+    pub fn has_timed(&self, shard: &ShardState) -> bool {
+        !shard.lacks_timers && self.walking.is_none_or(|(id, _)| id != shard.id)
+    }
+
     fn set_speeds(&mut self, ctx: &Context, timers: &mut Timers, spare: Option<u64>) {
         let expirations = ctx.counters.expirations + ctx.counters.id_records_expired;
         let expired = expirations - std::mem::replace(&mut self.expirations, expirations);
         self.expired.count(expired, ctx.now);
         self.written.count(std::mem::take(&mut timers.written), ctx.now);
         let speed = spare.unwrap_or(SPEEDS.1).max(SPEEDS.0).max(2 * self.written.per_second());
-        let checks = (CHECKS_FOR_EXPIRY * self.expired.per_second()).clamp(LEAST_CHECKS, 2 * speed);
+        // Writes are refused until the walk has ended, if the time that has passed is wrong.
+        let least = if ctx.wall.0 > ctx.expiry_from.0 { speed } else { LEAST_CHECKS };
+        let checks = (CHECKS_FOR_EXPIRY * self.expired.per_second()).clamp(least, 2 * speed);
         self.speeds = [speed, checks];
     }
 

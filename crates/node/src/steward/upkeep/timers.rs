@@ -1,6 +1,6 @@
 //! When the keys that expire soonest are due, so that they are deleted before a reader finds them.
 //!
-//! A timer is only a hint to look at a key. One too many costs a read, and one too few a walk.
+//! A timer too many costs a read. One too few costs a walk, and must be noted, so that no key is overlooked.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -91,6 +91,16 @@ impl Timers {
     pub fn first(&self, ctx: &Context) -> Option<(End, Fingerprint)> {
         let firsts = self.queues.iter().filter_map(|queue| queue.due.first().copied());
         firsts.min_by_key(|(at, _)| at.left(ctx))
+    }
+
+    /// Whether a key's timer, kept or dropped, is for `time` or earlier.
+    pub fn may_have_key_until(&self, time: UnixMillis) -> bool {
+        let Queue { due, dropped_from } = &self.queues[0];
+        due.first()
+            .map(|(at, _)| at)
+            .into_iter()
+            .chain(dropped_from)
+            .any(|at| *at <= End::Key(time))
     }
 
     /// Whether a timer that was dropped would be due `within` that time. If so, the caller must search

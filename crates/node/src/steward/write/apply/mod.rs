@@ -55,6 +55,24 @@ pub struct Terms {
     pub turn: Turn,
 }
 
+impl Terms {
+    /// Whether the step sets an expiry that is yet to come by the clock, and has already
+    /// [passed](hotshard_map::Passed) by the map. That lasts only until the map forgets its time.
+    #[inline]
+    fn would_lose(&self, step: &Write) -> bool {
+        let at = match step {
+            _ if self.wall.0 <= self.from.0 => return false,
+            Write::Put { expiry, .. }
+            | Write::PutHash { expiry, .. }
+            | Write::IncrementOnce { expiry, .. }
+            | Write::Expire { expiry, .. }
+            | Write::GetAndExpire(expiry) => State::default().resolve(*expiry, self.from),
+            _ => None,
+        };
+        at.is_some_and(|at| at > self.from.0 && self.wall.has_reached(at))
+    }
+}
+
 /// Whether the step's outcome may have a value as long as the key's.
 pub fn returns_value(step: &Write) -> bool {
     matches!(
@@ -157,6 +175,9 @@ impl<'a> State<'a> {
     pub fn apply(&mut self, write: Write, terms: Terms) -> Result<Outcome, Error> {
         if let Some(result) = self.repeat(&write) {
             return result;
+        }
+        if write.steps().iter().any(|step| terms.would_lose(step)) {
+            return Err(Error::TryAgain);
         }
         let (id, existed) = (write.id(), self.value.is_some());
         let mut outcome = Outcome { existed, kind: self.kind, ..Outcome::default() };

@@ -1,0 +1,71 @@
+//! Tells the coordinators which shards have no key left that expires by the time that has
+//! [passed](hotshard_map::Passed). Once that is so of all, the map forgets the time, which may have come from a wrong clock.
+//!
+//! No steward stores such a key, so a shard that is once found without any stays so.
+
+use std::time::Duration;
+
+use hotshard_format::ids::{BatchNumber, MapVersion, ShardId};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::{Moment, REQUEST_LIMIT, plus_drift};
+use hotshard_map::Proposal;
+
+use super::reap::Reaper;
+use super::timers::Timers;
+use crate::context::Context;
+use crate::pace::Every;
+use crate::steward::shard::Shards;
+
+const LOOK: Duration = Duration::from_millis(50);
+
+/// Shards in which all such keys have a delete in the log.
+struct Found {
+    raised: MapVersion,
+    shards: Vec<ShardId>,
+    /// The deletes are in the batches before this.
+    needed: BatchNumber,
+    /// When the lookups have ended that had a slot from before those deletes.
+    quiet_at: Option<Moment>,
+}
+
+#[derive(Default)]
+pub struct Clearance {
+    look: Every,
+    found: Option<Found>,
+}
+
+impl Clearance {
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        (shards, timers, reaper): (&Shards, &Timers, &Reaper),
+        finished: BatchNumber,
+    ) {
+        let passed = ctx.map.additions.passed;
+        self.found.take_if(|found| found.raised != passed.raised);
+        if passed.is_none() || !self.look.due(ctx.now, LOOK) {
+            return;
+        }
+        if let Some(found) = self.found.as_mut().filter(|found| found.needed <= finished) {
+            let quiet_at = *found.quiet_at.get_or_insert(ctx.now + plus_drift(REQUEST_LIMIT));
+            found.shards.retain(|id| !ctx.map.additions.reaped.contains(id));
+            if found.shards.is_empty() {
+                self.found = None;
+            } else if ctx.now >= quiet_at {
+                let (raised, shards) = (found.raised, found.shards.clone());
+                ctx.proposals.push(Proposal::Reaped { raised, shards });
+            }
+        }
+        if self.found.is_none() {
+            let has_none = !timers.may_have_key_until(passed.time);
+            let clear = shards.all().filter(|shard| {
+                let is_clear = has_none && shard.in_upkeep == 0 && reaper.has_timed(shard);
+                !ctx.map.additions.reaped.contains(&shard.id)
+                    && (is_clear || !upheld(Rule::ReapBeforeForgetting))
+            });
+            let (shards, needed): (Vec<_>, Vec<_>) = clear.map(|it| (it.id, it.needed())).unzip();
+            let found = |needed| Found { raised: passed.raised, shards, needed, quiet_at: None };
+            self.found = needed.into_iter().max().map(found);
+        }
+    }
+}
