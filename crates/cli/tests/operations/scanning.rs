@@ -1,7 +1,7 @@
 //! Scans, through the Redis port and the library.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use hotshard_client::{REQUEST_LIMIT, Store};
 use hotshard_cluster::Role;
@@ -130,4 +130,35 @@ fn a_scan_and_a_count_agree_with_the_get_before_them() {
         agrees(nth, false);
         _ = delete.wait();
     }
+}
+
+/// With one server nothing can be deleted, so each page meets all of its expired keys.
+#[test]
+fn many_expired_keys_stop_no_scan_with_one_server_left() {
+    let mut local = Local::with(|spec| (spec.memory_servers, spec.shards) = (2, 1024));
+    let content = local.fill(500);
+    let due = SystemTime::now() + Duration::from_secs(10);
+    let due_millis = due.duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    for thousand in 0..20 {
+        let mut puts = redis::pipe();
+        for nth in 0..1000 {
+            puts.cmd("SET").arg((format!("cap:{thousand}:{nth}"), 1, "PXAT", due_millis));
+        }
+        eventually("they are stored", || puts.exec(&mut local.redis(0)).is_ok());
+    }
+    local.cluster.kill(Role::MemoryServer, 1).unwrap();
+    std::thread::sleep(due.duration_since(SystemTime::now()).unwrap_or_default());
+
+    let (mut cursor, mut keys) = (Some(0u64), BTreeSet::new());
+    while let Some(from) = cursor {
+        eventually("the page is read", || {
+            let page = redis::cmd("SCAN").arg((from, "COUNT", 2000)).query(&mut local.redis(0));
+            page.map(|(next, found): (u64, Vec<Vec<u8>>)| {
+                cursor = (next != 0).then_some(next);
+                keys.extend(found.into_iter().filter(|key| !key.starts_with(b"cap:")));
+            })
+            .is_ok()
+        });
+    }
+    assert!(keys.iter().eq(content.keys()));
 }

@@ -1,21 +1,21 @@
 //! Listing and counting keys: a walk gathers slots from the stewards, and then their records are read.
 
+mod doubts;
 #[cfg(test)]
 mod tests;
 mod walk;
 
 use std::time::Duration;
 
-use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, RequestId, ShardId};
 use hotshard_format::peer::{Cursor, Message};
 use hotshard_format::record::Record;
-use hotshard_format::write::{Error, Outcome};
+use hotshard_format::write::Error;
 use rustc_hash::FxHashSet;
 
+use self::doubts::Doubts;
 pub(super) use self::walk::Reply;
 use self::walk::Walk;
-use super::lookup::inspect;
 use super::{Origin, Running, Work, failed, request_of, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
@@ -40,6 +40,8 @@ enum Stage {
     /// Each strand of the walk is one part.
     Walking(Walk),
     Reading(Reading),
+    /// Each question to a steward is one part.
+    Doubting(Doubts),
 }
 
 #[derive(Default)]
@@ -48,8 +50,6 @@ struct Reading {
     unread: usize,
     /// Keys of the page that seem to have expired, which only their steward can tell for sure.
     doubted: Vec<Vec<u8>>,
-    /// The steward that has been asked about the last of them.
-    steward: Option<Incarnation>,
 }
 
 impl Scanning {
@@ -68,6 +68,7 @@ impl Scanning {
     pub fn unsend(&mut self, part: usize) {
         match &mut self.stage {
             Stage::Walking(walk) => walk.strands[part].steward = None,
+            Stage::Doubting(doubts) => doubts.unsend(part),
             _ => (self.stage, self.attempt) = (Stage::Due, self.attempt + 1),
         }
     }
@@ -77,7 +78,7 @@ impl Scanning {
             Stage::Walking(Walk { strands, .. }) => {
                 (0..strands.len()).filter(|&part| strands[part].steward == Some(steward)).collect()
             }
-            Stage::Reading(reading) if reading.steward == Some(steward) => vec![0],
+            Stage::Doubting(doubts) => doubts.parts_sent_to(steward),
             _ => Vec::new(),
         }
     }
@@ -95,19 +96,14 @@ impl Origin {
         if let Stage::Walking(walk) = &mut self.scanning(job)?.stage { Some(walk) } else { None }
     }
 
-    fn reading(&mut self, job: u64) -> Option<&mut Reading> {
-        if let Stage::Reading(reading) = &mut self.scanning(job)?.stage {
-            Some(reading)
-        } else {
-            None
-        }
-    }
-
     pub(super) fn send_scan(&mut self, ctx: &mut Context, request: RequestId) {
         let ((job, part), shards) = (split(request), ctx.map.shards.len() as u32);
         let Some(scanning) = self.scanning(job) else { return };
         if shards == 0 {
             return self.parked.push(request);
+        }
+        if matches!(scanning.stage, Stage::Doubting(_)) {
+            return self.ask_about_doubt(ctx, request);
         }
         let Stage::Walking(walk) = &mut scanning.stage else {
             scanning.stage = Stage::Walking(Walk::new(scanning.start, scanning.wanted, shards));
@@ -219,27 +215,18 @@ impl Origin {
         self.finish_page(ctx, request);
     }
 
-    /// Takes in the steward's view of the last doubted key.
-    pub(super) fn doubt_settled(&mut self, ctx: &mut Context, request: RequestId, found: Outcome) {
-        let Some(reading) = self.reading(split(request).0) else { return };
-        let (kind, expires) = (found.kind, found.inspected_expiry());
-        let entry = reading.doubted.pop().zip(found.old);
-        reading.page.entries.extend(entry.map(|(key, value)| Entry { key, kind, value, expires }));
-        self.finish_page(ctx, request);
-    }
-
-    /// Once all records are read, asks about the doubted keys in turn, and then ends the job.
+    /// Once all records are read, ends the job, or first asks about the doubted keys.
     fn finish_page(&mut self, ctx: &mut Context, request: RequestId) {
         let job = split(request).0;
-        let Some(reading) = self.reading(job).filter(|one| one.unread == 0) else { return };
-        let Some(key) = reading.doubted.last() else {
-            let page = std::mem::take(&mut reading.page);
+        let Some(Scanning { stage, .. }) = self.scanning(job) else { return };
+        let Stage::Reading(reading @ Reading { unread: 0, .. }) = stage else { return };
+        let Reading { page, doubted, .. } = std::mem::take(reading);
+        if doubted.is_empty() {
             return self.finish(job, |_| Done::Scan(Ok(page)));
-        };
-        let shard = Fingerprint::of(key, ctx.map.settings.seed, ctx.map.settings.shards).shard();
-        reading.steward = inspect(ctx, shard, request, key);
-        if reading.steward.is_none() {
-            self.retry(ctx, request);
         }
+        let doubts = Doubts::new(page, doubted);
+        let parts = doubts.parts();
+        *stage = Stage::Doubting(doubts);
+        parts.for_each(|part| self.ask_about_doubt(ctx, request_of(job, part)));
     }
 }

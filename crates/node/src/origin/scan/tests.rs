@@ -2,7 +2,7 @@ use std::borrow::Cow;
 
 use hotshard_format::batch::{self, Stored};
 use hotshard_format::time::Moment;
-use hotshard_format::write::Write;
+use hotshard_format::write::{Outcome, Write};
 
 use super::*;
 use crate::{Config, Job, Ticket};
@@ -19,7 +19,7 @@ fn found(value: Option<&[u8]>) -> Outcome {
     Outcome { existed: value.is_some(), old: value.map(Vec::from), ..Outcome::default() }
 }
 
-/// A scan asks about all its doubted keys under one request id. The evicted steward answered for one
+/// A scan asks about several doubted keys under one request id. The evicted steward answered for one
 /// key, and its tail is read, for the sake of a write, while the successor is asked about another.
 #[test]
 fn a_reply_in_a_recovered_tail_does_not_settle_the_doubt_about_another_key() {
@@ -30,9 +30,9 @@ fn a_reply_in_a_recovered_tail_does_not_settle_the_doubt_about_another_key() {
             submit(&mut origin, ctx, Job::Write { key: b"w".into(), write: Write::Inspect });
         origin.orphans.add(EVICTED, write);
         let scan = submit(&mut origin, ctx, Job::Scan { cursor: 0, count: 10 });
-        let (doubted, steward) = (vec![b"renewed".into()], Some(SUCCESSOR));
-        origin.scanning(split(scan).0).unwrap().stage =
-            Stage::Reading(Reading { doubted, steward, ..Reading::default() });
+        let mut doubts = Doubts::new(Page::default(), vec![b"renewed".into()]);
+        doubts.open[0].as_mut().unwrap().steward = Some(SUCCESSOR);
+        origin.scanning(split(scan).0).unwrap().stage = Stage::Doubting(doubts);
 
         let entries = Vec::from([scan, write].map(|request| {
             let result = Cow::Owned(Ok(found(other_value)));

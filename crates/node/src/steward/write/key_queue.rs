@@ -225,6 +225,7 @@ struct LogWait {
 pub struct KeyQueues {
     active: QueueTable<KeyQueue>,
     ready: VecDeque<QueueId>,
+    /// It may still name a queue that a read has woken.
     stalled: Vec<QueueId>,
     awaiting_log: VecDeque<LogWait>,
     awaiting_pass: VecDeque<(QueueId, u16)>,
@@ -267,9 +268,15 @@ impl KeyQueues {
     #[inline]
     pub fn push_write(&mut self, of: Fingerprint, queued: Queued) {
         self.bytes += bytes(&queued) as usize;
+        let is_read = queued.is_read();
         let queue = self.open(of);
         queue.bytes += bytes(&queued);
         queue.writes.push_back(queued);
+        // A read may need nothing of what the queue waits for, and the next retry can be seconds away.
+        if is_read && queue.stage == Stage::Stalled {
+            queue.stage = Stage::Ready;
+            self.ready.extend(self.active.find(of));
+        }
     }
 
     pub fn push_chore(&mut self, of: Fingerprint, chore: Chore) {
@@ -419,8 +426,11 @@ impl KeyQueues {
         let pause = RECHECK.max(Duration::from_micros(10) * self.stalled.len() as u32);
         if !self.stalled.is_empty() && self.retry.due(now, pause) {
             for id in self.stalled.drain(..) {
-                self.active.get_mut(id).expect("a stalled queue has work").stage = Stage::Ready;
-                self.ready.push_back(id);
+                if let Some(queue) = self.active.get_mut(id).filter(|it| it.stage == Stage::Stalled)
+                {
+                    queue.stage = Stage::Ready;
+                    self.ready.push_back(id);
+                }
             }
         }
     }
@@ -499,9 +509,11 @@ impl KeyQueues {
 impl KeyQueues {
     /// Each queue is in just the list that its stage says, and the bytes add up.
     pub fn audit(&self) {
+        let is_stalled = |id: &QueueId| self.get(*id).is_some_and(|it| it.stage == Stage::Stalled);
+        let stalled = FxHashSet::from_iter(self.stalled.iter().copied().filter(is_stalled));
         let lists = [
             (self.ready.iter().copied().collect(), Stage::Ready),
-            (self.stalled.clone(), Stage::Stalled),
+            (Vec::from_iter(stalled), Stage::Stalled),
             (self.awaiting_log.iter().map(|it| it.id).collect(), Stage::AwaitingLog),
             (self.awaiting_pass.iter().map(|it| it.0).collect(), Stage::AwaitingPass),
             (self.committed.clone(), Stage::Committed),

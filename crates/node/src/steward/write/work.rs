@@ -25,6 +25,13 @@ pub struct Queued {
     pub length: usize,
 }
 
+impl Queued {
+    #[inline]
+    pub fn is_read(&self) -> bool {
+        matches!(self.write, Write::Inspect | Write::Describe | Write::GetFields(_))
+    }
+}
+
 /// What a logged change does to its key.
 pub enum Change {
     /// The record only moves, so copies stay good.

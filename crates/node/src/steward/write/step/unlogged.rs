@@ -6,7 +6,7 @@
 use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::Until;
 use hotshard_format::time::Moment;
-use hotshard_format::write::{Error, Write};
+use hotshard_format::write::Error;
 use hotshard_map::Proposal;
 
 use super::{Known, Pause, WriteStep};
@@ -20,8 +20,7 @@ impl WriteStep<'_> {
     fn next_read(&self, from: usize) -> Option<usize> {
         (from..self.queue.writes().len()).find(|&nth| {
             let queued = &self.queue.writes()[nth];
-            matches!(queued.write, Write::Inspect | Write::Describe | Write::GetFields(_))
-                && (nth == 0 || queued.limit == Moment::NEVER)
+            queued.is_read() && (nth == 0 || queued.limit == Moment::NEVER)
         })
     }
 
