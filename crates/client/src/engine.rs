@@ -14,7 +14,8 @@ use hotshard_wire::Identity;
 
 use crate::jobs::Jobs;
 use crate::links::{Links, WAKER};
-use crate::shared::{Shared, Sleep};
+use crate::queue::Sleep;
+use crate::shared::Shared;
 use crate::workers::Workers;
 
 /// The status is published at most this often.
@@ -111,7 +112,7 @@ impl Engine {
         let sleep = Sleep { requests: self.node.jobs_wanted(), until: until.min(self.wake()) };
         let spins = (self.duty.is_busy() || !self.node.is_paced()) && self.spin.is_on(entered.0);
         let may_sleep = !spins || self.idle && !self.spin.again();
-        let sleeps = entered < sleep.until && may_sleep && self.shared.doze(sleep);
+        let sleeps = entered < sleep.until && may_sleep && self.shared.queue.doze(sleep);
         let until = if sleeps { sleep.until } else { Moment(0) };
         if sleeps && !self.idle {
             std::thread::sleep((self.looked + self.node.rest()).min(until) - entered);
@@ -161,7 +162,8 @@ impl Engine {
         let ends = self.node.longest_turn().map_or(Moment::NEVER, |span| start + span);
         self.outputs.links.serve(&self.events, &mut self.node, (start, ends));
         let now = clock::now();
-        while let Some((ticket, job, deadline)) = self.outputs.jobs.start_next(now.moment) {
+        let prompt = self.node.starts_writes_promptly(now.moment);
+        while let Some((ticket, job, deadline)) = self.outputs.jobs.start_next(now.moment, prompt) {
             self.node.submit(ticket, job, deadline, now);
         }
         self.node_due = self.node.poll(clock::now(), &mut self.outputs);
@@ -177,7 +179,7 @@ impl Engine {
 
     fn show_placements(&self) {
         let map = self.node.map();
-        for caller in self.shared.placements_for.lock().drain(..) {
+        for caller in self.shared.placements_for.take() {
             let placements = map.shards.iter().map(|shard| shard.placement).collect();
             // The caller may have stopped waiting.
             let _ = caller.send((map.settings.seed, placements));

@@ -1,4 +1,4 @@
-//! Runs callers against the engine in every order that the memory model allows.
+//! Runs callers against the engine in the orders that the memory model allows.
 //!
 //! `cargo test -p hotshard-client --features loom --lib interleavings`
 
@@ -10,21 +10,19 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 use hotshard_node::{Copies, Done, Job, Status};
-pub use loom::sync::atomic::AtomicBool;
 use loom::thread::spawn;
 
 use crate::jobs::Request;
 use crate::mailbox::Mailbox;
-use crate::shared::{Shared, Sleep};
+use crate::queue::Sleep;
+use crate::shared::Shared;
+use crate::sync::AtomicBool;
 
-/// loom's lock, with the method of `parking_lot`'s.
-#[derive(Default)]
-pub struct Mutex<T>(loom::sync::Mutex<T>);
-
-impl<T> Mutex<T> {
-    pub fn lock(&self) -> loom::sync::MutexGuard<'_, T> {
-        self.0.lock().unwrap()
-    }
+/// The queue has too many atomics for every order, so threads are preempted only so often.
+fn model_with_queue(test: impl Fn() + Send + Sync + 'static) {
+    let mut model = loom::model::Builder::new();
+    model.preemption_bound.get_or_insert(3);
+    model.check(test);
 }
 
 fn start() -> (Arc<Shared>, mio::Poll) {
@@ -48,24 +46,26 @@ fn call(shared: &Arc<Shared>, mailbox: &Arc<Mailbox>, token: u64) -> loom::threa
 
 /// Two callers submit while the engine takes what has come and goes to sleep.
 fn assert_woken_if_left(sleep: Sleep, enough: usize) {
-    loom::model(move || {
+    model_with_queue(move || {
         let ((shared, poll), mailbox) = (start(), Arc::default());
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
         let mut taken = VecDeque::new();
         shared.take(&mut taken);
-        let sleeps = shared.doze(sleep);
+        let sleeps = shared.queue.doze(sleep);
         callers.into_iter().for_each(|caller| caller.join().unwrap());
 
         let mut left = VecDeque::new();
         shared.take(&mut left);
         assert_eq!(taken.len() + left.len(), 2);
-        assert_eq!(!sleeps || was_woken(poll), left.len() >= enough);
+        // A request that was taken before its caller had counted it can wake the engine too.
+        let is_awake = !sleeps || was_woken(poll);
+        assert!(if is_awake { left.len() + taken.len() >= enough } else { left.len() < enough });
     });
 }
 
 #[test]
 fn the_engine_sleeps_on_only_while_too_few_requests_wait() {
-    for requests in [1, 2] {
+    for requests in [1, 2, 3] {
         assert_woken_if_left(Sleep { requests, until: Moment(0) }, requests);
     }
 }
@@ -77,14 +77,14 @@ fn the_engine_never_sleeps_past_the_time_to_start_a_request() {
 
 #[test]
 fn a_request_that_meets_the_engines_end_is_either_taken_or_refused() {
-    loom::model(|| {
+    model_with_queue(|| {
         let ((shared, _poll), mailbox) = (start(), Arc::default());
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
         let (mut taken, mut refused) = (VecDeque::new(), Vec::new());
         shared.close(&mut taken);
         callers.into_iter().for_each(|caller| caller.join().unwrap());
 
-        mailbox.drain(&mut refused);
+        refused.extend(mailbox.take());
         let mut tokens = Vec::from_iter(taken.iter().map(|request| request.token));
         tokens.extend(refused.iter().map(|(token, _)| token));
         tokens.sort_unstable();
@@ -111,16 +111,16 @@ fn a_caller_that_waits_is_woken_for_each_result_that_it_has_not_seen() {
             spawn(move || mailbox.deliver([(token, Done::Count(Ok(0)))]))
         });
         let mut results = Vec::new();
-        mailbox.drain(&mut results);
+        results.extend(mailbox.take());
         while !mailbox.arm(&Waker::from(bell.clone())) {
             let before = results.len();
-            mailbox.drain(&mut results);
+            results.extend(mailbox.take());
             assert!(results.len() > before, "a result that keeps its caller awake can be taken");
         }
         threads.into_iter().for_each(|thread| _ = thread.join().unwrap());
 
         assert_eq!(bell.0.load(Relaxed), results.len() < 2);
-        mailbox.drain(&mut results);
+        results.extend(mailbox.take());
         assert_eq!(results.len(), 2);
     });
 }

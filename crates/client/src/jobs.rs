@@ -14,13 +14,12 @@ use slab::Slab;
 use crate::mailbox::Mailbox;
 use crate::metrics::Latencies;
 
-/// Writes with this many bytes of values take turns, since a caller makes them faster than any
-/// network takes them, and the node would refuse a burst.
-const LARGE: usize = 64 << 10;
+const LARGE: usize = Job::LARGE_WRITE;
 /// The most bytes of large writes that the node has, and that wait for their turn.
 const MOST_RUNNING: usize = 64 << 20;
 const MOST_HELD: usize = 1 << 30;
-/// The longest wait for a turn, and the time that a write must have left after it.
+/// The longest wait for a turn, and the time that a write must have left after it. One that has little
+/// time keeps three fifths of that.
 const HOLD: Duration = Duration::from_secs(1);
 const LEFT: Duration = Duration::from_millis(500);
 
@@ -41,6 +40,12 @@ impl Request {
         Some(write.payload()).filter(|&bytes| bytes >= LARGE).unwrap_or(0)
     }
 
+    /// When its wait for a turn ends, if that begins now.
+    fn held_until(&self, now: Moment) -> Moment {
+        let time = self.deadline - now;
+        now + HOLD.min(time - LEFT.min(time * 3 / 5))
+    }
+
     /// Ends a request that the node never saw.
     pub fn refuse(self, write_error: Error) {
         self.mailbox.deliver([(self.token, refuse(self.job, write_error))]);
@@ -57,31 +62,27 @@ pub(crate) fn refuse(job: Job, write_error: Error) -> Done {
 
 /// Enough of a job to fail it after the node has taken it.
 #[derive(Clone, Copy)]
-enum Kind {
-    Lookups { keys: usize },
+pub(crate) enum Kind {
+    Lookups,
     Write,
     Scan,
     Count,
 }
 
 impl Kind {
-    fn of(job: &Job) -> Self {
+    pub fn of(job: &Job) -> Self {
         match job {
-            Job::Lookups(lookups) => Self::Lookups { keys: lookups.len() },
+            Job::Lookups(_) => Self::Lookups,
             Job::Write { .. } | Job::BulkWrite { .. } => Self::Write,
             Job::Scan { .. } => Self::Scan,
             Job::Count => Self::Count,
         }
     }
 
-    fn failure(self, write_error: Error) -> Done {
+    pub fn failure(self, write_error: Error) -> Done {
         match self {
-            Self::Lookups { keys } => {
-                // The keys are lost with the node, but the caller still needs an answer for each.
-                let mut lookups = Lookups::new();
-                (0..keys).try_for_each(|_| lookups.push(&[])).expect("as many keys fitted before");
-                Done::Lookups(lookups)
-            }
+            // The keys are lost with the node. Its caller kept them: see `GiveUp::end_with`.
+            Self::Lookups => Done::Lookups(Lookups::new()),
             Self::Write => Done::Write(Err(write_error)),
             Self::Scan => Done::Scan(Err(Error::TryAgain)),
             Self::Count => Done::Count(Err(Error::TryAgain)),
@@ -113,15 +114,19 @@ pub(crate) struct Jobs {
     /// Large writes that wait for their turn, each with the end of its wait.
     held: VecDeque<(Request, Moment)>,
     held_bytes: usize,
+    /// None of those waits ends before this.
+    held_until: Moment,
     running: Slab<Running>,
     running_bytes: usize,
     finished: Vec<(Running, Done)>,
 }
 
 impl Jobs {
-    /// Gives the next job that may start its ticket.
-    pub fn start_next(&mut self, now: Moment) -> Option<(Ticket, Job, Moment)> {
-        let request = self.next_held(now).or_else(|| self.next_arrived(now))?;
+    /// Gives the next job that may start its ticket. `is_prompt` says that the node starts writes soon.
+    /// It refuses them otherwise, and each refusal would give the next its turn to be refused.
+    pub fn start_next(&mut self, now: Moment, is_prompt: bool) -> Option<(Ticket, Job, Moment)> {
+        let has_room = is_prompt && self.running_bytes < MOST_RUNNING;
+        let request = self.next_held(now, has_room).or_else(|| self.next_arrived(now, has_room))?;
         let large_bytes = request.large_bytes();
         let Request { job, began, deadline, token, mailbox } = request;
         let running =
@@ -131,28 +136,38 @@ impl Jobs {
 
     /// Also refuses the writes that have waited in vain.
     #[inline]
-    fn next_held(&mut self, now: Moment) -> Option<Request> {
-        let has_room = self.running_bytes < MOST_RUNNING;
-        loop {
-            let (request, until) = self.held.pop_front_if(|(_, end)| has_room || *end <= now)?;
-            self.held_bytes -= request.large_bytes();
-            if now < until {
-                return Some(request);
+    fn next_held(&mut self, now: Moment, has_room: bool) -> Option<Request> {
+        if now >= self.held_until {
+            let (late, held) = self.held.drain(..).partition(|(_, until)| *until <= now);
+            self.held = held;
+            self.held_until =
+                self.held.iter().map(|(_, until)| *until).min().unwrap_or(Moment::NEVER);
+            for (request, _) in late {
+                self.held_bytes -= request.large_bytes();
+                request.refuse(Error::TryAgain);
             }
-            request.refuse(Error::TryAgain);
         }
+        let (request, _) = self.held.pop_front_if(|_| has_room)?;
+        self.held_bytes -= request.large_bytes();
+        Some(request)
     }
 
     #[inline]
-    fn next_arrived(&mut self, now: Moment) -> Option<Request> {
+    fn next_arrived(&mut self, now: Moment, has_room: bool) -> Option<Request> {
         loop {
             let request = self.arrived.pop_front()?;
-            let bytes = if self.running_bytes < MOST_RUNNING { 0 } else { request.large_bytes() };
-            if bytes == 0 || self.held_bytes >= MOST_HELD || request.deadline < now + HOLD + LEFT {
+            let bytes = if has_room { 0 } else { request.large_bytes() };
+            if bytes == 0 {
                 return Some(request);
             }
-            self.held_bytes += bytes;
-            self.held.push_back((request, now + HOLD));
+            if self.held_bytes >= MOST_HELD {
+                request.refuse(Error::TryAgain);
+                continue;
+            }
+            let until = request.held_until(now);
+            (self.held_bytes, self.held_until) =
+                (self.held_bytes + bytes, self.held_until.min(until));
+            self.held.push_back((request, until));
         }
     }
 
@@ -178,7 +193,7 @@ impl Jobs {
         let Some(now) = self.finished.first().map(|_| Moment(boot_nanos())) else { return };
         for (job, _) in &self.finished {
             match job.kind {
-                Kind::Lookups { .. } => latencies.lookups.record(now - job.began),
+                Kind::Lookups => latencies.lookups.record(now - job.began),
                 Kind::Write => latencies.writes.record(now - job.began),
                 Kind::Scan | Kind::Count => {}
             }
@@ -267,7 +282,9 @@ mod tests {
             }
         };
         let started = |jobs: &mut Jobs, now| {
-            iter::from_fn(|| jobs.start_next(now)).map(|(ticket, ..)| ticket).collect::<Vec<_>>()
+            iter::from_fn(|| jobs.start_next(now, true))
+                .map(|(ticket, ..)| ticket)
+                .collect::<Vec<_>>()
         };
         jobs.arrived.extend((0..70).map(|_| put(1 << 20, HOLD + LEFT)));
         let first = started(&mut jobs, start);
@@ -275,13 +292,18 @@ mod tests {
         jobs.finish(first[0], Done::Write(Ok(Outcome::default())));
         assert_eq!(started(&mut jobs, start).len(), 1);
 
-        jobs.arrived.extend([put(LARGE - 1, HOLD + LEFT), put(LARGE, HOLD)]);
-        assert_eq!(started(&mut jobs, start).len(), 2);
+        jobs.arrived.extend([put(LARGE - 1, HOLD + LEFT), put(LARGE, HOLD), put(LARGE, LEFT)]);
+        assert_eq!(started(&mut jobs, start).len(), 1);
+        jobs.finish(first[1], Done::Write(Ok(Outcome::default())));
+        assert!(jobs.start_next(start, false).is_none());
+        assert_eq!(started(&mut jobs, start).len(), 1);
 
-        assert_eq!(started(&mut jobs, start + HOLD), []);
-        let mut ends = Vec::new();
-        mailbox.drain(&mut ends);
-        assert!(ends.iter().all(|(_, end)| matches!(end, Done::Write(Err(Error::TryAgain)))));
-        assert_eq!((ends.len(), jobs.held_bytes), (5, 0));
+        for (millis, refused) in [(199, 0), (200, 1), (499, 0), (500, 1), (999, 0), (1000, 4)] {
+            assert_eq!(started(&mut jobs, start + Duration::from_millis(millis)), []);
+            let ends = Vec::from_iter(mailbox.take());
+            assert!(ends.iter().all(|(_, end)| matches!(end, Done::Write(Err(Error::TryAgain)))));
+            assert_eq!(ends.len(), refused, "after {millis} ms");
+        }
+        assert_eq!(jobs.held_bytes, 0);
     }
 }

@@ -23,10 +23,12 @@
 
 #![warn(missing_docs)]
 
+mod alarm;
 mod config;
 mod endpoint;
 mod engine;
 mod flow;
+mod give_up;
 mod hashes;
 mod helm;
 #[cfg(all(test, feature = "loom"))]
@@ -36,7 +38,9 @@ mod links;
 mod mailbox;
 mod metrics;
 mod pending;
+mod pile;
 mod pipeline;
+mod queue;
 mod requests;
 mod resolver;
 mod shared;

@@ -355,7 +355,7 @@ impl Links {
             self.next_warning = now + WARNING_GAP;
             tracing::warn!("{message}");
         }
-        *self.shared.last_dial_error.lock() = Some(message);
+        self.shared.last_dial_error.store(Some(message.into()));
     }
 
     pub fn close(&mut self, id: LinkId) {

@@ -1,64 +1,51 @@
 //! Where the engine leaves results for one caller.
 
 use std::panic;
-use std::sync::atomic::Ordering;
 use std::task::Waker;
 
 use hotshard_node::Done;
 
-use crate::sync::{AtomicBool, Mutex};
+use crate::pile::Pile;
 
 /// The results for one pipeline or one pending request, each with its caller's token.
 #[derive(Default)]
 pub(crate) struct Mailbox {
-    contents: Mutex<Contents>,
-    /// Changed only under the lock. It lets a caller see an empty mailbox without taking that.
-    filled: AtomicBool,
-}
-
-#[derive(Default)]
-struct Contents {
-    results: Vec<(u64, Done)>,
-    waker: Option<Waker>,
+    results: Pile<Vec<(u64, Done)>>,
+    /// At most one. While the caller exchanges it there is none, but `arm` then finds the result.
+    waker: Pile<Waker>,
 }
 
 impl Mailbox {
     /// Adds results, and wakes the caller if it asked for that. Returns false if its `wake` panicked,
     /// which must not keep other callers from their results.
     pub fn deliver(&self, results: impl IntoIterator<Item = (u64, Done)>) -> bool {
-        let mut contents = self.contents.lock();
-        contents.results.extend(results);
-        self.filled.store(true, Ordering::Relaxed);
-        let waker = contents.waker.take();
-        drop(contents);
-        waker.is_none_or(|waker| panic::catch_unwind(|| waker.wake()).is_ok())
+        !self.results.add(results.into_iter().collect()) || self.wake()
+    }
+
+    /// The same with no result, for a caller that has waited long enough.
+    pub fn ring(&self) -> bool {
+        !self.results.disarm() || self.wake()
+    }
+
+    fn wake(&self) -> bool {
+        self.waker.take().all(|waker| panic::catch_unwind(|| waker.wake()).is_ok())
     }
 
     #[inline]
     pub fn is_filled(&self) -> bool {
-        self.filled.load(Ordering::Relaxed)
+        self.results.is_filled()
     }
 
-    /// Moves all results to the end of `out`.
+    /// Takes all results.
     #[inline]
-    pub fn drain(&self, out: &mut Vec<(u64, Done)>) {
-        if self.is_filled() {
-            let mut contents = self.contents.lock();
-            out.append(&mut contents.results);
-            self.filled.store(false, Ordering::Relaxed);
-        }
+    pub fn take(&self) -> impl Iterator<Item = (u64, Done)> {
+        self.results.take().flatten()
     }
 
     /// Has the next delivery wake `waker`. Returns false instead if results wait already.
     pub fn arm(&self, waker: &Waker) -> bool {
-        let mut contents = self.contents.lock();
-        let empty = contents.results.is_empty();
-        contents.waker = empty.then(|| waker.clone());
-        empty
-    }
-
-    /// Takes the one result of a pending request's mailbox.
-    pub fn take_one(&self) -> Option<Done> {
-        self.contents.lock().results.pop().map(|(_, done)| done)
+        self.waker.take().for_each(drop);
+        self.waker.add(waker.clone());
+        self.results.arm()
     }
 }

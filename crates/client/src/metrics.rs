@@ -36,7 +36,7 @@ impl Metrics {
 
     /// Whether the node serves, or why not.
     pub fn health(&self) -> Result<(), String> {
-        match (self.0.status().trouble, &*self.0.last_dial_error.lock()) {
+        match (self.0.status().trouble, self.0.last_dial_error.load_full()) {
             _ if self.0.is_stopped() => Err(Trouble::Stopped.to_string()),
             (None, _) => Ok(()),
             (Some(trouble @ (Trouble::Joining | Trouble::NoPool)), Some(error)) => {

@@ -1,15 +1,18 @@
 //! The result of one request, for a thread or for a task.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
+use std::time::Duration;
 
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
 use hotshard_link::clock::boot_nanos;
 use hotshard_node::Done;
 
+use crate::alarm::Alarm;
+use crate::give_up::GiveUp;
 use crate::mailbox::Mailbox;
 
 /// A request that is on its way. Call [`wait`](Self::wait), or `.await` it on any runtime.
@@ -21,9 +24,10 @@ pub struct Pending<T>(State<T>);
 /// Turns the end of a job into what the caller asked for.
 pub(crate) type Convert<T> = fn(Done) -> Result<T, Error>;
 
+#[expect(clippy::large_enum_variant, reason = "nearly every request is sent")]
 enum State<T> {
     Ready(Option<Result<T, Error>>),
-    Sent { mailbox: Arc<Mailbox>, convert: Convert<T>, give_up: Option<(Moment, T)> },
+    Sent { mailbox: Arc<Mailbox>, convert: Convert<T>, give_up: GiveUp, alarm: Option<Arc<Alarm>> },
 }
 
 impl<T> Pending<T> {
@@ -31,41 +35,37 @@ impl<T> Pending<T> {
         Self(State::Ready(Some(result)))
     }
 
-    /// With `give_up`, a waiting thread returns that value at that time if the engine has not
-    /// answered, as it cannot while it is kept off the CPU.
-    pub(crate) fn sent(
-        mailbox: Arc<Mailbox>,
-        convert: Convert<T>,
-        give_up: Option<(Moment, T)>,
-    ) -> Self {
-        Self(State::Sent { mailbox, convert, give_up })
+    pub(crate) fn sent(mailbox: Arc<Mailbox>, convert: Convert<T>, give_up: GiveUp) -> Self {
+        Self(State::Sent { mailbox, convert, give_up, alarm: None })
     }
 
     /// Blocks this thread until the request ends.
     #[inline]
-    pub fn wait(self) -> Result<T, Error> {
-        match self.0 {
+    pub fn wait(mut self) -> Result<T, Error> {
+        if let State::Sent { mailbox, give_up, .. } = &mut self.0 {
+            let waker = Waker::from(Arc::new(Unpark(thread::current())));
+            while let Some(left) = arm(mailbox, give_up, &waker) {
+                thread::park_timeout(left);
+            }
+        }
+        self.end()
+    }
+
+    #[inline]
+    fn end(&mut self) -> Result<T, Error> {
+        match std::mem::replace(&mut self.0, State::Ready(None)) {
             State::Ready(result) => result.expect("the result was taken by polling"),
-            State::Sent { mailbox, convert, give_up } => {
-                block(&mailbox, give_up.as_ref().map(|(deadline, _)| *deadline));
-                match mailbox.take_one() {
-                    Some(done) => convert(done),
-                    None => Ok(give_up.expect("only a deadline ends the wait early").1),
-                }
+            State::Sent { mailbox, convert, give_up, .. } => {
+                convert(give_up.end_with(mailbox.take().next().map(|(_, done)| done)))
             }
         }
     }
 }
 
-fn block(mailbox: &Mailbox, deadline: Option<Moment>) {
-    let waker = Waker::from(Arc::new(Unpark(thread::current())));
-    while mailbox.arm(&waker) {
-        match deadline.map(|deadline| deadline - Moment(boot_nanos())) {
-            None => thread::park(),
-            Some(left) if left.is_zero() => return,
-            Some(left) => thread::park_timeout(left),
-        }
-    }
+/// Has the result wake `waker`, and returns how long to wait for that, unless the request is over.
+fn arm(mailbox: &Mailbox, give_up: &mut GiveUp, waker: &Waker) -> Option<Duration> {
+    let now = mailbox.arm(waker).then(|| Moment(boot_nanos()))?;
+    (!give_up.is_due(now)).then(|| give_up.at - now)
 }
 
 struct Unpark(Thread);
@@ -80,12 +80,14 @@ impl<T: Unpin> Future for Pending<T> {
     type Output = Result<T, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let result = match &mut self.0 {
-            State::Ready(result) => result.take(),
-            State::Sent { mailbox, .. } if mailbox.arm(context.waker()) => return Poll::Pending,
-            State::Sent { mailbox, convert, .. } => mailbox.take_one().map(*convert),
-        };
-        self.0 = State::Ready(None);
-        Poll::Ready(result.expect("polled after completion"))
+        if let State::Sent { mailbox, give_up, alarm, .. } = &mut self.0
+            && arm(mailbox, give_up, context.waker()).is_some()
+        {
+            if alarm.as_ref().is_none_or(|alarm| alarm.at != give_up.at) {
+                *alarm = Some(Alarm::set(give_up.at, mailbox, Weak::new()));
+            }
+            return Poll::Pending;
+        }
+        Poll::Ready(self.end())
     }
 }

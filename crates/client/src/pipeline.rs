@@ -9,6 +9,8 @@ use hotshard_format::write::Error;
 use hotshard_link::clock;
 use hotshard_node::{Done, Job};
 
+use crate::alarm::Alarm;
+use crate::give_up::{Flights, GiveUp};
 use crate::jobs::Request;
 use crate::mailbox::Mailbox;
 use crate::{Flow, Store};
@@ -46,6 +48,10 @@ pub struct Pipeline {
     mailbox: Arc<Mailbox>,
     waker: Waker,
     unsent: Vec<Request>,
+    flights: Flights,
+    /// [`arm`](Self::arm) has returned true, and no result has been drained since.
+    is_armed: bool,
+    alarm: Option<Arc<Alarm>>,
     /// Jobs that have ended without the node.
     answered: Vec<(u64, Done)>,
     drove: bool,
@@ -68,6 +74,9 @@ impl Pipeline {
             mailbox: Arc::default(),
             waker,
             unsent: Vec::new(),
+            flights: Flights::default(),
+            is_armed: false,
+            alarm: None,
             answered: Vec::new(),
             drove: false,
             flow: Some(Flow::default()),
@@ -135,9 +144,38 @@ impl Pipeline {
 
     /// Hands the queued jobs to the node. Jobs that are never flushed never run.
     pub fn flush(&mut self) {
-        if !self.unsent.is_empty() {
-            self.store.shared().submit(self.unsent.drain(..));
+        if self.unsent.is_empty() {
+            return;
         }
+        for Request { job, began, deadline, token, .. } in &mut self.unsent {
+            *token = self.flights.begin(*token, GiveUp::of(job, *began, *deadline));
+        }
+        self.store.shared().submit(self.unsent.drain(..));
+        if self.is_armed {
+            self.set_alarm();
+        }
+    }
+
+    fn set_alarm(&mut self) {
+        let due = self.flights.next_due();
+        // One whose time has come may have rung before the mailbox was armed.
+        let ahead =
+            self.alarm.as_ref().map(|alarm| alarm.at).filter(|at| at.0 > clock::boot_nanos());
+        if due != ahead || due.is_none() {
+            let node = || Arc::downgrade(self.store.shared());
+            self.alarm = due.map(|at| Alarm::set(at, &self.mailbox, node()));
+        }
+    }
+
+    /// Takes in the node's results, and ends the jobs that it is late with.
+    #[inline]
+    fn collect(&mut self) {
+        // The clock is read first, so that a result which came before then always counts.
+        let now = self.flights.next_due().map(|_| Moment(clock::boot_nanos()));
+        for (place, done) in self.mailbox.take() {
+            self.answered.extend(self.flights.end(place, done));
+        }
+        now.into_iter().for_each(|now| self.flights.give_up(now, &mut self.answered));
     }
 
     /// Flushes, and does one turn of the node's work on this thread. If there is none it may sleep
@@ -151,15 +189,18 @@ impl Pipeline {
         self.flush();
         self.drove = true;
         let waits = !self.answered.is_empty() || self.mailbox.is_filled();
-        self.store.drive(if waits { Duration::ZERO } else { wait.min(crate::REQUEST_LIMIT) });
+        let left = || self.flights.next_due().map(|due| due - Moment(clock::boot_nanos()));
+        let most = || left().unwrap_or(Duration::MAX).min(crate::REQUEST_LIMIT);
+        self.store.drive(if waits || wait.is_zero() { Duration::ZERO } else { wait.min(most()) });
     }
 
     /// Appends the results that are ready to `out`. It never blocks, and is nearly free if none is.
     #[inline]
     pub fn drain(&mut self, out: &mut Vec<(u64, Done)>) {
         let before = out.len();
+        self.collect();
+        self.is_armed &= self.answered.is_empty();
         out.append(&mut self.answered);
-        self.mailbox.drain(out);
         if let Some(flow) = &mut self.flow {
             let writes = out[before..].iter().filter(|(_, done)| matches!(done, Done::Write(_)));
             writes.for_each(|_| flow.end_write());
@@ -172,6 +213,11 @@ impl Pipeline {
         if std::mem::take(&mut self.drove) {
             self.store.stop_driving();
         }
-        self.answered.is_empty() && self.mailbox.arm(&self.waker)
+        self.collect();
+        self.is_armed = self.answered.is_empty() && self.mailbox.arm(&self.waker);
+        if self.is_armed {
+            self.set_alarm();
+        }
+        self.is_armed
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hotshard_format::time::Moment;
 use hotshard_link::clock;
 
+use crate::give_up::GiveUp;
 use crate::jobs::Request;
 use crate::mailbox::Mailbox;
 use crate::pending::Convert;
@@ -49,7 +50,7 @@ impl Store {
             return Pending::ready(Err(error));
         }
         self.shared().prepare(&mut lookups, now);
-        Pending::sent(self.send(Job::Lookups(lookups), now.moment, REQUEST_LIMIT), convert, None)
+        self.run(Job::Lookups(lookups), convert)
     }
 
     /// Reads a batch of keys, and ends after `within` at the latest. Each key has its own answer,
@@ -90,8 +91,10 @@ impl Store {
             return Pending::ready(Ok(lookups));
         }
         let within = within.min(REQUEST_LIMIT);
-        let give_up = Some((now.moment + within, lookups.clone()));
-        let mailbox = self.send(Job::Lookups(lookups), now.moment, less_hand_back(within));
+        let (job, deadline) = (Job::Lookups(lookups), now.moment + less_hand_back(within));
+        let mut give_up = GiveUp::of(&job, now.moment, deadline);
+        give_up.at = now.moment + within;
+        let mailbox = self.send(job, now.moment, deadline);
         Pending::sent(mailbox, |done| Ok(unwrap_done!(done, Lookups)), give_up)
     }
 
@@ -221,13 +224,14 @@ impl Store {
     }
 
     fn run<T>(&self, job: Job, convert: Convert<T>) -> Pending<T> {
-        Pending::sent(self.send(job, Moment(clock::boot_nanos()), REQUEST_LIMIT), convert, None)
+        let now = Moment(clock::boot_nanos());
+        let give_up = GiveUp::of(&job, now, now + REQUEST_LIMIT);
+        Pending::sent(self.send(job, now, now + REQUEST_LIMIT), convert, give_up)
     }
 
-    fn send(&self, job: Job, began: Moment, within: Duration) -> Arc<Mailbox> {
+    fn send(&self, job: Job, began: Moment, deadline: Moment) -> Arc<Mailbox> {
         let mailbox = Arc::<Mailbox>::default();
-        let request =
-            Request { job, began, deadline: began + within, token: 0, mailbox: mailbox.clone() };
+        let request = Request { job, began, deadline, token: 0, mailbox: mailbox.clone() };
         self.shared().submit(iter::once(request));
         mailbox
     }

@@ -1,12 +1,12 @@
-//! What callers' threads and the engine share.
+//! What callers' threads and the engine share. The engine never waits for a caller here.
 
 use std::collections::VecDeque;
-use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use arc_swap::{ArcSwap, ArcSwapOption};
 use hotshard_format::time::{Moment, Now};
 use hotshard_format::write::Error;
 use hotshard_link::clock::boot_nanos;
@@ -16,10 +16,12 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::jobs::Request;
 use crate::metrics::Latencies;
-use crate::sync::{self, AtomicBool};
+use crate::pile::Pile;
+use crate::queue::Queue;
+use crate::sync::{AtomicBool, fence};
 
-/// Past this many requests waiting for the engine, more are refused as retryable.
-const MAX_QUEUED: usize = 1 << 16;
+/// A change of phase is announced without a lock, so a waiter can miss it, and looks again this often.
+const LOOK_AGAIN: Duration = Duration::from_millis(100);
 
 /// The seed of the keys' hash, and each shard's placement.
 type Placements = (u64, Vec<Placement>);
@@ -28,44 +30,17 @@ pub(crate) struct Shared {
     pub copies: Arc<Copies>,
     /// The id of the node's cluster, or zero before it has one. It never changes after that.
     pub cluster: AtomicU64,
-    /// Set, under the queue's lock, once the engine has ended.
+    /// Set once the engine has ended.
     stopped: AtomicBool,
     waker: Arc<mio::Waker>,
-    queue: Apart<sync::Mutex<Queue>>,
+    pub queue: Queue,
+    orders: Pile<Orders>,
     pub latencies: Latencies,
-    status: Mutex<Status>,
-    phase_changed: Condvar,
-    pub last_dial_error: Mutex<Option<String>>,
+    status: ArcSwap<Status>,
+    phase_changed: (Mutex<()>, Condvar),
+    pub last_dial_error: ArcSwapOption<String>,
     /// Callers of `Store::placements` that wait.
-    pub placements_for: Mutex<Vec<Sender<Placements>>>,
-}
-
-/// Keeps a busy lock off the cache lines that every local lookup reads.
-#[repr(align(128))]
-struct Apart<T>(T);
-
-#[derive(Default)]
-struct Queue {
-    requests: VecDeque<Request>,
-    /// The latest time at which all of them may be started.
-    start_by: Option<Moment>,
-    orders: Orders,
-    /// The engine will not look at the queue until it is woken, or its own time comes.
-    asleep: Option<Sleep>,
-}
-
-/// What is worth waking the engine for.
-#[derive(Clone, Copy)]
-pub(crate) struct Sleep {
-    /// This many requests, or one that must start before this time.
-    pub requests: usize,
-    pub until: Moment,
-}
-
-impl Queue {
-    fn is_worth(&self, sleep: Sleep) -> bool {
-        self.requests.len() >= sleep.requests || self.start_by.is_some_and(|by| by < sleep.until)
-    }
+    pub placements_for: Pile<Sender<Placements>>,
 }
 
 /// What the engine is asked to do besides jobs.
@@ -83,12 +58,13 @@ impl Shared {
             cluster: AtomicU64::new(0),
             stopped: AtomicBool::new(false),
             waker,
-            queue: Apart(sync::Mutex::default()),
+            queue: Queue::new(),
+            orders: Pile::default(),
             latencies: Latencies::default(),
-            status: Mutex::new(status),
-            phase_changed: Condvar::new(),
-            last_dial_error: Mutex::new(None),
-            placements_for: Mutex::default(),
+            status: ArcSwap::from_pointee(status),
+            phase_changed: Default::default(),
+            last_dial_error: ArcSwapOption::empty(),
+            placements_for: Pile::default(),
         }
     }
 
@@ -108,27 +84,27 @@ impl Shared {
 
     /// Hands requests to the engine. It is not woken for those that its next round will take.
     pub fn submit(&self, mut requests: impl Iterator<Item = Request>) {
-        let now = Moment(boot_nanos());
-        let mut queue = self.queue.0.lock();
-        let stopped = self.is_stopped();
-        let room = if stopped { 0 } else { MAX_QUEUED - queue.requests.len() };
-        let mut deadline = Moment::NEVER;
-        let taken = requests.by_ref().take(room);
-        queue.requests.extend(taken.inspect(|request| deadline = deadline.min(request.deadline)));
-        queue.start_by = queue.start_by.into_iter().chain([start_by(now, deadline)]).min();
-        let wakes = queue.asleep.is_some_and(|sleep| queue.is_worth(sleep));
-        queue.asleep.take_if(|_| wakes);
-        drop(queue);
-        if wakes {
+        let taken = Vec::from_iter(requests.by_ref().take(self.queue.room()));
+        if let Some(deadline) = taken.iter().map(|request| request.deadline).min()
+            && self.queue.add(taken, start_by(Moment(boot_nanos()), deadline))
+        {
             self.wake();
+        }
+        // The queue's fence is behind us, so either the engine took the requests or its end shows.
+        let mut untaken = VecDeque::new();
+        let stopped = self.is_stopped();
+        if stopped {
+            self.queue.take(&mut untaken);
         }
         // Clients retry `TryAgain` by themselves, and a stopped node would have them do so for ever.
         let write_error = if stopped { Error::Unknown } else { Error::TryAgain };
-        requests.for_each(|request| request.refuse(write_error));
+        untaken.into_iter().chain(requests).for_each(|request| request.refuse(write_error));
     }
 
     pub fn order(&self, change: impl FnOnce(&mut Orders)) {
-        change(&mut self.queue.0.lock().orders);
+        let mut orders = Orders::default();
+        change(&mut orders);
+        self.orders.add(orders);
         self.wake();
     }
 
@@ -136,44 +112,42 @@ impl Shared {
         self.waker.wake().expect("an open eventfd can be written");
     }
 
-    /// For the engine: takes the requests, in exchange for an empty queue, and the orders.
-    pub fn take(&self, empty: &mut VecDeque<Request>) -> Orders {
-        let mut queue = self.queue.0.lock();
-        (queue.asleep, queue.start_by) = (None, None);
-        mem::swap(&mut queue.requests, empty);
-        mem::take(&mut queue.orders)
-    }
-
-    /// For the engine: asks to be woken, or returns false if there is reason to stay awake.
-    pub fn doze(&self, sleep: Sleep) -> bool {
-        let mut queue = self.queue.0.lock();
-        queue.asleep = Some(sleep).filter(|&sleep| !queue.is_worth(sleep));
-        queue.asleep.is_some()
+    /// For the engine: moves the requests to `out`, and takes the orders.
+    pub fn take(&self, out: &mut VecDeque<Request>) -> Orders {
+        self.queue.take(out);
+        self.orders.take().fold(Orders::default(), |all, one| Orders {
+            leave: all.leave || one.leave,
+            stop: all.stop || one.stop,
+            show_placements: all.show_placements || one.show_placements,
+        })
     }
 
     /// For the engine, as it ends: refuses all later requests and moves the queued ones to `out`.
     pub fn close(&self, out: &mut VecDeque<Request>) {
-        let mut queue = self.queue.0.lock();
         self.stopped.store(true, Ordering::Relaxed);
-        out.append(&mut queue.requests);
+        fence(Ordering::SeqCst);
+        self.queue.take(out);
     }
 
     pub fn publish(&self, status: Status) {
-        let phase = status.phase;
-        if mem::replace(&mut *self.status.lock(), status).phase != phase {
-            self.phase_changed.notify_all();
+        if self.status.swap(Arc::new(status)).phase != status.phase {
+            self.phase_changed.1.notify_all();
         }
     }
 
     pub fn status(&self) -> Status {
-        *self.status.lock()
+        **self.status.load()
     }
 
     /// Waits until the node is in the phase `wanted` or has left, and returns whether it is.
     pub fn wait_for(&self, wanted: Phase, timeout: Duration) -> bool {
-        let mut status = self.status.lock();
-        let early = |status: &mut Status| status.phase != wanted && status.phase != Phase::Left;
-        self.phase_changed.wait_while_for(&mut status, early, timeout);
-        status.phase == wanted
+        let (began, mut guard) = (Instant::now(), self.phase_changed.0.lock());
+        loop {
+            let (phase, left) = (self.status().phase, timeout.saturating_sub(began.elapsed()));
+            if phase == wanted || phase == Phase::Left || left.is_zero() {
+                return phase == wanted;
+            }
+            self.phase_changed.1.wait_for(&mut guard, left.min(LOOK_AGAIN));
+        }
     }
 }

@@ -34,6 +34,7 @@ impl Store {
     /// again by itself if it is ever evicted.
     pub fn join(config: Config) -> Result<Self, JoinError> {
         config.check()?;
+        crate::alarm::start()?;
         let listener = listen(config.listen, config.secret.as_ref())?;
         let (address, has_secret) = (listener.local_addr()?, config.secret.is_some());
         let node_config = node::Config {
@@ -91,7 +92,7 @@ impl Store {
 
     /// The latest failure to connect to a coordinator, a memory server or another node.
     pub fn last_dial_error(&self) -> Option<String> {
-        self.shared().last_dial_error.lock().clone()
+        self.shared().last_dial_error.load().as_deref().cloned()
     }
 
     /// Where the node listens for other nodes.
@@ -117,12 +118,12 @@ impl Store {
             return None;
         }
         let (sender, answer) = std::sync::mpsc::channel();
-        self.shared().placements_for.lock().push(sender);
+        self.shared().placements_for.add(sender);
         self.shared().order(|orders| orders.show_placements = true);
         answer.recv_timeout(Duration::from_secs(1)).ok()
     }
 
-    /// Makes a [`Pipeline`]. `wake` runs on the node's thread, so it must be quick and not panic.
+    /// Makes a [`Pipeline`]. `wake` runs on one of the library's threads, so it must be quick and not panic.
     pub fn pipeline(&self, wake: impl Fn() + Send + Sync + 'static) -> Pipeline {
         Pipeline::new(self.clone(), wake)
     }
@@ -138,7 +139,7 @@ impl Store {
     }
 
     #[inline]
-    pub(crate) fn shared(&self) -> &Shared {
+    pub(crate) fn shared(&self) -> &Arc<Shared> {
         &self.0.shared
     }
 }

@@ -3,7 +3,7 @@
 use std::io::{Read, Write as _};
 use std::net::{TcpListener, TcpStream};
 use std::pin::pin;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Barrier, mpsc};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -71,25 +71,119 @@ fn every_request_ends_as_retryable() {
     assert_eq!(count.wait(), Err(Error::TryAgain));
 }
 
-#[test]
-fn a_future_wakes_its_task() {
+fn block_on<T>(future: impl Future<Output = T>) -> T {
     struct Signal(mpsc::Sender<()>);
     impl Wake for Signal {
         fn wake(self: Arc<Self>) {
-            self.0.send(()).unwrap();
+            let _ = self.0.send(());
         }
     }
-    let (store, _coordinator) = lonely();
     let (sender, woken) = mpsc::channel();
-    let waker = Waker::from(Arc::new(Signal(sender)));
-    let mut future = pin!(store.get_many(["a"], SHORT));
-    let found = loop {
+    let (waker, mut future) = (Waker::from(Arc::new(Signal(sender))), pin!(future));
+    loop {
         match future.as_mut().poll(&mut Context::from_waker(&waker)) {
-            Poll::Ready(found) => break found.unwrap(),
+            Poll::Ready(result) => return result,
             Poll::Pending => woken.recv_timeout(LONG).unwrap(),
         }
+    }
+}
+
+#[test]
+fn a_future_wakes_its_task() {
+    let (store, _coordinator) = lonely();
+    assert_eq!(block_on(store.get_many(["a"], SHORT)).unwrap().answer(0), LATE);
+}
+
+/// Keeps the node's thread in a `wake` until the result is dropped.
+fn stop_thread(store: &Store) -> mpsc::Sender<()> {
+    let ((inside, is_inside), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+    let released = std::sync::Mutex::new(released);
+    let mut pipeline = store.pipeline(move || {
+        inside.send(()).unwrap();
+        let _ = released.lock().unwrap().recv_timeout(2 * LONG);
+    });
+    assert!(pipeline.arm());
+    pipeline.submit(0, Job::Write { key: vec![0; MAX_KEY + 1], write: Write::Inspect }, LONG);
+    pipeline.flush();
+    is_inside.recv_timeout(LONG).unwrap();
+    release
+}
+
+#[test]
+fn every_kind_of_call_ends_while_the_nodes_thread_is_stuck() {
+    let (store, _coordinator) = lonely();
+    let (stuck, began) = (stop_thread(&store), Instant::now());
+    let (get, put, count) = (store.get("k"), store.put("k", "v"), store.count());
+    let (awaited_get, awaited_put) = (store.get("k"), store.put("k", "v"));
+    assert_eq!(block_on(store.get_many(["a"], SHORT)).unwrap().key(0), b"a");
+
+    let (sender, woken) = mpsc::channel();
+    let mut pipeline = store.pipeline(move || _ = sender.send(()));
+    let mut results = Vec::new();
+    assert!(pipeline.arm());
+    pipeline.submit(7, Job::Write { key: vec![], write: Write::Increment(1) }, SHORT);
+    pipeline.submit(8, lookups(2), SHORT);
+    pipeline.flush();
+    woken.recv_timeout(LONG).unwrap();
+    while results.len() < 2 {
+        if pipeline.arm() {
+            woken.recv_timeout(LONG).unwrap();
+        }
+        pipeline.drain(&mut results);
+    }
+    let [(8, Done::Lookups(found)), (7, Done::Write(Err(Error::Unknown)))] = &results[..] else {
+        panic!("{results:?}")
     };
-    assert_eq!(found.answer(0), LATE);
+    assert_eq!((found.key(1), found.answer(1)), (&1usize.to_le_bytes()[..], LATE));
+    assert!(began.elapsed() >= hotshard_client::LEAST_WRITE_TIME);
+
+    assert_eq!(block_on(awaited_put), Err(Error::Unknown));
+    assert!(began.elapsed() >= hotshard_client::REQUEST_LIMIT);
+    assert_eq!(put.wait(), Err(Error::Unknown));
+    assert_eq!([block_on(awaited_get), get.wait()], [Err(Error::TryAgain), Err(Error::TryAgain)]);
+    assert_eq!(count.wait(), Err(Error::TryAgain));
+
+    // What the node makes of those jobs afterwards is not taken for a later one's result.
+    drop(stuck);
+    results.clear();
+    pipeline.submit(9, lookups(3), Duration::from_millis(300));
+    while results.is_empty() {
+        pipeline.drive(SHORT);
+        pipeline.drain(&mut results);
+    }
+    assert!(matches!(&results[..], [(9, Done::Lookups(found))] if found.len() == 3), "{results:?}");
+}
+
+#[test]
+fn a_caller_that_stands_still_inside_the_library_does_not_stop_the_node() {
+    /// The library drops a waker when it gets a newer one, which is a place to stop its caller.
+    struct Stalling(Arc<Barrier>);
+    impl Wake for Stalling {
+        fn wake(self: Arc<Self>) {}
+    }
+    impl Drop for Stalling {
+        fn drop(&mut self) {
+            if thread::current().name() == Some("slow") {
+                (0..2).for_each(|_| _ = self.0.wait());
+            }
+        }
+    }
+    let ((store, _coordinator), gate) = (lonely(), Arc::new(Barrier::new(2)));
+    let (stuck, mut slow) = (stop_thread(&store), store.get("k"));
+    let stalling = Waker::from(Arc::new(Stalling(gate.clone())));
+    let slow = thread::Builder::new().name("slow".into()).spawn(move || {
+        for waker in [stalling, Waker::noop().clone()] {
+            let _ = pin!(&mut slow).poll(&mut Context::from_waker(&waker));
+        }
+    });
+    gate.wait();
+    drop(stuck);
+    // By then the node has ended the slow caller's request, and only the node refuses a long key.
+    thread::sleep(hotshard_client::REQUEST_LIMIT + 10 * SHORT);
+    let refusal = block_on(store.delete(vec![0; MAX_KEY + 1]));
+    gate.wait();
+    slow.unwrap().join().unwrap();
+    assert_eq!(refusal, Err(Error::KeyTooLong));
 }
 
 #[test]
@@ -122,7 +216,7 @@ fn each_pipeline_gets_its_own_results_once_and_no_wake_up_is_lost() {
 #[test]
 fn a_batch_ends_at_its_deadline_while_the_nodes_thread_is_stuck() {
     let (store, _coordinator) = lonely();
-    let gate = Arc::new(std::sync::Barrier::new(2));
+    let gate = Arc::new(Barrier::new(2));
     let inside = gate.clone();
     let mut pipeline = store.pipeline(move || {
         inside.wait();
@@ -167,6 +261,7 @@ fn a_panic_on_the_nodes_thread_fails_every_request() {
     writer.drain(&mut written);
     assert!(matches!(written[..], [(1, Done::Write(Err(Error::Unknown)))]), "{written:?}");
     assert_eq!(Vec::from_iter(found.answers()), [LATE; 3]);
+    assert_eq!(found.key(2), 2usize.to_le_bytes());
     assert_eq!(store.put("k", "v").wait(), Err(Error::Unknown));
     assert_eq!(store.get("k").wait(), Err(Error::TryAgain));
     assert!(!store.leave(SHORT));
@@ -200,6 +295,17 @@ fn dropping_the_last_handle_ends_requests() {
     let get = store.get("k");
     drop(store);
     assert_eq!(get.wait(), Err(Error::TryAgain));
+}
+
+#[test]
+fn a_batch_that_its_node_had_when_it_stopped_keeps_its_keys() {
+    let (store, _coordinator) = lonely();
+    let batch = store.get_many(["a", "b"], LONG);
+    // Requests reach the node in order, so it has the batch once it has refused this.
+    assert_eq!(store.delete(vec![0; MAX_KEY + 1]).wait(), Err(Error::KeyTooLong));
+    drop(store);
+    let found = batch.wait().unwrap();
+    assert_eq!([found.key(0), found.key(1)], [b"a", b"b"]);
 }
 
 #[test]

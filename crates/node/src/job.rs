@@ -40,6 +40,11 @@ pub enum Job {
 }
 
 impl Job {
+    /// Writes with this many bytes of values take turns, since a caller makes them faster than any
+    /// network takes them, and the node would refuse a burst.
+    #[doc(hidden)]
+    pub const LARGE_WRITE: usize = 64 << 10;
+
     /// Whether it is a write, bulk or not.
     #[inline]
     pub fn is_write(&self) -> bool {

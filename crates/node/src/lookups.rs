@@ -1,5 +1,7 @@
 //! A batch of keys to look up, which also carries their answers back.
 
+use std::sync::Arc;
+
 use hotshard_format::fields::Fields;
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::record::{Content, Kind};
@@ -32,7 +34,8 @@ pub enum Answer<'a> {
 #[derive(Clone, Debug, Default)]
 pub struct Lookups {
     bytes: Vec<u8>,
-    large: Vec<Vec<u8>>,
+    /// Shared with the clone that a caller keeps of a batch in flight.
+    large: Vec<Arc<Vec<u8>>>,
     items: Vec<Item>,
     /// The keys that copies answered.
     copied: Vec<u16>,
@@ -268,7 +271,7 @@ impl Lookups {
         debug_assert_eq!(self.len(), 1);
         let only = match self.answer(0) {
             Answer::Value { value, .. } if value.len() < LARGE => Ok(Some(value.to_vec())),
-            Answer::Value { .. } => Ok(self.large.pop()),
+            Answer::Value { .. } => Ok(self.large.pop().map(Arc::unwrap_or_clone)),
             Answer::Absent => Ok(None),
             Answer::Unavailable(error) => Err(error),
         };
@@ -307,7 +310,7 @@ impl Lookups {
             }
             Ok(Some(Content { kind, value, expires })) => {
                 let at = if value.len() >= LARGE {
-                    self.large.push(value.to_vec());
+                    self.large.push(Arc::new(value.to_vec()));
                     self.large.len() - 1
                 } else {
                     self.bytes.extend_from_slice(value);

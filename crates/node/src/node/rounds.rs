@@ -62,6 +62,11 @@ impl Node {
         self.ctx.scheduler.jobs_wanted(self.origin.jobs(), self.ctx.now)
     }
 
+    /// Whether the queues of writes are so short that one which is submitted now will be taken.
+    pub fn starts_writes_promptly(&self, now: Moment) -> bool {
+        self.origin.starts_writes_promptly(now)
+    }
+
     /// Says whether the driver has a [`Fetcher`](crate::Fetcher) that should read records from now on.
     pub fn hand_off(&mut self, wanted: bool) {
         self.origin.hand_off.offer(wanted, &self.ctx);

@@ -14,9 +14,9 @@ use hotshard_format::peer::Message;
 use hotshard_format::time::{Moment, PAIR_LEASE};
 use hotshard_format::write::{Error, Outcome, Write};
 
-use super::{Origin, Work, failed, split};
-use crate::Done;
+use super::{Origin, STORES, Work, failed, split};
 use crate::context::Context;
+use crate::{Done, Job};
 
 /// A write is not sent with less time than this left, since it could hardly be logged by its limit.
 const LEAST_LEFT: Duration = PAIR_LEASE.saturating_mul(2);
@@ -42,7 +42,8 @@ impl Writing {
     }
 
     /// Returns false if the steward is out of reach. If the steward is swamped, or it is too late to
-    /// try again, the write would end as unknown, so that is an error at once.
+    /// try again, the write would end as unknown, so that is an error at once. But large
+    /// writes swamp a steward by themselves, and wait for each other.
     pub fn send(
         &mut self,
         ctx: &mut Context,
@@ -61,7 +62,11 @@ impl Writing {
         let Some(end) = ctx.peers.least_clock(steward, deadline) else { return Ok(false) };
         let Some(session) = ctx.peers.responsive(steward, ctx.now) else { return Ok(false) };
         if session.is_swamped(ctx.now) {
-            return Err(Error::TryAgain);
+            return if self.write.payload() >= Job::LARGE_WRITE {
+                Ok(false)
+            } else {
+                Err(Error::TryAgain)
+            };
         }
         let limit = Moment(end.0.saturating_sub(PAIR_LEASE.as_nanos() as u64));
         let (patience, write) = (self.patience, Cow::Borrowed(&self.write));
@@ -72,6 +77,10 @@ impl Writing {
 }
 
 impl Origin {
+    pub fn starts_writes_promptly(&self, now: Moment) -> bool {
+        self.admissions[STORES..].iter().all(|it| !it.has_queue() || it.is_busy_and_prompt(now))
+    }
+
     /// Ends a request with its steward's result.
     pub(super) fn written(
         &mut self,

@@ -4,11 +4,14 @@ pub mod cache;
 pub mod scan;
 pub mod sketch;
 
+use std::time::Duration;
+
 use hotshard_format::Fingerprint;
 use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
+use hotshard_format::time::Moment;
 
 use self::sketch::Sketch;
 use super::log::Log;
@@ -19,10 +22,14 @@ use crate::channel::pool::Unreadable;
 use crate::context::Context;
 use crate::copies::Sharer;
 use crate::owned_record::OwnedRecord;
+use crate::pace::Pace;
 use crate::purpose::Reader;
 
 /// A copy that goes unused is likely to last until its node has made this many lookups for each place.
 const LOOKUPS_FOR_PLACE: usize = 4;
+/// Each lookup of a hot key starts a read for the cache until one is back. For records of this many
+/// bytes, those reads keep to this many bytes a second, of which this much time's may go at once.
+const WARMING: (u32, u64, Duration) = (4 << 10, 128 << 20, Duration::from_millis(20));
 
 /// What an answer depends on: the published state, and the changes that are not published yet.
 pub type Sources<'a> = (&'a mut Shards, &'a mut KeyQueues, &'a Log);
@@ -36,6 +43,7 @@ pub struct Reads {
     horizon: u32,
     /// The bytes that the value caches may still take.
     room: u64,
+    warming: Pace,
 }
 
 impl Reads {
@@ -153,7 +161,7 @@ impl Reads {
         let reply = match found[..] {
             [] => Message::Absent(asker.request),
             [(_, slot)] => {
-                if self.sketch.sees(of) && u64::from(slot.size()) < self.room {
+                if self.sketch.sees(of) && self.may_warm(slot.size(), ctx.now) {
                     // If the read cannot be made now, the key's next lookups will try again.
                     let _ = ctx.read_record(slot, Reader::Cache(of, slot));
                 }
@@ -164,6 +172,16 @@ impl Reads {
         ctx.peers.send(asker.peer, &reply);
         shard.load.lookups += 1;
         ctx.counters.lookups_served += 1;
+    }
+
+    fn may_warm(&mut self, bytes: u32, now: Moment) -> bool {
+        let (is_large, fits) = (bytes >= WARMING.0, u64::from(bytes) < self.room);
+        if !is_large || !fits || self.warming.free_at() > now {
+            return fits && !is_large;
+        }
+        let since = Moment(now.0.saturating_sub(WARMING.2.as_nanos() as u64));
+        self.warming.spend(since, bytes.into(), WARMING.1);
+        true
     }
 
     /// Caches a hot key's record, if the slot that it was read for is still the only one.
@@ -206,5 +224,18 @@ impl Reads {
         // Other nodes are taken to have room for as many copies as this one.
         let lookups = LOOKUPS_FOR_PLACE * Sharer::places(ctx.config.memory_budget);
         self.horizon = (lookups * shards / ctx.map.shards.len().max(1)) as u32;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_of_lookups_starts_few_large_reads_for_the_cache() {
+        let (mut reads, now) = (Reads { room: u64::MAX, ..Reads::default() }, Moment(1 << 40));
+        let mut started = |bytes, now| (0..1000).filter(|_| reads.may_warm(bytes, now)).count();
+        assert_eq!([started(1 << 20, now), started(100, now)], [3, 1000]);
+        assert_eq!(started(1 << 20, now + Duration::from_secs(1)), 3);
     }
 }

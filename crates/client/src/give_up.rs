@@ -1,0 +1,94 @@
+//! How a request ends by itself, if the node's thread is kept from ending it in time.
+//!
+//! A write's [limit](hotshard_format::time::LEAST_WRITE_TIME) comes from its deadline, however late the
+//! node gets to it. So from that deadline on, `Unknown` is as final as if the node had said it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use hotshard_format::time::Moment;
+use hotshard_format::write::Error;
+use hotshard_node::{Done, Job};
+use slab::Slab;
+
+use crate::jobs::Kind;
+
+/// The least and the most time that the node gets after a deadline, for handing the result back.
+const GRACE: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(100));
+
+pub(crate) struct GiveUp {
+    pub at: Moment,
+    end: Done,
+    /// It is a write, and has not been given more time yet.
+    may_wait_again: bool,
+}
+
+impl GiveUp {
+    #[inline]
+    pub fn of(job: &Job, began: Moment, deadline: Moment) -> Self {
+        let (end, grace) = match job {
+            Job::Lookups(lookups) => {
+                (Done::Lookups(lookups.clone()), ((deadline - began) / 10).clamp(GRACE.0, GRACE.1))
+            }
+            _ => (Kind::of(job).failure(Error::Unknown), GRACE.1),
+        };
+        Self { at: deadline + grace, end, may_wait_again: job.is_write() }
+    }
+
+    /// Whether the time has come. If a write's has long passed, the whole process may have stood
+    /// still, so the node gets its grace again, since it can often tell what became of the write.
+    pub fn is_due(&mut self, now: Moment) -> bool {
+        if now > self.at + GRACE.1 / 2 && std::mem::take(&mut self.may_wait_again) {
+            self.at = now + GRACE.1 / 2;
+        }
+        now >= self.at
+    }
+
+    /// The job's result, given the node's if there is one. A node that has stopped gives an empty
+    /// batch for each that it had, and no empty one is ever sent to it.
+    #[inline]
+    pub fn end_with(self, done: Option<Done>) -> Done {
+        let is_lost = |done: &Done| matches!(done, Done::Lookups(batch) if batch.is_empty());
+        done.filter(|done| !is_lost(done)).unwrap_or(self.end)
+    }
+}
+
+/// A pipeline's jobs that the node has not ended. It knows each by its place here.
+#[derive(Default)]
+pub(crate) struct Flights {
+    /// With its caller's token. One that was given up keeps its place until the node ends it too.
+    all: Slab<Option<(u64, GiveUp)>>,
+    by_time: BTreeSet<(Moment, usize)>,
+}
+
+impl Flights {
+    /// Returns the token for the node.
+    #[inline]
+    pub fn begin(&mut self, token: u64, give_up: GiveUp) -> u64 {
+        let (at, place) = (give_up.at, self.all.insert(Some((token, give_up))));
+        self.by_time.insert((at, place));
+        place as u64
+    }
+
+    /// Returns the caller's token and result, unless the job was given up.
+    #[inline]
+    pub fn end(&mut self, place: u64, done: Done) -> Option<(u64, Done)> {
+        let (token, give_up) = self.all.remove(place as usize)?;
+        self.by_time.remove(&(give_up.at, place as usize));
+        Some((token, give_up.end_with(Some(done))))
+    }
+
+    #[inline]
+    pub fn next_due(&self) -> Option<Moment> {
+        self.by_time.first().map(|(at, _)| *at)
+    }
+
+    pub fn give_up(&mut self, now: Moment, out: &mut Vec<(u64, Done)>) {
+        while let Some((_, place)) = self.by_time.first().copied().filter(|(at, _)| *at <= now) {
+            self.by_time.pop_first();
+            let ended = self.all[place].take_if(|(_, give_up)| give_up.is_due(now));
+            out.extend(ended.map(|(token, give_up)| (token, give_up.end_with(None))));
+            self.by_time.extend(self.all[place].as_ref().map(|(_, give_up)| (give_up.at, place)));
+        }
+    }
+}
