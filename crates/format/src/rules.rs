@@ -29,6 +29,8 @@ pub enum Rule {
     Proof,
     /// A direct read counts only once the steward has vouched for it.
     VouchForTables,
+    /// A voucher counts only once all frames before it have been acted on.
+    VoucherInOrder,
     /// A reshape is proposed only once the shard's writes are in all its tables.
     FlushBeforeReshape,
     /// The trim mark passes a batch only when all tables have it.

@@ -143,10 +143,12 @@ impl World {
                 self.rush(Rush { node, until, gap, batch, write_percent });
             }
             (Fault::Crash { down, silent }, _) => self.crash(host, down, silent),
-            (Fault::Freeze(span), Host::Node(n)) => {
+            (Fault::Freeze(span), _) => {
                 self.pause(host, span);
                 self.clocks[host.index()].freeze(now, span);
-                self.prolong_jobs(n, span);
+                if let Host::Node(n) = host {
+                    self.prolong_jobs(n, span);
+                }
             }
             (Fault::Pause(span), _) => self.pause(host, span),
             (Fault::Hold { others, way, span }, _) => self.hold(host, others, way, span),

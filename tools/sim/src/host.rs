@@ -124,7 +124,7 @@ pub struct Clock {
     rate: u64,
     pub wall_error_millis: i64,
     /// The true time that the boot clock has missed, and what it had counted when it last stopped.
-    pub missed: Nanos,
+    missed: Nanos,
     stopped_at: Nanos,
 }
 
@@ -148,7 +148,13 @@ impl Clock {
     }
 
     pub fn freeze(&mut self, time: Nanos, span: Nanos) {
-        (self.stopped_at, self.missed) = (self.counted(time), self.missed + span);
+        let counted = self.counted(time);
+        (self.stopped_at, self.missed) = (counted, self.missed.max(time + span - counted));
+    }
+
+    /// Whether it has stood still, and has run for less than `span` since.
+    pub fn stopped_within(&self, span: Nanos, time: Nanos) -> bool {
+        self.missed > 0 && self.counted(time) < self.stopped_at + span
     }
 
     fn counted(&self, time: Nanos) -> Nanos {

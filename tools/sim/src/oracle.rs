@@ -1,9 +1,11 @@
 //! What only the simulator can see: who serves each shard right now, and which replicas really exist.
 
 use hotshard_format::ids::{ServerId, ShardId};
+use hotshard_format::time::LEASE;
 use hotshard_map::{Delta, Extents, MemberState};
-use hotshard_node::Phase;
+use hotshard_node::{Node, Phase};
 
+use crate::dice::Nanos;
 use crate::host::Host;
 use crate::report::Check;
 use crate::world::World;
@@ -11,10 +13,15 @@ use crate::world::World;
 impl World {
     /// While one node takes a shard's writes, no other may serve it in any way.
     pub(crate) fn check_exclusive(&mut self, n: usize) {
-        // One whose clock has stood still believes in its lease. Only the history shows what it answers.
+        // A life that was evicted while its clock stood still believes in what is left of its lease.
+        // Only the history shows what it answers then.
+        let is_mistaken = |n: usize, node: &Node| {
+            self.clocks[n].stopped_within(LEASE.as_nanos() as Nanos, self.now())
+                && node.status().incarnation.is_some_and(|id| !self.map().members.contains_key(&id))
+        };
         let serves = |n: usize, shard| {
-            let process = self.nodes[n].as_ref().filter(|_| self.clocks[n].missed == 0)?;
-            process.node.serves(shard, self.clock(Host::Node(n)))
+            let node = &self.nodes[n].as_ref()?.node;
+            node.serves(shard, self.clock(Host::Node(n))).filter(|_| !is_mistaken(n, node))
         };
         let conflict = (0..self.setup.shards).map(ShardId).find_map(|shard| {
             let (epoch, writes) = serves(n, shard)?;

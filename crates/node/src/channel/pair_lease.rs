@@ -65,3 +65,29 @@ impl PairLeases {
         self.held = self.held.max(Moment(head.lease_until.get()));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn at(micros: u64) -> Moment {
+        Moment(micros * 1000)
+    }
+
+    proptest! {
+        /// The holder's clock is as slow as it may be, and its request took no time to arrive.
+        #[test]
+        fn a_pair_lease_ends_before_its_givers_own(theirs in 1..1u64 << 40, left in 0..500_000u64) {
+            let (mut leases, now) = (PairLeases::default(), at(1_000_000));
+            let (clock, flags) = (at(theirs).0.into(), Head::WANTS_LEASE);
+            leases.receive(&Head { clock, flags, ..Head::default() }, now);
+            let own_lease = at(900_000 + left);
+            let held = leases.give(now, own_lease) - at(theirs);
+            prop_assert!(held <= less_drift(own_lease - now) && held <= less_drift(PAIR_LEASE));
+            prop_assert_eq!(held.is_zero(), own_lease <= now);
+            prop_assert!(leases.given <= own_lease.max(now));
+        }
+    }
+}

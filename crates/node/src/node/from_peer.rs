@@ -5,6 +5,7 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::record::{Content, Record};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::UnixMillis;
 use hotshard_wire::frame;
 use zerocopy::FromBytes;
@@ -20,7 +21,8 @@ const STRIDE: usize = 32;
 impl Node {
     pub(super) fn peer_frame(&mut self, peer: Peer, way: Way, body: &[u8]) -> Option<()> {
         let (head, mut messages) = Head::ref_from_prefix(body).ok()?;
-        if !self.ctx.peers.session(peer)?.receive(head, way, self.ctx.now)? {
+        let is_next = self.ctx.peers.session(peer)?.receive(head, way, self.ctx.now)?;
+        if !is_next && upheld(Rule::VoucherInOrder) {
             return Some(());
         }
         let session = self.ctx.peers.session(peer)?;
@@ -34,7 +36,8 @@ impl Node {
         let mut stride = ArrayVec::new();
         while !messages.is_empty() && !head.has(Head::BARE) {
             messages = self.decode_some(messages, &mut stride);
-            stride.drain(..).for_each(|message| self.message(peer, message));
+            let counts = |message: &Message<'_>| is_next || matches!(message, Message::Vouched(..));
+            stride.drain(..).filter(counts).for_each(|message| self.message(peer, message));
         }
         Some(())
     }

@@ -91,18 +91,20 @@ fn a_frozen_direct_reader_answers_nothing_stale() {
 }
 
 /// An invalidation is lost as a datagram, and the stream that would repeat it stalls.
+pub fn lost_invalidation(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    plan.setup.datagrams = Some(Datagrams { longest: 1420, loss_percent: 0, stray_percent: 0 });
+    plan.load = Load { keys: 4, rate: 4000, write_percent: 1, span: SECOND, ..plan.load };
+    let (others, way) = (Hosts::NODES, Way::Out);
+    let acts = [
+        (0, Who::Subject, Fault::Hold { others, way, span: 300 * MILLI }),
+        (0, Who::Subject, Fault::Block { others, way, span: 3 * MILLI }),
+    ];
+    plan.scenes = vec![on(300, Cue::Invalidate, &acts)];
+    plan
+}
+
 #[test]
 fn no_voucher_overtakes_a_lost_invalidation() {
-    assert_reaches(&["lookups_local", "cued scenes"], 8, |seed| {
-        let mut plan = plan(seed);
-        plan.setup.datagrams = Some(Datagrams { longest: 1420, loss_percent: 0, stray_percent: 0 });
-        plan.load = Load { keys: 4, rate: 4000, write_percent: 1, span: SECOND, ..plan.load };
-        let (others, way) = (Hosts::NODES, Way::Out);
-        let acts = [
-            (0, Who::Subject, Fault::Hold { others, way, span: 300 * MILLI }),
-            (0, Who::Subject, Fault::Block { others, way, span: 3 * MILLI }),
-        ];
-        plan.scenes = vec![on(300, Cue::Invalidate, &acts)];
-        plan
-    });
+    assert_reaches(&["lookups_local", "cued scenes"], 8, lost_invalidation);
 }

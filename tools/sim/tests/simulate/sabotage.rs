@@ -5,7 +5,7 @@ use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
 use crate::clocks::ahead_with_no_room;
-use crate::frozen::{frozen_direct_reader, frozen_giver, frozen_owner};
+use crate::frozen::{frozen_direct_reader, frozen_giver, frozen_owner, lost_invalidation};
 use crate::ids::{
     busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
 };
@@ -140,6 +140,7 @@ rules! {
     recall: Recall, themed(Theme::Copies);
     proof: Proof, frozen_owner;
     vouch_for_tables: VouchForTables, frozen_direct_reader;
+    voucher_in_order: VoucherInOrder, lost_invalidation;
     flush_before_reshape: FlushBeforeReshape, themed(Theme::Calm);
     trim_after_write_back: TrimAfterWriteBack, themed(Theme::LateVerbs);
     trim_after_replies: TrimAfterReplies, themed(Theme::LateVerbs);
