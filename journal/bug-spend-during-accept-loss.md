@@ -11,7 +11,7 @@ again on 200 of 200 budgets. With no spend during the command, all 200 were refu
 
 ## The cause
 
-A key without a record [refuses ids after a loss](bug-repeat-after-loss-charges-twice.md), going by the map's time of the accepted loss. When only tables were lost, the leader told
+A key without a record [refuses ids after a loss](bug-repeat-after-loss.md), going by the map's time of the accepted loss. When only tables were lost, the leader told
 their stewards to take them for empty, and the map got that time only when the new tables were adopted. In between, a write found no record and no accepted loss,
 and logged a record that claimed to know all of its key's ids.
 
