@@ -1,4 +1,4 @@
-# A long pause closes a client that waits for its replies (open)
+# A long pause closed a client that waits for its replies
 
 Date: 2027-01-07
 
@@ -10,20 +10,17 @@ After a node was paused, the scenario failed with 272 requests unanswered.
 
 ## The cause
 
-Inferred, from the [fix for late writes](bug-late-write-after-pause.md): a node closes a connection that never falls silent after a long pause, since it cannot tell old commands from new. A client that sends again as soon as it gets replies is never silent.
+It came with the [fix for late writes](bug-late-write-after-pause.md): a node closes a connection that never falls silent after a long pause, since it cannot tell old commands
+from new. A client that sends again as soon as it gets replies is never silent.
 
 ## The fix
 
-None yet.
-
-## What lost
-
-A draft held the replies until the backlog ended, so that such a client would fall silent. It changes when every connection writes and was never run, so it was left out.
+Such a connection's replies wait until it has been silent. A client that waits for them falls silent by itself, gets its `TRYAGAIN`s, and goes on.
 
 ## The test
 
-`hotshard-faults run sharer` fails. CI does not run it.
+`a_client_that_sends_more_only_when_it_has_its_replies_outlasts_a_long_pause`, and the scenario `sharer`, which CI now runs.
 
 ## The cost
 
-None yet.
+After a pause of over 1.15 s, a connection that had over 1 KiB waiting gets its replies about 1 s later. A client that keeps sending without its replies is still closed.

@@ -66,3 +66,5 @@ pub use pending::Pending;
 pub use pipeline::Pipeline;
 pub use requests::less_hand_back;
 pub use store::Store;
+#[doc(hidden)]
+pub use {hotshard_format::write::most_returned, hotshard_node::Credit};

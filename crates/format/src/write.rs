@@ -67,6 +67,10 @@ pub enum Write {
     /// change. A step that fails changes nothing and does not stop the rest. Their results are in
     /// [`Outcome::steps`]. If the list as a whole fails, no step has taken effect.
     Atomic(#[serde(deserialize_with = "flat_list")] Vec<Write>),
+    /// As the first step of a list, lowers the bytes that it may return before it ends with
+    /// [`Error::ListTooLong`]. It does nothing else.
+    #[doc(hidden)]
+    ReturnAtMost(u32),
 }
 
 /// Refuses a list inside a list before it is read. A short frame of those would use up the stack.
@@ -99,6 +103,7 @@ impl Write {
                     | Self::Describe
                     | Self::GetAndExpire(Expiry::Keep)
                     | Self::GetFields(_)
+                    | Self::ReturnAtMost(_)
             )
         })
     }
@@ -155,6 +160,15 @@ impl Write {
             Self::DeleteIfEquals(value) => [0, value.len()],
             _ => [0, 0],
         }
+    }
+}
+
+/// The most bytes that the results of a list's steps may take.
+#[inline]
+pub fn most_returned(steps: &[Write]) -> usize {
+    match steps.first() {
+        Some(Write::ReturnAtMost(bytes)) => MAX_LIST_BYTES.min(*bytes as usize),
+        _ => MAX_LIST_BYTES,
     }
 }
 

@@ -11,6 +11,8 @@ use hotshard_format::{Fingerprint, MAX_KEY, MAX_KEYS};
 use hotshard_map::{Map, Settings};
 use hotshard_wire::prefetch::{claim, prefetch, prefetch_at};
 
+use crate::credit::{Credit, Loan};
+
 /// The most bytes to prefetch at once.
 const CLAIM: usize = 1024;
 /// A value this long is kept apart. In the one buffer, it would be copied each time that grew.
@@ -54,10 +56,25 @@ pub struct Lookups {
 }
 
 /// The bytes that a batch may still take in, and the bytes of records that it may still ask for.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Allowance {
     values: usize,
     records: usize,
+    loan: Option<Box<Loan>>,
+}
+
+impl Allowance {
+    /// Takes `bytes` from one of the two, if it has that many or can borrow the rest.
+    #[inline]
+    fn take(&mut self, from: fn(&mut Self) -> &mut usize, bytes: u32) -> bool {
+        let lacking = (bytes as usize).saturating_sub(*from(self));
+        if lacking > 0 && !self.loan.as_mut().is_some_and(|loan| loan.draw(lacking)) {
+            return false;
+        }
+        (self.values, self.records) = (self.values + lacking, self.records + lacking);
+        *from(self) -= bytes as usize;
+        true
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -170,8 +187,28 @@ impl Lookups {
     /// Bounds the bytes of the values that the batch takes in from now on. A key whose value does
     /// not fit is [put off](Self::put_off), and its answer is [`Error::TryAgain`].
     pub fn allow(&mut self, bytes: usize) {
-        self.allowance = Some(Allowance { values: bytes, records: bytes });
+        self.allowance = Some(Allowance { values: bytes, records: bytes, loan: None });
         self.reserved.clear();
+    }
+
+    /// Lets the batch go up to `most` bytes past its allowance, while `credit` has them. They are
+    /// given back with the next [`allow`](Self::allow), or when it is cleared.
+    #[doc(hidden)]
+    pub fn lend(&mut self, credit: &Arc<Credit>, most: usize) {
+        if let Some(allowance) = &mut self.allowance {
+            allowance.loan = Some(Box::new(Loan::new(credit.clone(), most)));
+        }
+    }
+
+    /// Gives the key at `later` the answer at `earlier`, if they are the same key and both have one.
+    /// Either lookup was made while the batch ran, so either answer is right for both.
+    #[doc(hidden)]
+    pub fn repeat(&mut self, earlier: usize, later: usize) {
+        if self.key(earlier) == self.key(later)
+            && self.content(earlier).and(self.content(later)).is_ok()
+        {
+            self.items[later].state = self.items[earlier].state;
+        }
     }
 
     /// If the value at `index` did not fit the allowance, about how many bytes it needs. Its key and
@@ -191,7 +228,7 @@ impl Lookups {
         let Some(left) = &mut self.allowance else { return true };
         self.reserved.resize(self.items.len(), 0);
         let more = bytes.saturating_sub(self.reserved[index]);
-        let fits = take(&mut left.records, more);
+        let fits = left.take(|it| &mut it.records, more);
         self.reserved[index] += if fits { more } else { 0 };
         if !fits {
             self.open -= 1;
@@ -304,7 +341,7 @@ impl Lookups {
             Err(error) => State::Failed(error),
             Ok(Some(Content { value, .. }))
                 if (self.allowance.as_mut())
-                    .is_some_and(|left| !take(&mut left.values, value.len() as u32)) =>
+                    .is_some_and(|left| !left.take(|it| &mut it.values, value.len() as u32)) =>
             {
                 State::PutOff((value.len() as u32).to_ne_bytes())
             }
@@ -400,12 +437,6 @@ impl Lookups {
         }
         self.items[index].fingerprint
     }
-}
-
-/// Takes `bytes` from `left`, if it has that many.
-#[inline]
-fn take(left: &mut usize, bytes: u32) -> bool {
-    left.checked_sub(bytes as usize).inspect(|rest| *left = *rest).is_some()
 }
 
 #[cfg(test)]

@@ -56,6 +56,12 @@ impl Backlog {
         }
     }
 
+    /// Whether it has to end with a silence, or else with its connection. A client that sends more
+    /// whenever it gets replies falls silent only if it gets none.
+    pub fn holds_replies(&self) -> bool {
+        self.pause > LONGEST_WAIT && !self.silence.is_zero()
+    }
+
     pub fn read(&mut self, bytes: usize) {
         self.unread = self.unread.saturating_sub(bytes);
     }

@@ -3,20 +3,30 @@
 //! A connection may take more only while it holds less than is free. So `n` greedy ones end with a
 //! part in `n + 1` each, and as much stays free for the rest. A reply that is larger than its
 //! connection's share would then never be finished, so one connection at a time, in the order of
-//! asking, is *favoured*: it may go past its share until its oldest reply is whole.
+//! asking, is *favoured*: it may go past its share until its oldest reply is whole. That long
+//! reply is not counted against connections that hold little, so they need not wait for their turn.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+
+use hotshard_client::{Credit, MAX_LIST_BYTES};
 
 use crate::limits::{LEAST_SHARE, MAX_HELD};
 
 /// While over half of the budget is free, a batch may take one part in this many of the excess, for
 /// values that are larger than its connection has seen.
 const SPARE_PARTS: usize = 512;
+/// A connection that holds little stays within this, which is room for any one value.
+const MODEST: usize = 2 * MAX_LIST_BYTES;
 
 #[derive(Default)]
 pub struct Budget {
     held: usize,
+    /// What batches have borrowed, beyond what their connections hold.
+    pub credit: Arc<Credit>,
     favoured: Option<u32>,
+    /// The connection that was favoured last, and what it holds.
+    long: Option<(u32, usize)>,
     /// The connections that cannot go on, each with the free bytes that would let it.
     waiting: VecDeque<(u32, usize)>,
 }
@@ -32,22 +42,27 @@ pub struct Share {
 
 impl Budget {
     pub fn held(&self) -> usize {
-        self.held
+        self.held + self.credit.drawn()
     }
 
     pub fn free(&self) -> usize {
-        MAX_HELD.saturating_sub(self.held)
+        MAX_HELD.saturating_sub(self.held())
     }
 
     /// Takes in that a connection which held `counted` bytes now holds `bytes`.
-    pub fn count(&mut self, counted: &mut usize, bytes: usize) {
+    pub fn count(&mut self, id: u32, counted: &mut usize, bytes: usize) {
         self.held = self.held - std::mem::replace(counted, bytes) + bytes;
+        self.long.iter_mut().filter(|(long, _)| *long == id).for_each(|(_, held)| *held = bytes);
+        self.credit.set_limit(MAX_HELD.saturating_sub(self.held) / 2);
     }
 
     /// The share of a connection that holds `own` bytes.
     pub fn share(&self, id: u32, own: usize) -> Share {
+        let beside_long =
+            (MAX_HELD + self.long.map_or(0, |(_, held)| held)).saturating_sub(self.held());
+        let modest = (beside_long / 2).clamp(LEAST_SHARE, MODEST);
         Share {
-            room: (self.free().saturating_sub(own) / 2).max(LEAST_SHARE.saturating_sub(own)),
+            room: (self.free().saturating_sub(own) / 2).max(modest.saturating_sub(own)),
             spare: self.free().saturating_sub(MAX_HELD / 2) / SPARE_PARTS,
             favoured: self.favoured == Some(id),
         }
@@ -73,7 +88,7 @@ impl Budget {
             if needed <= free {
                 free -= needed;
             } else if self.favoured.is_none() && self.free() > 0 {
-                self.favoured = Some(id);
+                (self.favoured, self.long) = (Some(id), Some((id, 0)));
             } else if !all {
                 break;
             }
@@ -94,7 +109,7 @@ mod tests {
         for (id, own) in (0..MAX_HELD >> 16).map(|turn| (turn % 7, 1 << 16)) {
             if budget.share(id as u32, held[id]).room >= own {
                 let more = held[id] + own;
-                budget.count(&mut held[id], more);
+                budget.count(id as u32, &mut held[id], more);
             }
         }
         for bytes in held.into_iter().chain([budget.free()]) {
@@ -105,13 +120,23 @@ mod tests {
     #[test]
     fn one_waiter_at_a_time_is_favoured_and_none_once_the_budget_is_spent() {
         let (mut budget, mut held) = (Budget::default(), 0);
-        budget.count(&mut held, MAX_HELD - 1);
+        budget.count(0, &mut held, MAX_HELD - 1);
         (1..=3).for_each(|id| budget.wait(id, 0, 1 << 20));
         assert_eq!((budget.wake(false), budget.wake(false)), (vec![1], vec![]));
-        budget.count(&mut held, MAX_HELD);
+        budget.count(0, &mut held, MAX_HELD);
         budget.end_favour(1);
         assert_eq!((budget.wake(false), budget.share(4, 0).room), (vec![], LEAST_SHARE));
-        budget.count(&mut held, 0);
+        budget.count(0, &mut held, 0);
         assert_eq!(budget.wake(false), [2, 3]);
+    }
+
+    #[test]
+    fn a_long_reply_leaves_room_for_a_connection_that_holds_little() {
+        let (mut budget, mut held) = (Budget::default(), [0; 2]);
+        budget.count(0, &mut held[0], MAX_HELD / 16 * 15);
+        budget.wait(1, MAX_HELD / 16, 1 << 20);
+        assert_eq!(budget.wake(false), [1]);
+        budget.count(1, &mut held[1], MAX_HELD / 2);
+        assert_eq!([0, MODEST].map(|own| budget.share(2, own).room), [MODEST, 0]);
     }
 }

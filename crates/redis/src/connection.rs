@@ -170,7 +170,7 @@ impl Connection {
             self.schedule.renew(now, share);
         }
         let Shared { backend, spares, budget, census, .. } = shared;
-        self.schedule.start(now, share, spares, |tag, job, deadline| match job {
+        self.schedule.start(now, (share, &budget.credit), spares, |tag, job, deadline| match job {
             Job::Count => census.ask(id | u64::from(tag), deadline),
             _ => backend.submit(id | u64::from(tag), job, deadline),
         });
@@ -186,7 +186,7 @@ impl Connection {
         if self.has_unsent() || self.replies.all_written() {
             shared.budget.end_favour(self.id);
         }
-        if self.writable && self.has_unsent() {
+        if self.can_write() {
             self.write(&mut shared.stats, now);
         }
         self.ask_for_room(&mut shared.budget);
@@ -211,7 +211,7 @@ impl Connection {
             || self.wants_commands(budget)
             || self.can_collect(budget)
             || self.schedule.can_start(budget.share(self.id, self.counted))
-            || (self.writable && self.has_unsent())
+            || self.can_write()
     }
 
     /// About how many bytes its next turn would move, or could in the time that it will take.
@@ -227,7 +227,7 @@ impl Connection {
 
     /// Ends it, whatever it has left to do.
     pub fn close(mut self, budget: &mut Budget) {
-        budget.count(&mut self.counted, 0);
+        budget.count(self.id, &mut self.counted, 0);
         budget.end_favour(self.id);
     }
 
@@ -237,7 +237,7 @@ impl Connection {
         if !self.session.stranger {
             self.trusted_at = now;
         }
-        if self.has_unsent() || self.delivery.is_finished() {
+        if self.has_unsent() && !self.holds_replies() || self.delivery.is_finished() {
             self.delivery.look(self.stream.undelivered(), now);
         } else {
             self.delivery.moved(now);
@@ -306,12 +306,20 @@ impl Connection {
         }
     }
 
+    fn holds_replies(&self) -> bool {
+        self.waiting.holds_replies() && !self.session.ending && !self.exhausted
+    }
+
+    pub fn can_write(&self) -> bool {
+        self.writable && self.has_unsent() && !self.holds_replies()
+    }
+
     fn has_unsent(&self) -> bool {
         self.replies.output.whole() > 0 || (!self.deaf && self.stream.has_unsent())
     }
 
     fn count(&mut self, budget: &mut Budget) {
-        budget.count(&mut self.counted, self.replies.held() + self.schedule.held());
+        budget.count(self.id, &mut self.counted, self.replies.held() + self.schedule.held());
     }
 
     fn share(&mut self, budget: &mut Budget) -> Share {

@@ -280,7 +280,7 @@ impl<B: Backend> EventLoop<B> {
         let mut roused = Vec::new();
         for (&id, connection) in &mut self.connections {
             let (claimed, resumed) = (connection.claim_room(&mut room, now), connection.resume());
-            roused.extend((claimed || resumed).then_some(id));
+            roused.extend((claimed || resumed || connection.can_write()).then_some(id));
         }
         for id in roused {
             self.list(id);

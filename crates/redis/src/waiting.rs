@@ -70,6 +70,10 @@ impl Waiting {
         true
     }
 
+    pub fn holds_replies(&self) -> bool {
+        self.backlog.as_ref().is_some_and(Backlog::holds_replies)
+    }
+
     /// The deadlines of the commands that are taken now.
     pub fn deadlines(&mut self, now: Instant) -> Deadlines {
         let held = self.held_since.take().map(|since| now - since);

@@ -43,6 +43,7 @@ mod signals {
         pooled,
         brief_pauses,
         paused_owner,
+        sharer,
         killed_in_move,
         coordinators,
         full_pool,

@@ -19,6 +19,8 @@ const AGE: Duration = Duration::from_millis(10);
 /// The weight that may be under way however old it is, and with what waits for a start.
 const STARTED: usize = 1 << 16;
 const TOTAL: usize = 1 << 19;
+/// The weight that may wait for silent stewards, beside all that.
+const ASIDE: usize = 1 << 19;
 /// The longest wait for a start that a job is accepted for.
 const QUEUE: Duration = Duration::from_millis(250);
 
@@ -28,11 +30,16 @@ pub struct Pass {
     weight: usize,
     /// The period in which it started.
     started: Option<u64>,
+    is_aside: bool,
 }
 
 impl Pass {
     pub fn has_started(self) -> bool {
         self.started.is_some()
+    }
+
+    pub fn is_under_way(self) -> bool {
+        self.has_started() && !self.is_aside
     }
 }
 
@@ -68,6 +75,8 @@ pub struct Admission {
     tried: Moment,
     started: usize,
     total: usize,
+    /// The weight of the jobs that are set aside, which counts in no other sum.
+    aside: usize,
     /// Jobs that wait for a start, with the time of their arrival.
     waiting: VecDeque<(u64, Moment)>,
 }
@@ -81,7 +90,7 @@ impl Admission {
         }
         self.total += weight;
         self.waiting.push_back((id, now));
-        Some(Pass { weight, started: None })
+        Some(Pass { weight, started: None, is_aside: false })
     }
 
     /// Stops jobs from starting, or lets them. `shared` says that other jobs want the thread too.
@@ -110,7 +119,7 @@ impl Admission {
     }
 
     pub fn has_started(&self) -> bool {
-        self.started > 0
+        self.started + self.aside > 0
     }
 
     /// The next job to start, if there is room for it.
@@ -136,7 +145,24 @@ impl Admission {
         pass.weight
     }
 
+    /// Whether more is under way than the window, which only jobs that have waited can cause.
+    pub fn is_crowded(&self) -> bool {
+        self.started > WINDOW
+    }
+
+    pub fn has_room_aside(&self) -> bool {
+        self.aside < ASIDE
+    }
+
+    pub fn set_aside(&mut self, pass: &mut Pass) {
+        self.finish(*pass);
+        (self.aside, pass.is_aside) = (self.aside + pass.weight, true);
+    }
+
     pub fn finish(&mut self, pass: Pass) {
+        if pass.is_aside {
+            return self.aside -= pass.weight;
+        }
         self.total -= pass.weight;
         let Some(period) = pass.started else { return };
         self.started -= pass.weight;
@@ -157,7 +183,12 @@ impl Admission {
     /// Compares the sums and the queue with the passes of all jobs of its class.
     pub fn audit(&self, jobs: impl Iterator<Item = (u64, Pass)>) {
         let (mut total, mut started, mut young) = (0, 0, [0; 2]);
-        for (id, Pass { weight, started: period }) in jobs {
+        let mut aside = 0;
+        for (id, Pass { weight, started: period, is_aside }) in jobs {
+            if is_aside {
+                aside += weight;
+                continue;
+            }
             total += weight;
             let Some(period) = period else {
                 let queued = self.waiting.binary_search_by_key(&id, |&(id, _)| id).is_ok();
@@ -168,6 +199,7 @@ impl Admission {
             young.get_mut((self.period - period) as usize).into_iter().for_each(|it| *it += weight);
         }
         assert_eq!((self.total, self.started, self.young), (total, started, young), "admission");
+        assert_eq!(self.aside, aside, "the jobs that are set aside");
     }
 }
 

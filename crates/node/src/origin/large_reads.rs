@@ -18,6 +18,9 @@ pub const LARGE: u32 = 4 << 10;
 const IN_FLIGHT: usize = 3 << 20;
 /// Past this many bytes in unfinished batches, only the oldest gets more, so that one always ends.
 const HELD: usize = 64 << 20;
+/// So do the batches that hold less than this, which need not wait for those that are much longer,
+/// until all but the oldest hold twice as much.
+const MODEST: usize = 1 << 20;
 
 #[derive(Default)]
 struct Batch {
@@ -50,10 +53,9 @@ impl LargeReads {
         }
         let later = self.batches.range((Excluded(self.last), Unbounded));
         let mut turns = later.chain(self.batches.range(..=self.last));
-        let (&job, _) = match self.held {
-            ..HELD => turns.find(|(_, batch)| !batch.waiting.is_empty())?,
-            _ => self.batches.first_key_value()?,
-        };
+        let (&job, _) = turns.find(|(job, batch)| {
+            !batch.waiting.is_empty() && self.may_hold_more(**job, batch.held)
+        })?;
         let batch = self.batches.get_mut(&job)?;
         let (request, slot) = batch.waiting.pop_front()?;
         let bytes = slot.size() as usize;
@@ -61,6 +63,13 @@ impl LargeReads {
         (self.last, self.waiting) = (job, self.waiting - 1);
         (self.in_flight, self.held) = (self.in_flight + bytes, self.held + bytes);
         Some((request, slot))
+    }
+
+    fn may_hold_more(&self, job: u64, held: usize) -> bool {
+        self.held < HELD
+            || self.batches.first_key_value().is_none_or(|(&first, oldest)| {
+                job <= first || held < MODEST && self.held - oldest.held < 2 * HELD
+            })
     }
 
     /// A read of this many bytes has come back, or could not be sent.
@@ -71,7 +80,7 @@ impl LargeReads {
     /// Accounts for a large value that a steward sent, unless its batch may not have it now.
     pub fn admits_value(&mut self, request: RequestId, bytes: usize) -> bool {
         let job = split(request).0;
-        let admits = self.held < HELD || self.batches.keys().next().is_none_or(|&it| job <= it);
+        let admits = self.may_hold_more(job, self.batches.get(&job).map_or(0, |it| it.held));
         if admits {
             self.batches.entry(job).or_default().held += bytes;
             self.held += bytes;
@@ -139,11 +148,19 @@ mod tests {
         let jobs = served(&mut reads);
         assert_eq!([1, 2].map(|job| jobs.iter().filter(|&&it| it == job).count()), [100, 32]);
         assert!(
-            !reads.admits_value(request_of(3, 0), 1) && reads.admits_value(request_of(1, 0), 1)
+            !reads.admits_value(request_of(2, 0), 1) && reads.admits_value(request_of(1, 0), 1)
         );
         reads.job_ended(1);
         assert_eq!(served(&mut reads), [2; 68]);
         reads.job_ended(2);
         assert_eq!((reads.waiting, reads.in_flight, reads.held), (0, 0, 0));
+    }
+
+    #[test]
+    fn at_the_bound_a_short_batch_passes_the_long_ones_but_many_cannot() {
+        let mut reads = with_batches(&[100, 100]);
+        served(&mut reads);
+        (3..200).for_each(|job| reads.push(request_of(job, 0), Slot::in_batch(1, 0, MIB, false)));
+        assert_eq!(served(&mut reads), Vec::from_iter(3..3 + 96));
     }
 }

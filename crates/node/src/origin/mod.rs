@@ -11,6 +11,7 @@ mod ring;
 mod scan;
 mod shared_reads;
 mod shedding;
+mod stalled;
 mod vouchers;
 mod write;
 
@@ -87,6 +88,7 @@ pub struct Origin {
     admissions: [Admission; 3],
     quota: Quota,
     shedding: Shedding,
+    stall_search: Every,
     /// No job's deadline comes before this.
     next_deadline: Moment,
     soon: Vec<RequestId>,
@@ -204,6 +206,7 @@ impl Origin {
     /// there was any. `behind` says that this node's steward has left writes or relocations undone.
     pub fn start_round(&mut self, ctx: &mut Context, behind: bool) -> bool {
         let mut any = false;
+        self.set_stalled_aside(ctx);
         let queueing = || ctx.peers.queueing(ctx.now) + ctx.pool.queueing();
         self.shedding.watch(queueing, self.admissions[0].weight(), ctx.now);
         // Waiting here costs nothing, while a steward would have to keep trying each write.

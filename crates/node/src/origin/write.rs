@@ -13,6 +13,7 @@ use hotshard_format::ids::{Incarnation, RequestId};
 use hotshard_format::peer::Message;
 use hotshard_format::time::{Moment, PAIR_LEASE};
 use hotshard_format::write::{Error, Outcome, Write};
+use hotshard_map::Settings;
 
 use super::{Origin, STORES, Work, failed, split};
 use crate::context::Context;
@@ -41,6 +42,10 @@ impl Writing {
         Self { key, write, steward: None, patience, delayed: false }
     }
 
+    pub fn fingerprint(&self, settings: &Settings) -> Fingerprint {
+        Fingerprint::of(&self.key, settings.seed, settings.shards)
+    }
+
     /// Returns false if the steward is out of reach. If the steward is swamped, or it is too late to
     /// try again, the write would end as unknown, so that is an error at once. But large
     /// writes swamp a steward by themselves, and wait for each other.
@@ -57,8 +62,7 @@ impl Writing {
         if ctx.map.shards.is_empty() {
             return Ok(false);
         }
-        let of = Fingerprint::of(&self.key, ctx.map.settings.seed, ctx.map.settings.shards);
-        let steward = ctx.shard(of.shard()).placement.steward;
+        let steward = ctx.shard(self.fingerprint(&ctx.map.settings).shard()).placement.steward;
         let Some(end) = ctx.peers.least_clock(steward, deadline) else { return Ok(false) };
         let Some(session) = ctx.peers.responsive(steward, ctx.now) else { return Ok(false) };
         if session.is_swamped(ctx.now) {

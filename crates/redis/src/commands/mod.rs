@@ -178,7 +178,7 @@ impl Context<'_> {
     fn read_by(&mut self, keys: Words<'_>, view: View, due: Due) -> Handled {
         match self.recording() {
             Some(transaction) => keys.iter().for_each(|_| transaction.add_step(view.step())),
-            None => keys.iter().for_each(|key| self.schedule.look_up(key, due, self.spares)),
+            None => self.schedule.look_up(keys.iter(), due, self.spares),
         }
         self.expect(Shape::Read(view), keys.len());
         Ok(())

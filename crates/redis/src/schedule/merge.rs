@@ -7,6 +7,9 @@
 //! Plain increments are summed, and of plain puts only the last is sent. Other short writes go as
 //! the steps of one list. So do all that have ids, since the store must see each id to know it when
 //! it comes again.
+//!
+//! A write that returns values goes as a list too, which begins with a limit on what it may return.
+//! So it needs room only for what is expected, and runs again with more if that was too little.
 
 use std::cmp::Reverse;
 
@@ -20,7 +23,7 @@ use super::{MAX_BLOCKED, Place, Schedule, Work};
 impl Schedule {
     /// The job to run for a step: its own, or one for it and the writes in line behind it.
     pub(super) fn take_job(&mut self, place: Place) -> Job {
-        let Some((members, mut write)) = self.merged(place) else {
+        let Some((members, mut write)) = self.limited(place).or_else(|| self.merged(place)) else {
             let may_run_again = self.command_of(place).is_some();
             return match &mut self.step(place).job {
                 Some(Job::Write { key, write }) if may_run_again => {
@@ -42,6 +45,21 @@ impl Schedule {
             *group = members;
         }
         job
+    }
+
+    /// The limit on what the step's job may return, if it has less room than it could use.
+    fn limit(&self, place: Place) -> Option<u32> {
+        let room = self.peek(place).returned_bytes;
+        (1..MAX_LIST_BYTES).contains(&room).then_some(room as u32)
+    }
+
+    /// The same as [`Self::merged`], for a write that has a limit. It may be the only one.
+    fn limited(&self, place: Place) -> Option<(Vec<Place>, Write)> {
+        let limit = Write::ReturnAtMost(self.limit(place)?);
+        let alone = || Some((vec![place], self.mergeable(place)?.1.clone()));
+        let (members, write) = self.merged(place).or_else(alone)?;
+        let steps = if let Write::Atomic(steps) = write { steps } else { vec![write] };
+        Some((members, Write::Atomic([limit].into_iter().chain(steps).collect())))
     }
 
     /// The writes from `place` on that can run as one, if there are several, and that one write.
@@ -77,15 +95,16 @@ impl Schedule {
         // A part of a command is set aside only when it has been refused by itself.
         let has_refused_part = matches!(result, Err(Error::TryAgain))
             && group.iter().any(|&place| self.command_of(place).is_some());
-        if !has_refused_part && let Some(results) = split(&writes, result) {
+        let is_limited = self.limit(group[0]).is_some();
+        if !has_refused_part && let Some(results) = split(&writes, result, is_limited) {
             for (&place, result) in group.iter().zip(results).rev() {
                 self.finish(place, Done::Write(result));
             }
             return;
         }
         for &place in group {
-            if let Work::Write { alone, .. } = &mut self.step(place).work {
-                *alone = true;
+            if let Work::Write { alone, is_large, .. } = &mut self.step(place).work {
+                (*alone, *is_large) = (!is_limited, true);
             }
         }
         self.ready.push(Reverse(group[0]));
@@ -116,9 +135,11 @@ fn is_short(write: &Write) -> bool {
     write.steps().len() <= MAX_STEPS / LINE && write.payload() <= MAX_LIST_BYTES / LINE
 }
 
-/// The results of `writes`, from that of the list of all their steps.
-fn split_list(writes: &[&Write], list: &Outcome) -> Vec<Result<Outcome, Error>> {
-    let mut steps = list.steps();
+/// The results of `writes`, from those of all their steps.
+fn split_list(
+    writes: &[&Write],
+    mut steps: impl Iterator<Item = Result<Outcome, Error>>,
+) -> Vec<Result<Outcome, Error>> {
     let result_of = |write: &&Write| {
         let Write::Atomic(own) = write else {
             return steps.next().expect("each step has a result");
@@ -162,14 +183,18 @@ fn plain_put(write: &Write) -> Option<Expiry> {
 
 /// The result of each of `writes`, given that of their combination. `None` means that nothing was
 /// applied although some of them may be, so they must run one by one.
-fn split(writes: &[&Write], result: Result<Outcome, Error>) -> Option<Vec<Result<Outcome, Error>>> {
+fn split(
+    writes: &[&Write],
+    result: Result<Outcome, Error>,
+    is_limited: bool,
+) -> Option<Vec<Result<Outcome, Error>>> {
     let outcome = match result {
         Err(error @ (Error::TryAgain | Error::Unknown)) => {
             return Some(vec![Err(error); writes.len()]);
         }
         Err(_) => return None,
-        Ok(list) if combine(writes[0], writes[1]).is_none() => {
-            return Some(split_list(writes, &list));
+        Ok(list) if is_limited || combine(writes[0], writes[1]).is_none() => {
+            return Some(split_list(writes, list.steps().skip(is_limited.into())));
         }
         Ok(outcome) => outcome,
     };

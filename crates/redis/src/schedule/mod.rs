@@ -99,6 +99,8 @@ enum Work {
         hash: u64,
         group: Vec<Place>,
         alone: bool,
+        /// It may return more than was expected, so it runs with room for the most that it can.
+        is_large: bool,
         /// The first place of its command, if that has several writes.
         command: Option<Place>,
     },
@@ -179,16 +181,28 @@ impl Schedule {
         self.value_bytes
     }
 
-    /// Adds the lookup of a key of valid length, in one batch with those just before it.
+    /// Adds the lookups of a command's keys, of valid length, in one batch with those just before them.
+    ///
+    /// A batch ends only with its slowest key, and a deadline leaves no time for another after it.
+    /// So the keys of a command with a firm one stay together.
     #[inline]
-    pub fn look_up(&mut self, key: &[u8], due: Due, spares: &mut Spares) {
+    pub fn look_up<'k>(
+        &mut self,
+        keys: impl ExactSizeIterator<Item = &'k [u8]>,
+        due: Due,
+        spares: &mut Spares,
+    ) {
         let batch_keys = (BATCH_WEIGHT / self.key_weight()).clamp(1, BATCH_KEYS);
-        let apart = |(batch, its): &(Lookups, Due)| batch.len() >= batch_keys || *its != due;
-        if self.gathering.as_ref().is_some_and(apart) {
-            self.close_batch();
+        let together = if due.firm { keys.len() } else { 1 };
+        for (index, key) in keys.enumerate() {
+            let apart =
+                |(batch, its): &(Lookups, Due)| batch.len() + together > batch_keys || *its != due;
+            if (index == 0 || !due.firm) && self.gathering.as_ref().is_some_and(apart) {
+                self.close_batch();
+            }
+            let (batch, _) = self.gathering.get_or_insert_with(|| (spares.take(), due));
+            batch.push(key).expect("commands check their keys");
         }
-        let (batch, _) = self.gathering.get_or_insert_with(|| (spares.take(), due));
-        batch.push(key).expect("commands check their keys");
     }
 
     /// Adds a write, which takes effect by `deadline` or never.
@@ -198,7 +212,8 @@ impl Schedule {
         let writer = self.writers.insert(hash, self.end());
         let blockers = self.reads.before_write(hash).into_iter().chain(writer);
         let weight = 2 + write.payload() / WEIGHT_BYTES;
-        let work = Work::Write { hash, group: Vec::new(), alone: false, command: None };
+        let work =
+            Work::Write { hash, group: Vec::new(), alone: false, is_large: false, command: None };
         let job = Job::Write { key: key.to_vec(), write };
         self.push(job, work, Due { at: deadline, firm: true }, weight, blockers);
     }
@@ -386,6 +401,9 @@ impl Schedule {
         (step.job, step.done) = (None, Some(done));
         let set_aside = std::mem::replace(&mut step.returned_bytes, returned);
         self.returned_bytes = self.returned_bytes - set_aside + returned;
+        if set_aside > 0 {
+            self.value_bytes = returned.max(self.value_bytes / 2);
+        }
         if let Work::Write { hash, .. } = self.peek(place).work
             && self.writers.get(&hash) == Some(&place)
         {

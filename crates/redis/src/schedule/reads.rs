@@ -4,6 +4,7 @@
 //!
 //! - One that *repeats* a read of its key which was still under way. Either may have run first. If
 //!   they agree it does not matter, but if they differ, the later answer may be the older one.
+//!   Within one batch, both just get the first answer.
 //! - One whose value was *put off*, because it was past its batch's allowance of bytes.
 //!
 //! Reads are settled in their order. The first that cannot be starts a *round*: one more batch, for
@@ -171,11 +172,17 @@ impl Reads {
 
     /// Takes in a batch that has ended. Returns the mean length of its values, and whether its
     /// answers are final already.
-    pub fn answered(&mut self, place: Place, lookups: Lookups) -> (usize, bool) {
+    pub fn answered(&mut self, place: Place, mut lookups: Lookups) -> (usize, bool) {
         let at = self.batch_at(place);
         let batch = &mut self.batches[at];
         let (mut held, mut put_off) = (0, 0);
+        // The budget counts what it holds from here on, borrowed or not.
+        lookups.allow(0);
         for index in 0..lookups.len() {
+            if batch.repeats {
+                let later = index + self.reads[batch.first - self.first + index].next as usize;
+                (later < lookups.len()).then(|| lookups.repeat(index, later));
+            }
             held += length(lookups.content(index));
             if let Some(bytes) = lookups.put_off(index) {
                 self.reads[batch.first - self.first + index].put_off = bytes as u32;

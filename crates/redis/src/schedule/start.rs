@@ -1,9 +1,12 @@
 //! Which job starts next, and whether the window and the budget have room for it.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 use std::time::Instant;
 
-use hotshard_client::{Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, REQUEST_LIMIT, Write};
+use hotshard_client::{
+    Credit, Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, REQUEST_LIMIT, Write,
+};
 
 use super::{Due, Place, ROUND, Schedule, Spares, WINDOW, Work};
 use crate::budget::Share;
@@ -11,6 +14,10 @@ use crate::limits::SWEEP;
 
 /// A batch expects each key to bring this many bytes, beyond twice a typical value.
 const KEY_BYTES: usize = 256;
+/// Only a batch with a deadline can be long enough to expect more, and it borrows the rest.
+const MOST_EXPECTED: usize = 4 << 20;
+/// A write that returns values is first allowed this many bytes, beyond twice a typical value.
+const WRITE_BYTES: usize = 4 << 10;
 
 /// What would start next, were there room in the budget.
 #[derive(Clone, Copy)]
@@ -54,7 +61,7 @@ impl Schedule {
     pub fn start(
         &mut self,
         now: Instant,
-        mut share: Share,
+        (mut share, credit): (Share, &Arc<Credit>),
         spares: &mut Spares,
         mut submit: impl FnMut(u32, Job, Instant),
     ) {
@@ -83,7 +90,7 @@ impl Schedule {
                 (false, fits) => {
                     self.ready.pop();
                     let may_write = fits && now + least <= deadline;
-                    if let Some(job) = self.start_step(next, share, may_write) {
+                    if let Some(job) = self.start_step(next, (share, credit), may_write) {
                         submit(next.place as u32 % ROUND, job, deadline);
                     }
                 }
@@ -93,7 +100,12 @@ impl Schedule {
     }
 
     /// The step's job, unless it has ended without one.
-    fn start_step(&mut self, next: Next, share: Share, may_write: bool) -> Option<Job> {
+    fn start_step(
+        &mut self,
+        next: Next,
+        (share, credit): (Share, &Arc<Credit>),
+        may_write: bool,
+    ) -> Option<Job> {
         let place = next.place;
         let charge = self.charge(place);
         self.step(place).charged += charge;
@@ -109,6 +121,9 @@ impl Schedule {
                 };
                 let allowance = self.expected(keys).max(share.spare).min(share.room);
                 lookups.allow(allowance);
+                if next.due.firm {
+                    lookups.lend(credit, share.room - allowance);
+                }
                 if self.reads.start(place, allowance) {
                     return Some(Job::Lookups(lookups));
                 }
@@ -116,8 +131,8 @@ impl Schedule {
                 None
             }
             _ => {
-                self.step(place).returned_bytes += next.bytes;
-                self.returned_bytes += next.bytes;
+                let earlier = std::mem::replace(&mut self.step(place).returned_bytes, next.bytes);
+                self.returned_bytes = self.returned_bytes - earlier + next.bytes;
                 Some(self.take_job(place).yielding(self.peek(place).patience))
             }
         }
@@ -140,10 +155,16 @@ impl Schedule {
         let bytes = match (&step.job, &step.work) {
             // The oldest batch starts with whatever room there is, since its values may be small.
             (_, Work::Lookups { keys }) if !is_first => self.expected(*keys),
-            (Some(Job::Write { write, .. }), _) => most_returned(write),
+            (Some(Job::Write { write, .. }), Work::Write { is_large, .. }) => {
+                let expected =
+                    if *is_large { usize::MAX } else { 2 * self.value_bytes + WRITE_BYTES };
+                most_returned(write).min(expected)
+            }
             _ => 0,
         };
-        let has_room = is_first || self.started + self.charge(place) <= WINDOW;
+        // The schedule takes no command once it is full, which bounds those with a deadline.
+        let has_deadline = step.due.firm && matches!(step.work, Work::Lookups { .. });
+        let has_room = is_first || has_deadline || self.started + self.charge(place) <= WINDOW;
         has_room.then_some(Next { place, is_round: false, is_first, bytes, due: step.due })
     }
 
@@ -153,7 +174,7 @@ impl Schedule {
     }
 
     fn expected(&self, keys: usize) -> usize {
-        keys * (2 * self.value_bytes + KEY_BYTES)
+        (keys * (2 * self.value_bytes + KEY_BYTES)).min(MOST_EXPECTED)
     }
 
     /// What starting a step would add to the window.
@@ -168,7 +189,6 @@ impl Schedule {
 }
 
 /// The most bytes of values that a write, or a list that it is merged into, can return.
-/// It cannot be put off and run again, as a lookup can, so it sets that much aside.
 pub(super) fn most_returned(write: &Write) -> usize {
     let returns = |step: &Write| {
         matches!(

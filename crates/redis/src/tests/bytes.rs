@@ -70,10 +70,24 @@ fn writes_that_return_values_count_too() {
     rig.state().paused = true;
     client.send((0..1000).map(|n| format!("GETDEL large{n}\n")).collect::<String>());
     rig.until(|rig| rig.server.stats().commands == 1000);
-    assert!(rig.state().jobs * MAX_VALUE <= MAX_UNREAD, "{} jobs", rig.state().jobs);
+    let bytes = rig.state().may_return;
+    assert!(bytes <= MAX_UNREAD, "{bytes} bytes may come");
     rig.state().paused = false;
     assert!((0..KEYS).all(|n| is_value(&client.reply(), n)));
     assert!((KEYS..1000).all(|_| client.reply() == "nil"));
+}
+
+#[test]
+fn writes_that_return_more_than_expected_run_no_faster_than_their_client_reads() {
+    let rig = with_large_values(MAX_VALUE);
+    let mut clients = [(); 8].map(|()| rig.client());
+    let reads: String = (0..KEYS).map(|n| format!("MULTI\nGET large{n}\nEXEC\n")).collect();
+    clients.iter_mut().for_each(|client| _ = client.send(&reads));
+    rig.until(|rig| {
+        let stats = rig.server.stats();
+        assert!(stats.buffered_bytes as usize <= MAX_HELD + MAX_REPLY, "{stats:?}");
+        stats.buffered_bytes as usize > MAX_HELD / 2
+    });
 }
 
 #[test]

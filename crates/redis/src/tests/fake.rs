@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use hotshard_client::{
-    Answer, Condition, Done, Entry, Error, Job, Kind, Lookups, Outcome, Page, UnixMillis, Write,
-    WriteId, parse_counter,
+    Answer, Condition, Done, Entry, Error, Job, Kind, Lookups, MAX_VALUE, Outcome, Page,
+    UnixMillis, Write, WriteId, most_returned, parse_counter,
 };
 
 use super::client::Client;
@@ -36,6 +36,8 @@ pub struct State {
     pub ended: usize,
     /// The bytes of the values that lookups have brought.
     pub fetched: usize,
+    /// The most bytes that the writes so far could return, were each key's value the largest.
+    pub may_return: usize,
     /// While set, each lookup of this counter adds one to it, as another client might.
     pub rising: Option<Vec<u8>>,
     /// The front end's thread stands still for this long at its next turn.
@@ -117,6 +119,9 @@ impl Backend for Fake {
             Job::Write { key, .. } | Job::BulkWrite { key, .. } => stalls(key),
             _ => false,
         };
+        if let Job::Write { write, .. } | Job::BulkWrite { write, .. } = &job {
+            state.may_return += most_returned(write.steps()).min(MAX_VALUE);
+        }
         let takes = if matches!(job, Job::Count) { state.counting } else { Duration::ZERO };
         let ends = if stalled { deadline } else { Instant::now() + takes };
         self.late.extend((!takes.is_zero() && ends > deadline).then_some(token));
@@ -224,9 +229,18 @@ impl State {
             return Err(Error::OutOfMemory);
         }
         if let Write::Atomic(steps) = write {
-            let mut outcome = Outcome::default();
+            let most = most_returned(&steps);
+            let (mut outcome, before) = (Outcome::default(), self.keys.get(&key).cloned());
             steps.into_iter().for_each(|step| outcome.push_step(&self.write(key.clone(), step)));
+            if outcome.old.as_ref().unwrap().len() > most {
+                self.keys.remove(&key);
+                self.keys.extend(before.map(|value| (key, value)));
+                return Err(Error::ListTooLong);
+            }
             return Ok(outcome);
+        }
+        if let Write::ReturnAtMost(_) = write {
+            return Ok(Outcome::default());
         }
         let Some(id) = write.id().map(|id| (key.clone(), id)) else {
             return self.change(key, write);

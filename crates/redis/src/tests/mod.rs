@@ -11,4 +11,5 @@ mod order;
 mod parser;
 mod pauses;
 mod sockets;
+mod stalls;
 mod stopping;

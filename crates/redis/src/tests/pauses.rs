@@ -78,3 +78,13 @@ fn short_pauses_do_not_add_up_against_a_client_that_keeps_up() {
         assert!(client.send(&writes).replies(200).iter().all(|reply| reply.starts_with(':')));
     }
 }
+
+#[test]
+fn a_client_that_sends_more_only_when_it_has_its_replies_outlasts_a_long_pause() {
+    let rig = Rig::new();
+    let (mut client, writes) = (rig.client(), "INCR counter\n".repeat(200));
+    assert_eq!(client.ask("PING"), "+PONG");
+    pause(&rig);
+    assert!(client.send(&writes).replies(200).iter().all(|reply| code(reply) == "TRYAGAIN"));
+    assert_eq!(client.send(&writes).replies(200)[199], ":200");
+}

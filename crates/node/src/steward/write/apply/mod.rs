@@ -6,14 +6,13 @@ mod hash;
 mod tests;
 mod value;
 
-use hotshard_format::MAX_LIST_BYTES;
 use hotshard_format::MAX_VALUE;
 use hotshard_format::record::{Content, Kind, Record, Role};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::{Horizon, Seen, Until};
 use hotshard_format::time::{NotAhead, NotBehind, UnixMillis};
 use hotshard_format::write::{
-    Condition, Error, Expiry, ExpiryGuard, Outcome, Write, parse_counter,
+    Condition, Error, Expiry, ExpiryGuard, Outcome, Write, most_returned, parse_counter,
 };
 
 use self::value::Value;
@@ -270,6 +269,7 @@ impl<'a> State<'a> {
                 false
             }
             Write::Atomic(steps) => self.apply_all(steps, terms, out)?,
+            Write::ReturnAtMost(_) => false,
         })
     }
 
@@ -280,11 +280,12 @@ impl<'a> State<'a> {
         out: &mut Outcome,
     ) -> Result<bool, Error> {
         let (mut draft, mut turn) = (self.draft(), terms.turn);
+        let most = terms.room.min(most_returned(&steps));
         for step in steps {
             turn.pay(step.payload());
             out.push_step(&draft.apply(step, terms));
             self.work = draft.work;
-            if out.old.as_ref().map_or(0, Vec::len) > terms.room.min(MAX_LIST_BYTES) {
+            if out.old.as_ref().map_or(0, Vec::len) > most {
                 return Err(Error::ListTooLong);
             }
             if turn.is_overrun() {

@@ -268,3 +268,13 @@ fn in_a_crowded_pool_only_what_would_grow_is_refused() {
         );
     }
 }
+
+#[test]
+fn a_list_that_would_return_more_than_its_own_limit_changes_nothing() {
+    let list =
+        |most| Write::Atomic(vec![Write::ReturnAtMost(most), put("new", Condition::Always, true)]);
+    let old = "old".repeat(100);
+    let mut state = holding(&old, None);
+    assert_eq!((state.apply(list(300), TERMS), state.changed), (Err(Error::ListTooLong), false));
+    assert!(state.apply(list(400), TERMS).unwrap().applied);
+}
