@@ -72,6 +72,6 @@ with the tester's script.
 - Each coordinator dials each server every 2 s, and every 200 ms while another is away.
 - A folder from before a replacement, with no newer one beside it, is refused by the pool even with `--vouch`.
 - Vouching wrongly can still do harm: what a running majority committed without the survivor is lost. So it is if a majority is started elsewhere from older copies of
-  its folders, which needs no flag because it looks like a move. Removing a server that in fact still runs beside the old majority undoes the guard.
+  its folders, which needs no flag because it looks like a move. Both were [closed later](bug-takeover-with-a-stale-log.md). Removing a server that in fact still runs beside the old majority undoes the guard.
 - The 3 s are measured on the coordinator's clock. If that stood still with the host, it acts until its next visit to the pool.
 - The simulator models Raft, and runs none of this.

@@ -11,7 +11,7 @@ and five did no better at the next restart.
 Whatever an earlier run helped to decide, a majority decided. The answers must include another member of
 every such majority. That takes both others of three, and three of the four others of five. So three
 coordinators cannot be helped: an entry may lie only on the one that is down and on the folder that may be
-an old copy. The package now has five.
+an old copy. The package now has five. The memory servers later became [a further witness](bug-restart-with-one-down.md).
 
 Three answers count only from coordinators that have themselves finished asking, since one that is still
 asking may have forgotten too. If two restart together while a third is down, they wait. They may be the

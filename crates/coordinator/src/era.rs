@@ -13,38 +13,34 @@
 //! assurance and the leases of those before them have run out. A server that is down and holds
 //! nothing is left out of the half, but not out of the newcomers' count: it may look so only to them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use hotshard_format::time::{LEASE, Moment, less_drift};
-use hotshard_link::{Secret, clock};
-use hotshard_map::Map;
-use hotshard_wire::verb::{DONE, Verb};
-use hotshard_wire::{Role, frame, region};
+use hotshard_link::clock;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use crate::connection::{Connection, within};
+use crate::lineup::Pool;
 use crate::peer::Account;
 use crate::shared::Shared;
-use crate::{Phase, Status};
+use crate::stamps::{self, Raise, Stamp};
+use crate::{Phase, takeover};
 
 const ASSURANCE: Duration = Duration::from_secs(3);
-const VISIT_LIMIT: Duration = Duration::from_secs(1);
 /// The pause between rounds of visits while the other coordinators' word is enough, and otherwise.
 const PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(200));
 const REVIEW: Duration = Duration::from_millis(20);
-const WORD: usize = 8;
 
 /// Why a coordinator serves no node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Doubt {
     #[error("the pool shows that other coordinators have taken over since its folder was written")]
     Outdated,
+    #[error("{}", takeover::LEFT_BEHIND)]
+    LeftBehind,
     #[error(
         "it must first mark more than half of the memory servers, to shut out the coordinators that were replaced; `hotshard remove` those that are gone for good"
     )]
@@ -63,8 +59,6 @@ pub struct Watch {
 struct Known {
     /// The servers that count, by address and incarnation, once this coordinator has caught up.
     servers: Option<Vec<(String, u64)>>,
-    /// How many servers the map has, those that do not count included.
-    listed: usize,
     /// The latest era that any server has shown.
     marked: u64,
     /// When the newest reading of each server was asked for, by its incarnation.
@@ -74,6 +68,8 @@ struct Known {
     /// The pool has had its chance to object since this process started.
     consulted: bool,
     taking_over: bool,
+    /// The pool has refused the last attempt to take over.
+    refused: bool,
 }
 
 impl Known {
@@ -84,15 +80,9 @@ impl Known {
 
 impl Watch {
     /// For the desk, with each new map once it has caught up.
-    pub fn follow(&self, map: &Map, status: &Status) {
-        let is_empty =
-            |id| status.server_list.iter().any(|it| it.id == id && it.segments + it.tables == 0);
-        let counting = map.servers.iter().filter(|(id, row)| row.up || !is_empty(**id));
-        let servers: Vec<_> =
-            counting.map(|(_, it)| (it.address.clone(), it.incarnation)).collect();
+    pub fn follow(&self, Pool { servers, .. }: Pool) {
         let known = &mut *self.known.lock();
         known.consulted |= servers.is_empty();
-        known.listed = map.servers.len();
         if known.servers.as_ref() != Some(&servers) {
             known.read.retain(|server, _| servers.iter().any(|(_, it)| it == server));
             known.servers = Some(servers);
@@ -117,6 +107,19 @@ impl Watch {
 
     pub fn take_over(&self) {
         self.known.lock().taking_over = true;
+    }
+
+    pub fn set_refused(&self, refused: bool) {
+        self.known.lock().refused = refused;
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.known.lock().refused
+    }
+
+    /// Whether the pool has shown a later era than this.
+    pub fn is_past(&self, era: u64) -> bool {
+        self.known.lock().marked > era
     }
 
     pub fn is_taking_over(&self) -> bool {
@@ -150,6 +153,8 @@ pub fn doubt(shared: &Shared, now: Moment) -> Option<Doubt> {
     let assured = || known.consulted && is_recent(known.visited.max(shared.roster.assured(now)));
     if known.marked > era {
         Some(Doubt::Outdated)
+    } else if known.refused {
+        Some(Doubt::LeftBehind)
     } else if known.taking_over {
         Some(Doubt::TakingOver)
     } else {
@@ -193,6 +198,7 @@ async fn settle_in(shared: &Shared) -> io::Result<()> {
     if !shared.log.notes().lineup.newcomer {
         return Ok(());
     }
+    takeover::finish(shared).await?;
     // Otherwise a group that has been shut out could count its way past its successors.
     visit_until_unopposed(shared, 0).await;
     shared.log.note(|notes| notes.lineup.era += 1).await?;
@@ -212,10 +218,8 @@ async fn settle_in(shared: &Shared) -> io::Result<()> {
 /// Returns whether there is a pool.
 async fn visit_until_unopposed(shared: &Shared, mark: u64) -> bool {
     loop {
-        let (answers, asked) = visit_all(shared, mark).await;
-        if (answers > asked / 2 || asked == 0) && shared.era.known.lock().marked <= shared.log.era()
-        {
-            return asked > 0;
+        if visit_all(shared, mark).await && !shared.era.is_past(shared.log.era()) {
+            return shared.log.notes().lineup.pool.listed > 0;
         }
         sleep(PAUSE.1).await;
     }
@@ -236,60 +240,12 @@ fn agreed_era(shared: &Shared) -> u64 {
     }
 }
 
-/// Returns how many of the servers that count have answered, and how many the map has.
-async fn visit_all(shared: &Shared, mark: u64) -> (usize, usize) {
-    let servers = shared.era.known.lock().servers.clone().unwrap_or_default();
-    let (cluster, began) = (shared.log.notes().cluster, clock::now().moment);
-    let secret = shared.secret.as_ref();
-    let mut visits: FuturesUnordered<_> = (servers.iter())
-        .map(|(address, _)| within(VISIT_LIMIT, visit(address, cluster, mark, secret)))
-        .collect();
-    let mut answered = BTreeSet::new();
-    while let Some(found) = visits.next().await {
-        if let Ok(Some((server, era))) = found {
-            shared.era.note(server, era, began);
-            answered.insert(server);
-        }
-    }
-    let known = &mut *shared.era.known.lock();
-    known.consulted = true;
-    (servers.iter().filter(|(_, server)| answered.contains(server)).count(), known.listed)
-}
-
-/// Raises a server's era to `mark`, and returns its incarnation and the era that it had. Returns `None` if the region is
-/// not this cluster's.
-async fn visit(
-    address: &str,
-    cluster: u64,
-    mark: u64,
-    secret: Option<&Secret>,
-) -> io::Result<Option<(u64, u64)>> {
-    let (mut link, server) =
-        Connection::dial(address, Role::Coordinator, Role::MemoryServer, secret).await?;
-    let read = |offset| Verb::Read { offset, length: WORD as u32 };
-    if word(&mut link, read(region::CLAIM)).await? != cluster {
-        return Ok(None);
-    }
-    let mut era = word(&mut link, read(region::ERA)).await?;
-    while era < mark {
-        let (expected, new) = (&era.to_le_bytes(), &mark.to_le_bytes());
-        let found = word(&mut link, Verb::Swap { offset: region::ERA, expected, new }).await?;
-        if std::mem::replace(&mut era, found) == found {
-            break;
-        }
-    }
-    Ok(Some((server.incarnation, era)))
-}
-
-async fn word(link: &mut Connection, verb: Verb<'_>) -> io::Result<u64> {
-    let mut request = Vec::new();
-    let start = frame::begin(&mut request);
-    verb.encode(&mut request);
-    frame::end(&mut request, start);
-    link.send_frame(&request).await?;
-    let reply = link.receive_frame(1 + WORD).await?;
-    let word = reply.strip_prefix(&[DONE]).and_then(|rest| rest.try_into().ok());
-    word.map(u64::from_le_bytes).ok_or_else(|| io::Error::other("it refused a verb"))
+/// Returns whether more than half of the servers have answered. It also refills a stamp that was wiped.
+async fn visit_all(shared: &Shared, era: u64) -> bool {
+    let raise = Raise::to(shared, Stamp { era, ..stamps::wanted(shared) });
+    let round = stamps::visit_all(shared, &shared.log.notes().lineup.pool, raise).await;
+    shared.era.known.lock().consulted = true;
+    round.is_majority
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ use crate::desk::Event;
 use crate::peer::Peer;
 use crate::raft::{Metrics, Raft};
 use crate::shared::Shared;
+use crate::stamps::{Stamp, position};
 use crate::{Error, Phase, era, restart};
 
 const REVIEW: Duration = Duration::from_millis(50);
@@ -105,6 +106,8 @@ fn update_health(
         && metrics.last_applied.is_some_and(|last| *last.leader_id == metrics.current_term)
         && (shared.roster.voters() == 1
             || metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < QUORUM_SILENCE));
+    // A follower's stamps may be missing from servers that are new, or that only the leader reaches.
+    shared.stamps.want(Stamp { last: position(metrics.last_applied), ..Stamp::default() });
     let log_entries = shared.log.entry_count();
     let (doubt, taking_over) =
         (era::doubt(shared, clock::now().moment), shared.era.is_taking_over());

@@ -22,7 +22,9 @@ mod raft;
 mod restart;
 mod run;
 mod shared;
+mod stamps;
 mod store;
+mod takeover;
 mod turns;
 
 pub use config::Config;
@@ -31,3 +33,4 @@ pub use error::Error;
 pub use hotshard_control::{Config as ClusterConfig, Policy, Status};
 pub use monitor::{Counters, Health, Monitor, Phase};
 pub use run::run;
+pub use stamps::Stamp;

@@ -7,11 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 
+use hotshard_format::ids::MapVersion;
+use hotshard_map::Map;
 use serde::{Deserialize, Serialize};
 
-use crate::Phase;
 use crate::peer::{Account, Peer};
 use crate::shared::Shared;
+use crate::stamps::position;
+use crate::takeover::Takeover;
+use crate::{Phase, Status};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineup {
@@ -23,6 +27,46 @@ pub struct Lineup {
     pub moves: BTreeMap<u64, Move>,
     /// Where each other coordinator last served.
     pub sockets: BTreeMap<u64, SocketAddr>,
+    pub pool: Pool,
+    pub takeover: Takeover,
+}
+
+/// The memory servers that bear the [stamps](crate::stamps), for use before the log is applied.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pool {
+    /// The map that it was taken from.
+    pub version: MapVersion,
+    pub cluster: u64,
+    /// By address and incarnation. One that is down and holds nothing is left out.
+    pub servers: Vec<(String, u64)>,
+    /// How many servers the map has, those that are left out included.
+    pub listed: usize,
+}
+
+impl Pool {
+    pub fn of(map: &Map, status: &Status) -> Self {
+        let is_empty =
+            |id| status.server_list.iter().any(|it| it.id == id && it.segments + it.tables == 0);
+        let counting = map.servers.iter().filter(|(id, row)| row.up || !is_empty(**id));
+        Self {
+            version: map.version,
+            cluster: map.settings.cluster,
+            servers: counting.map(|(_, it)| (it.address.clone(), it.incarnation)).collect(),
+            listed: map.servers.len(),
+        }
+    }
+
+    pub fn has(&self, server: u64) -> bool {
+        self.servers.iter().any(|(_, it)| *it == server)
+    }
+}
+
+/// Stores the pool of this coordinator's own map, if that is news.
+pub fn follow_pool(shared: &Shared, pool: &Pool) {
+    let own = shared.log.notes().lineup.pool;
+    if pool.version >= own.version && (&pool.servers, pool.listed) != (&own.servers, own.listed) {
+        shared.log.note_soon(|notes| notes.lineup.pool = pool.clone());
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,6 +107,7 @@ pub fn learn(shared: &Shared, id: u64, socket: SocketAddr, account: &Account) {
     if notes.cluster == 0 || notes.cluster != account.cluster {
         return;
     }
+    let last = position(shared.log.last());
     let merge = |lineup: &mut Lineup| {
         for (id, theirs) in &account.lineup.moves {
             let own = lineup.moves.entry(*id).or_default();
@@ -71,6 +116,10 @@ pub fn learn(shared: &Shared, id: u64, socket: SocketAddr, account: &Account) {
         // One that has been replaced must never learn the era that shuts it out.
         if roster.is_counted_by(account) {
             lineup.era = lineup.era.max(account.lineup.era);
+            lineup.takeover.learn(account.lineup.takeover, last);
+            if account.lineup.pool.version > lineup.pool.version {
+                lineup.pool = account.lineup.pool.clone();
+            }
             if account.health.phase == Phase::Serving && !account.lineup.newcomer {
                 lineup.sockets.insert(id, socket);
             }
@@ -96,10 +145,12 @@ pub fn displaced(shared: &Shared) -> Vec<u64> {
 /// How a starting coordinator and the others stand to those that served before.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Arrivals {
-    /// The ids that have a new folder or a new socket.
+    /// The ids whose predecessors may still run: those that are not at the socket where they last served.
     pub newcomers: BTreeSet<u64>,
-    /// A majority has both, and nobody has vouched for what is left. Their predecessors may be alive
-    /// and may have committed entries that nobody here has.
+    /// Those, and the ids that have an empty folder.
+    pub renewed: BTreeSet<u64>,
+    /// A majority has both a new socket and an empty folder, and nobody has vouched for what is left.
+    /// Their predecessors may be alive and may have committed entries that nobody here has.
     pub usurp: bool,
 }
 
@@ -107,14 +158,17 @@ impl Arrivals {
     /// From the accounts of one cluster's coordinators, by id.
     pub fn of(accounts: &[(u64, Account)], voters: u8) -> Self {
         let exists = accounts.iter().any(|(_, it)| it.cluster != 0);
-        let (mut newcomers, mut strangers) = (BTreeSet::new(), 0);
+        let (mut newcomers, mut renewed, mut strangers) = (BTreeSet::new(), BTreeSet::new(), 0);
         for (id, account) in accounts {
             let moved = accounts.iter().any(|(_, witness)| witness.displaced.contains(id));
             let empty = exists && !account.has_log();
-            newcomers.extend((moved || empty || account.lineup.newcomer).then_some(*id));
+            let has_served = accounts.iter().any(|(_, it)| it.lineup.sockets.contains_key(id));
+            let is_new = moved || empty && !has_served || account.lineup.newcomer;
+            newcomers.extend(is_new.then_some(*id));
+            renewed.extend((is_new || empty).then_some(*id));
             strangers += u8::from(moved && empty);
         }
         let vouched = accounts.iter().any(|(_, it)| it.vouched);
-        Self { newcomers, usurp: strangers > voters / 2 && !vouched }
+        Self { newcomers, renewed, usurp: strangers > voters / 2 && !vouched }
     }
 }

@@ -12,6 +12,9 @@
 //! rules keep the absent one from using what an earlier run told it: [`may_be_replaced`] and the
 //! candidate's ballot. `journal/coordinator-restarts.md` has the argument.
 //!
+//! The pool can also stand in for any minority that is away. Its [stamps](crate::stamps) bound all that an
+//! earlier run has voted for or acknowledged, so a log that reaches them will do as the floor.
+//!
 //! A cluster's first start is no special case: every answer is an empty log.
 
 use std::io;
@@ -19,13 +22,14 @@ use std::time::Duration;
 
 use hotshard_format::time::{Moment, less_drift};
 use openraft::storage::RaftLogStorage;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Phase;
-use crate::lineup::Arrivals;
+use crate::lineup::{self, Arrivals};
 use crate::peer::{self, Account, Peer, Roster};
 use crate::raft::{LogId, Vote, first_entry};
 use crate::shared::Shared;
+use crate::stamps::{self, Raise, position};
+use crate::{Phase, takeover};
 
 /// The id of no coordinator.
 const NOBODY: u64 = u64::MAX;
@@ -34,6 +38,8 @@ const VOUCHED_WAIT: Duration = Duration::from_secs(1);
 /// Where one answer may be missing, a run stops answering Raft this long after it was last confirmed,
 /// and one that does without an answer waits this long for that. It covers a slow roll call.
 const CONFIRMATION: Duration = Duration::from_millis(700);
+/// How long the others get to answer before the pool is asked in their place, and again each time.
+const POOL_PERIOD: Duration = Duration::from_millis(150);
 const REMINDER: Duration = Duration::from_secs(10);
 
 pub const MAJORITY_ADVICE: &str = "a majority of the coordinators may still be running, or may have \
@@ -42,14 +48,17 @@ pub const MAJORITY_ADVICE: &str = "a majority of the coordinators may still be r
 
 /// Waits for the others' answers, and stores what follows from them. Raft may start afterwards.
 pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
-    let complete = wait_for_answers(shared, vouched).await;
+    let complete = tokio::select! {
+        complete = wait_for_answers(shared, vouched) => complete,
+        () = ask_the_pool(shared) => true,
+    };
     let (term, mut floor) = newest(shared);
     let (cluster, accounts) = accounts(shared);
-    let newcomers = Arrivals::of(&accounts, shared.roster.voters()).newcomers;
+    let Arrivals { newcomers, renewed, .. } = Arrivals::of(&accounts, shared.roster.voters());
+    let half = usize::from(shared.roster.voters() / 2);
     let newcomer = newcomers.contains(&shared.roster.id);
-    if newcomer && newcomers.len() > usize::from(shared.roster.voters() / 2) {
-        shared.era.take_over();
-    }
+    // One that starts on the operator's word cannot know that those it leaves out are a minority.
+    let takes_over = newcomer && (!complete || newcomers.len() > half);
     if !complete {
         floor = floor.max(shared.log.notes().floor);
     }
@@ -60,6 +69,24 @@ pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
             (notes.floor, notes.cluster, notes.lineup.newcomer) = (floor, cluster, newcomer)
         })
         .await?;
+    // An empty folder could take nothing in before it knew its cluster.
+    for peer in shared.roster.others() {
+        if let Some((socket, account)) = peer.socket.zip(peer.account) {
+            lineup::learn(shared, peer.id, socket, &account);
+        }
+    }
+    if takes_over {
+        shared.era.take_over();
+        takeover::begin(shared).await?;
+    } else if renewed.contains(&shared.roster.id) && renewed.len() > half {
+        takeover::check(shared).await;
+    }
+    // What the pool was compared with may be newer than the first answers.
+    *shared.floor.lock() = floor.max(newest(shared).1);
+    while !takeover::all_know(shared) {
+        sleep(POOL_PERIOD).await;
+    }
+    let term = term.max(shared.stamps.seen().term);
     if shared.log.vote().is_none_or(|vote| vote.leader_id.term < term) {
         shared.log.clone().save_vote(&Vote::new(term, NOBODY)).await?;
     }
@@ -86,6 +113,41 @@ async fn wait_for_answers(shared: &Shared, vouched: bool) -> bool {
         }
     }
     true
+}
+
+/// Returns once the pool shows that the coordinators which are away know no more.
+async fn ask_the_pool(shared: &Shared) {
+    loop {
+        sleep(POOL_PERIOD).await;
+        if !is_in_place_with_majority(shared) {
+            continue;
+        }
+        let lineups = Vec::from_iter(accounts(shared).1.into_iter().map(|(_, it)| it.lineup));
+        let pool = lineups.iter().map(|it| &it.pool).max_by_key(|it| (it.version, it.listed));
+        let round =
+            stamps::visit_all(shared, pool.expect("it has its own"), Raise::default()).await;
+        // A pool that only an older release has used has no stamps.
+        let reached = (1, 0)..=position(newest(shared).1);
+        if round.is_majority
+            && reached.contains(&round.stamp.last)
+            && lineups.iter().any(|it| it.era >= round.stamp.era)
+            && !lineups.iter().any(|it| it.takeover.is_pending())
+            && is_in_place_with_majority(shared)
+        {
+            return;
+        }
+    }
+}
+
+/// Whether enough others for a majority take this run for the one that counts, and one of them finds it at
+/// the socket where it last served. No earlier run can then stamp anything after the pool was read.
+fn is_in_place_with_majority(shared: &Shared) -> bool {
+    let (roster, others) = (&shared.roster, shared.roster.others());
+    let accounts = || others.iter().filter_map(Peer::present).filter(|it| roster.is_counted_by(it));
+    accounts().count() >= usize::from(roster.voters() / 2)
+        && accounts().any(|it| it.lineup.sockets.contains_key(&roster.id))
+        && !accounts().any(|it| it.displaced.contains(&roster.id))
+        && !would_usurp(shared)
 }
 
 fn has_answers(shared: &Shared) -> bool {
@@ -132,7 +194,13 @@ fn would_usurp(shared: &Shared) -> bool {
 /// What a coordinator that is still asking waits for.
 pub fn obstacles(shared: &Shared) -> Vec<String> {
     let word = || format!("the operator's word: {MAJORITY_ADVICE}");
-    missing_answers(shared).into_iter().chain(would_usurp(shared).then(word)).collect()
+    let is_refused = shared.era.is_refused() || !takeover::all_know(shared);
+    let refusal = is_refused.then(|| format!("a newer log: {}", takeover::LEFT_BEHIND));
+    missing_answers(shared)
+        .into_iter()
+        .chain(would_usurp(shared).then(word))
+        .chain(refusal)
+        .collect()
 }
 
 /// Says, for each coordinator whose answer cannot be used yet, why not. An answer is of use only
@@ -168,7 +236,7 @@ fn accounts(shared: &Shared) -> (u64, Vec<(u64, Account)>) {
 
 /// The newest term and the newest log that anyone has reported or this folder holds. Once a cluster
 /// is known to exist, no empty log will do, even if the last folder that had more is gone.
-fn newest(shared: &Shared) -> (u64, Option<LogId>) {
+pub fn newest(shared: &Shared) -> (u64, Option<LogId>) {
     let (cluster, accounts) = accounts(shared);
     let least = (cluster != 0).then(|| LogId { index: 1, ..first_entry(1).log_id });
     (accounts.iter())

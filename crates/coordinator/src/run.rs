@@ -16,6 +16,7 @@ use crate::shared::Shared;
 use crate::store::{self, Machine};
 use crate::{
     Config, Error, Monitor, Phase, desk, era, fitness, leadership, lineup, listener, raft, restart,
+    stamps,
 };
 
 /// How long a coordinator that has been told to stop waits for its disk.
@@ -79,6 +80,7 @@ async fn serve(
         raft: OnceLock::new(),
         floor: Mutex::new(None),
         era: era::Watch::default(),
+        stamps: Default::default(),
         vouched: config.vouch.into(),
         draining: Default::default(),
         desk: events,
@@ -122,6 +124,7 @@ async fn take_part(
         error = leadership::supervise(shared, raft) => Err(error),
         error = era::keep_watch(shared) => Err(error.into()),
         () = fitness::keep_fit(shared) => unreachable!("it never returns"),
+        () = stamps::keep_stamping(shared) => unreachable!("it never returns"),
         () = shared.desk.closed() => Err(Error::Desk),
     }
 }

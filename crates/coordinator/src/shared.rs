@@ -12,6 +12,7 @@ use crate::fitness::Fitness;
 use crate::leadership::Offers;
 use crate::peer::{Roster, Spares};
 use crate::raft::{LogId, Raft};
+use crate::stamps::Stamps;
 use crate::store::Log;
 use crate::turns::Turns;
 use crate::{Monitor, era};
@@ -29,6 +30,7 @@ pub struct Shared {
     /// Nothing that this coordinator may have forgotten lies past it. See [`crate::restart`].
     pub floor: Mutex<Option<LogId>>,
     pub era: era::Watch,
+    pub stamps: Stamps,
     /// The operator's word for the folder, which holds until this run has caught up with a leader.
     pub vouched: AtomicBool,
     /// Held while a drain is decided.

@@ -17,8 +17,8 @@ pub use deltas::{Deltas, Packed};
 pub use map::{Additions, Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};
 pub use marks::{Mark, Place};
 pub use message::{
-    Advice, Grant, HotKey, PING, Reach, Renewal, Report, SUSPECT, ShardLoad, Survey, ToCoordinator,
-    ToNode,
+    Advice, Errand, Grant, HotKey, PING, Reach, Renewal, Report, SUSPECT, ShardLoad, StampWords,
+    Survey, ToCoordinator, ToNode,
 };
 pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};

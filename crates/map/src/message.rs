@@ -32,7 +32,7 @@ pub enum ToCoordinator {
     Era {
         asked: Moment,
         server: u64,
-        era: u64,
+        stamp: StampWords,
     },
 }
 
@@ -84,8 +84,20 @@ pub enum ToNode {
     Forfeit(Vec<(ShardId, Epoch)>),
     /// These open segments, with their births, are in the way of a table. Their writer closes them.
     Close(Vec<(SegmentId, MapVersion)>),
-    /// From a coordinator that is cut from the pool, at this time by its own clock.
-    ReadEra(Moment),
+    /// From a coordinator that is cut from the pool.
+    ReadEra(Errand),
+}
+
+/// What the coordinators keep in each memory server, beginning with their era. Only they decode it.
+pub type StampWords = [u64; 5];
+
+/// Asks a node to read each server's stamp.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Errand {
+    /// The time by the coordinator's own clock.
+    pub asked: Moment,
+    /// To be made first: a server's incarnation, the stamp that is expected there, and the new one.
+    pub swaps: Vec<(u64, StampWords, StampWords)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

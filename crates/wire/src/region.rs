@@ -33,10 +33,10 @@ pub const RELEASED: u64 = LEAVING + 8;
 pub const REFUSAL: u64 = RELEASED + 8;
 pub const REFUSAL_BYTES: usize = 256;
 
-/// A word that coordinators raise when one of them is replaced, so that the replaced can tell.
+/// Five words in which the coordinators say how far they have come. The first is their era.
 pub const ERA: u64 = REFUSAL + REFUSAL_BYTES as u64;
 
 /// Where the space for tables and segments begins.
 pub const FIRST_EXTENT: u64 = 16 << 10;
 
-const _: () = assert!(ERA + 8 <= FIRST_EXTENT);
+const _: () = assert!(ERA + 40 <= FIRST_EXTENT);

@@ -63,6 +63,7 @@ mod namespaces {
         cut_from_peers,
         cut_from_a_minority,
         cut_off_leader,
+        coordinators_cut_from_pool,
         late_writes,
         long_packets_dropped,
         oldest_cut_from_pool,

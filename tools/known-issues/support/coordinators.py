@@ -18,14 +18,6 @@ def flag(process, name, value=None):
     return process.argv[at]
 
 
-def healths(status):
-    return [it["health"] or {} for it in status.get("coordinators", [])]
-
-
-def phases(c):
-    return [it.get("phase", "down") for it in healths(c.status())]
-
-
 def leader(c):
     """The id of the leader."""
     return need(c.wait(lambda s: s.get("leading"), 10), "no coordinator leads")["coordinator"]
@@ -51,10 +43,6 @@ def served_after(node, seconds, since=None):
     """The seconds until a write of every key succeeds, or None."""
     since = since or now()
     return now() - since if wait(lambda: not refused(node), seconds, 0.02) else None
-
-
-def took(seconds, limit):
-    return f"not within {limit} s" if seconds is None else f"after {seconds:.1f} s"
 
 
 class Hosts:

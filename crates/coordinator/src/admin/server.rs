@@ -15,6 +15,7 @@ use crate::desk::Event;
 use crate::drain::{self, Needed};
 use crate::peer::{self, Peer};
 use crate::shared::Shared;
+use crate::stamps::UNWITNESSED;
 use crate::{Error, Phase, Status, leadership, lineup, restart};
 
 const IDLE_LIMIT: Duration = Duration::from_secs(60);
@@ -83,6 +84,9 @@ async fn status(shared: &Shared) -> io::Result<Answer> {
     }
     let doubt = shared.monitor.doubt();
     status.problems.extend(doubt.map(|why| format!("coordinator {id} serves no node: {why}")));
+    if shared.stamps.has_withheld() {
+        status.problems.push(format!("coordinator {id} withholds its word: {UNWITNESSED}"));
+    }
     if restart::log_is_lost(shared) {
         let lost = "no coordinator has the cluster's log; bring back one that has, or to begin a new \
             cluster stop all coordinators and empty their folders";

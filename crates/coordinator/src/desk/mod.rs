@@ -16,15 +16,16 @@ use hotshard_control::{
 use hotshard_format::ids::ShardId;
 use hotshard_format::time::{Moment, Now};
 use hotshard_link::clock;
-use hotshard_map::{Advice, Grant, Placement, Shard, ToCoordinator, ToNode};
+use hotshard_map::{Advice, Errand, Grant, Placement, Shard, ToCoordinator, ToNode};
 use node_link::NodeLink;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::lineup::{self, Pool};
 use crate::raft::Raft;
 use crate::shared::Shared;
-use crate::{ClusterConfig, Doubt, Status, era, leadership};
+use crate::{ClusterConfig, Doubt, Status, era, leadership, stamps};
 
 /// The length of each of the desk's queues.
 pub const QUEUE: usize = 1024;
@@ -50,6 +51,8 @@ pub enum Event {
     CaughtUp,
     Leading(bool),
     Gossip(Gossip),
+    /// The pool is slow to take a stamp, so nodes should try.
+    Errand,
     Node(std::net::TcpStream, OwnedSemaphorePermit),
     Status(oneshot::Sender<Arc<Status>>),
     Request(Request, oneshot::Sender<Result<Progress, Refusal>>),
@@ -154,13 +157,17 @@ impl Desk {
             let is_due = now.moment - self.era_asked.0 >= ERA_PERIOD;
             if is_due {
                 self.era_asked.0 = now.moment;
-                self.ask_for_era(now.moment);
+                if era::needs_help(&self.shared, now.moment) {
+                    self.ask_for_era(now.moment);
+                }
             }
             let has_news = is_due || !event_batch.is_empty();
             event_batch.drain(..).for_each(|event| self.handle(event, now));
             if has_news && self.caught_up {
                 let map = self.control.state().map();
-                self.shared.era.follow(map, &self.shared.monitor.status());
+                let pool = Pool::of(map, &self.shared.monitor.status());
+                lineup::follow_pool(&self.shared, &pool);
+                self.shared.era.follow(pool);
                 self.shared.fitness.reach.follow(map, &self.configured);
             }
             message_batch.drain(..).for_each(|(link, message)| self.receive(link, message, now));
@@ -181,6 +188,7 @@ impl Desk {
                 self.control.set_leading(leading, now);
             }
             Event::Gossip(gossip) => self.control.gossip(gossip, now),
+            Event::Errand => self.ask_for_era(now.moment),
             Event::Node(stream, place) => {
                 self.next_link += 1;
                 let id = LinkId(self.next_link);
@@ -209,26 +217,24 @@ impl Desk {
                 (link.member, link.cluster) = (renewal.member, renewal.cluster)
             }
             // A node that was not asked may be answering an earlier run, with another clock.
-            ToCoordinator::Era { asked, server, era } if link.asked_for_era >= Some(asked) => {
-                return self.shared.era.note(server, era, asked);
+            ToCoordinator::Era { asked, server, stamp } if link.asked_for_era >= Some(asked) => {
+                return stamps::note(&self.shared, server, stamp, asked);
             }
             _ => {}
         }
         self.control.received(id, message, now);
     }
 
-    /// Has a few nodes, in turn, read the pool if this coordinator's own visits are failing.
+    /// Has a few nodes, in turn, visit the pool for this coordinator.
     fn ask_for_era(&mut self, now: Moment) {
-        if !era::needs_help(&self.shared, now) {
-            return;
-        }
-        let cluster = self.control.state().map().settings.cluster;
+        let errand = ToNode::ReadEra(Errand { asked: now, swaps: stamps::swaps(&self.shared) });
+        let cluster = self.shared.log.notes().cluster;
         let turn = self.links.range(LinkId(self.era_asked.1.0 + 1)..);
         let turn = turn.chain(self.links.range(..=self.era_asked.1));
         let members = turn.filter(|(_, link)| link.member.is_some() && link.cluster == cluster);
         for id in members.take(ERA_READERS).map(|(id, _)| *id).collect::<Vec<_>>() {
             self.links.entry(id).and_modify(|link| link.asked_for_era = Some(now));
-            self.send(id, &ToNode::ReadEra(now));
+            self.send(id, &errand);
             self.era_asked.1 = id;
         }
     }
@@ -247,7 +253,7 @@ impl Desk {
                 self.send(id, &ToNode::Grant(Grant { lease_from: None, leading: false, ..grant }));
             }
             Output::Send(id, _) if doubt.is_some() => self.close(id),
-            _ if doubt == Some(Doubt::Outdated) => {}
+            _ if matches!(doubt, Some(Doubt::Outdated | Doubt::LeftBehind)) => {}
             Output::Send(id, ToNode::Grant(grant)) => {
                 let grant = cap(grant, self.shared.roster.unconfirmed_for(now.moment));
                 self.shared.monitor.edit().counters.leases_granted +=

@@ -25,6 +25,7 @@ use crate::Health;
 use crate::fitness::Flaws;
 use crate::lineup::Lineup;
 use crate::raft::{LogId, SnapshotMeta, Types, Vote};
+use crate::stamps::Stamp;
 use crate::store::Image;
 
 /// One life of a coordinator's process. It is random.
@@ -67,6 +68,8 @@ pub struct Account {
     pub caller_replaced: bool,
     pub term: u64,
     pub last: Option<LogId>,
+    /// As much of those two as is on its disk.
+    pub stored: Stamp,
     pub health: Health,
     /// Zero if not known.
     pub cluster: u64,

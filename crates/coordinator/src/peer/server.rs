@@ -6,14 +6,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hotshard_control::Gossip;
 use hotshard_link::clock;
-use openraft::raft::StreamAppendError;
+use openraft::raft::{StreamAppendError, VoteRequest};
 use serde::Serialize;
 
 use super::{Account, Answer, Call, Hello};
 use crate::connection::{Connection, framed};
 use crate::desk::Event;
-use crate::raft::{LogId, Raft, Snapshot};
+use crate::raft::{LogId, Raft, Snapshot, Types};
 use crate::shared::Shared;
+use crate::stamps::{Stamp, position, witness};
 use crate::{lineup, restart};
 
 /// Answers calls until the link ends.
@@ -73,6 +74,7 @@ pub fn own_account(shared: &Shared) -> Account {
         caller_replaced: false,
         term: shared.log.vote().map_or(0, |vote| vote.leader_id.term),
         last: shared.log.last(),
+        stored: shared.log.stored(),
         health: shared.monitor.health(),
         cluster: notes.cluster,
         displaced: lineup::displaced(shared),
@@ -118,18 +120,30 @@ async fn dispatch(shared: &Shared, raft: &Raft, call: Call) -> Answer<Vec<u8>> {
     match call {
         Call::Roll(_) => unreachable!("a roll call is answered without Raft"),
         Call::Append(request) => {
+            let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
             let result = raft.append_entries(request).await;
+            if matches!(result, Ok(Ok(_))) {
+                witness(shared, Stamp { last: position(last), ..Stamp::default() }).await?;
+            }
             answer(result.map(|appended| appended.map_err(StreamAppendError::from)))
         }
         Call::PreVote(request) => {
             may_lead(request.last_log_id)?;
-            answer(raft.pre_vote(request).await)
+            let stamp = in_term(&request);
+            let response = raft.pre_vote(request).await;
+            // A campaign whose votes would be withheld only raises the term.
+            if response.as_ref().is_ok_and(|it| it.vote_granted) && !shared.roster.all_answer() {
+                witness(shared, stamp).await?;
+            }
+            answer(response)
         }
         Call::Vote(request) => {
             may_lead(request.last_log_id)?;
+            let stamp = in_term(&request);
             let response = raft.vote(request).await;
             if response.as_ref().is_ok_and(|it| it.vote_granted) {
                 shared.turns.take_part(&shared.roster);
+                witness(shared, stamp).await?;
             }
             answer(response.map(|response| (response, shared.roster.runs())))
         }
@@ -143,6 +157,10 @@ async fn dispatch(shared: &Shared, raft: &Raft, call: Call) -> Answer<Vec<u8>> {
             answer(raft.handle_transfer_leader(request).await)
         }
     }
+}
+
+fn in_term(request: &VoteRequest<Types>) -> Stamp {
+    Stamp { term: request.vote.leader_id.term, ..Stamp::default() }
 }
 
 fn answer(result: Result<impl Serialize, impl Display>) -> Answer<Vec<u8>> {

@@ -43,6 +43,12 @@ pub struct Contents {
     pub notes: Notes,
 }
 
+impl Contents {
+    pub fn last(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
+    }
+}
+
 pub enum Change {
     Append(Vec<Entry>),
     /// Removes the entries from this index on.

@@ -15,6 +15,7 @@ use tokio::time::{Duration, Instant};
 use super::disk::{Change, Contents, Disk, Notes};
 use crate::Monitor;
 use crate::raft::{Entry, LogId, Types, Vote};
+use crate::stamps::{Stamp, position};
 
 /// With this many changes unwritten, Raft waits, and so a leader with a stuck disk is replaced.
 const BACKLOG: usize = 1024;
@@ -37,12 +38,12 @@ struct Inner {
     _writer: Writer,
 }
 
-#[derive(Default)]
 struct Writes {
     /// When the one began that is under way.
     began: Option<Instant>,
     /// When the last one began and ended.
     last: Option<(Instant, Instant)>,
+    stored: Stamp,
 }
 
 /// Its channel closes once the thread has closed the file.
@@ -58,7 +59,9 @@ impl Log {
     pub(super) fn start(disk: Disk, contents: Contents, monitor: Monitor) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel(BACKLOG);
         let (running, ended) = std::sync::mpsc::channel();
-        let writes = Arc::<Mutex<Writes>>::default();
+        let term = contents.vote.map_or(0, |vote| vote.leader_id.term);
+        let stored = Stamp { era: 0, term, last: position(contents.last()) };
+        let writes = Arc::new(Mutex::new(Writes { began: None, last: None, stored }));
         let timed = writes.clone();
         thread::Builder::new().name("hotshard-disk".into()).spawn(move || {
             write_all(&disk, queue, &timed, &monitor);
@@ -88,8 +91,12 @@ impl Log {
 
     /// The newest entry, which may not have reached the disk yet.
     pub fn last(&self) -> Option<LogId> {
-        let contents = self.0.contents.lock();
-        contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.purged)
+        self.0.contents.lock().last()
+    }
+
+    /// The newest term and entry that have reached the disk.
+    pub fn stored(&self) -> Stamp {
+        self.0.writes.lock().stored
     }
 
     pub fn entry_count(&self) -> u64 {
@@ -155,12 +162,24 @@ fn write_all(
             }
             return;
         }
-        *writes.lock() = Writes { began: None, last: Some((began, Instant::now())) };
+        let stored = jobs.iter().fold(writes.lock().stored, |stored, (it, _)| after(stored, it));
+        *writes.lock() = Writes { began: None, last: Some((began, Instant::now())), stored };
         jobs.drain(..).for_each(|(_, done)| done.io_completed(Ok(())));
         let counters = &mut monitor.edit().counters;
         counters.syncs += 1;
         counters.sync_micros += began.elapsed().as_micros() as u64;
     }
+}
+
+fn after(stored: Stamp, change: &Change) -> Stamp {
+    let ending_at = |last| Stamp { last: position(last), ..stored };
+    stored.join(match change {
+        Change::Append(entries) => ending_at(entries.last().map(|entry| entry.log_id)),
+        Change::Purge(last) => ending_at(Some(*last)),
+        Change::Vote(vote) => Stamp { term: vote.leader_id.term, ..stored },
+        // What is truncated was never committed, and gives way to a later term's entries.
+        Change::Truncate(_) | Change::Notes(_) => stored,
+    })
 }
 
 fn stopped() -> io::Error {

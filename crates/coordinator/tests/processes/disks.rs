@@ -27,7 +27,7 @@ fn restart_each_in_turn(count: u16, tamper: impl Fn(&Group, usize)) {
     witness.commit(&group);
 }
 
-fn put_back_older(group: &Group, id: usize) {
+pub fn put_back_older(group: &Group, id: usize) {
     group.wipe(id);
     copy_folder(&group.folder(id).with_extension("older"), &group.folder(id));
 }

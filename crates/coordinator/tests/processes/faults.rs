@@ -25,10 +25,18 @@ impl Group {
         fs::write(self.folder(id).with_extension("hung"), "").unwrap();
     }
 
+    pub fn allow_dials(&self, id: usize, address: &str) {
+        fs::remove_file(self.refusal(id, address)).unwrap();
+    }
+
+    fn refusal(&self, id: usize, address: &str) -> PathBuf {
+        let (_, port) = address.split_once(':').unwrap();
+        self.folder(id).with_extension(format!("refused-{port}"))
+    }
+
     /// Coordinator `id` can open no new connection to `address`.
     pub fn refuse_dials(&self, id: usize, address: &str) {
-        let (_, port) = address.split_once(':').unwrap();
-        fs::write(self.folder(id).with_extension(format!("refused-{port}")), "").unwrap();
+        fs::write(self.refusal(id, address), "").unwrap();
     }
 }
 

@@ -14,7 +14,7 @@ fn roles(group: &Group) -> [usize; 5] {
     [0, 1, 2, 3, 4].map(|nth| (leader + nth) % 5)
 }
 
-fn comes_to_serve(group: &Group, id: usize) {
+pub fn comes_to_serve(group: &Group, id: usize) {
     eventually("it serves", || (group.health(id).phase == Phase::Serving).then_some(()));
 }
 

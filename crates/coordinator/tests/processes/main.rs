@@ -16,6 +16,7 @@ mod model;
 mod names;
 mod node;
 mod replacement;
+mod stamps;
 mod stand_ins;
 
 /// The allocator of the `hotshard` command, so that measurements hold for that. There, too, it is

@@ -3,10 +3,10 @@
 use std::thread;
 use std::time::Instant;
 
-use hotshard_coordinator::Phase;
 use hotshard_coordinator::admin::{Client, Error};
+use hotshard_coordinator::{Phase, Stamp};
 use hotshard_format::ids::MapVersion;
-use hotshard_map::{ToCoordinator, ToNode};
+use hotshard_map::{Errand, ToCoordinator, ToNode};
 use hotshard_memory_server::Running;
 use hotshard_wire::Role;
 use rustix::process::Signal;
@@ -26,7 +26,7 @@ struct Stage {
 }
 
 /// A member of a cluster whose servers hold tables, as every coordinator knows.
-fn formed(group: &Group) -> Node {
+pub fn formed(group: &Group) -> Node {
     let mut node = Node::join(group).stay(group);
     eventually("the cluster forms", || {
         node.leader.send(&ToCoordinator::Reach(node.member?, Default::default())).unwrap();
@@ -46,9 +46,13 @@ impl Stage {
             (0..3).all(|id| group.view(id).status.memory_servers == 2).then_some(())
         });
         let node = formed(&group);
+        // A takeover is refused unless the survivor has every entry, so it helps to commit the last.
+        let first = usize::from(group.leader() == 0);
+        group.process(first).signal(Signal::STOP);
+        witness.commit(&group);
+        group.process(1 - first).signal(Signal::STOP);
         let old: Vec<_> =
             (0..2).map(|id| (group.launch(id), group.processes[id].take().unwrap())).collect();
-        old.iter().for_each(|(_, process)| process.signal(Signal::STOP));
         (0..2).for_each(|id| group.addresses[id] = group.spare_address(2 + id as u16));
         for id in 0..2 {
             let data = group.root.path().join(format!("new-{id}"));
@@ -75,14 +79,14 @@ impl Stage {
     fn assert_the_old_serve_no_node(&self, why: &str) {
         let addresses = &self.old[0].0.coordinators[..2];
         let client = Client::new(addresses.to_vec(), None);
-        let mut led = None;
-        eventually("the old ones have had a leader for a while", || {
+        let mut said = None;
+        eventually("the old ones have said why for longer than an election takes", || {
             for grant in addresses.iter().filter_map(|at| self.node.ask_for_lease(at).ok()) {
                 assert!(grant.lease_from.is_none() && !grant.leading, "{grant:?}");
             }
             let status = client.status().ok()?.status;
-            led = led.or(status.leading.then(Instant::now));
-            (led?.elapsed() > A_WHILE && status.problems.concat().contains(why)).then_some(())
+            said = said.or(status.problems.concat().contains(why).then(Instant::now));
+            (said?.elapsed() > 2 * A_WHILE).then_some(())
         });
     }
 }
@@ -213,10 +217,15 @@ fn a_node_reads_the_era_for_coordinators_that_are_cut_from_the_pool() {
             link.send(&node.renewal()).ok();
             loop {
                 match link.frame().map(|frame| postcard::from_bytes(&frame).unwrap()) {
-                    Ok(ToNode::ReadEra(asked)) => {
+                    Ok(ToNode::ReadEra(Errand { asked, .. })) => {
                         for (row, era) in rows.values().zip(era) {
-                            link.send(&ToCoordinator::Era { asked, server: row.incarnation, era })
-                                .ok();
+                            let stamp = Stamp { era, ..Stamp::default() }.encode();
+                            link.send(&ToCoordinator::Era {
+                                asked,
+                                server: row.incarnation,
+                                stamp,
+                            })
+                            .ok();
                         }
                     }
                     Ok(ToNode::Grant(_)) => break,

@@ -61,7 +61,7 @@ impl Node {
                 }
             }
             ToNode::Close(all) => self.life.steward.close_segments(&all),
-            ToNode::ReadEra(asked) => self.read_era(which, asked),
+            ToNode::ReadEra(errand) => self.read_era(which, errand),
             ToNode::Advice(all) => {
                 all.into_iter().for_each(|advice| self.life.steward.advised(&mut self.ctx, advice))
             }

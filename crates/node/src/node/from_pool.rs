@@ -1,8 +1,7 @@
 //! Hands each result from a memory server to the part that asked for it.
 
 use hotshard_format::ids::ServerId;
-use hotshard_format::time::Moment;
-use hotshard_map::ToCoordinator;
+use hotshard_map::{Errand, StampWords, ToCoordinator};
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 
@@ -54,12 +53,20 @@ impl Node {
         }
     }
 
-    /// Reads each server's era on a coordinator's behalf.
-    pub(super) fn read_era(&mut self, which: usize, asked: Moment) {
+    /// Swaps and reads each server's stamp on a coordinator's behalf.
+    pub(super) fn read_era(&mut self, which: usize, Errand { asked, swaps }: Errand) {
         let Ok(which) = u8::try_from(which) else { return };
-        let read = [Verb::Read { offset: region::ERA, length: 8 }];
-        for id in self.ctx.map.servers.keys() {
-            let _ = self.ctx.pool.send(*id, &read, Purpose::Era(which, asked));
+        let read = Verb::Read { offset: region::ERA, length: size_of::<StampWords>() as u32 };
+        for (id, row) in &self.ctx.map.servers {
+            let swap = swaps.iter().find(|(server, ..)| *server == row.incarnation);
+            let words = swap.map(|(_, old, new)| [old, new].map(|it| it.map(u64::to_le_bytes)));
+            let swap = words.as_ref().map(|[expected, new]| Verb::Swap {
+                offset: region::ERA,
+                expected: expected.as_flattened(),
+                new: new.as_flattened(),
+            });
+            let verbs = Vec::from_iter(swap.into_iter().chain([read]));
+            let _ = self.ctx.pool.send(*id, &verbs, Purpose::Era(which, asked));
         }
     }
 
@@ -103,10 +110,12 @@ impl Node {
                 life.steward.draft_written(shard, born, result.is_some())
             }
             Purpose::Era(which, asked) => {
-                if let Some((word, row)) = result.zip(ctx.map.servers.get(&server)) {
-                    let (server, era) = (row.incarnation, word_at(word));
+                if let Some((found, row)) = result.zip(ctx.map.servers.get(&server)) {
+                    let read = &found[found.len() - size_of::<StampWords>()..];
+                    let stamp = std::array::from_fn(|nth| word_at(&read[8 * nth..]));
+                    let server = row.incarnation;
                     self.coordinators
-                        .tell(which.into(), &ToCoordinator::Era { asked, server, era });
+                        .tell(which.into(), &ToCoordinator::Era { asked, server, stamp });
                 }
             }
             Purpose::Header => life.sweeper.header_read(ctx, server, result),

@@ -1,0 +1,121 @@
+//! Reads and raises the stamps in the memory servers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use hotshard_link::clock;
+use hotshard_map::StampWords;
+use hotshard_wire::verb::{DONE, Verb};
+use hotshard_wire::{Role, frame, region};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{Raise, Stamp, note};
+use crate::connection::{Connection, within};
+use crate::lineup::Pool;
+use crate::shared::Shared;
+
+const LIMIT: Duration = Duration::from_secs(1);
+/// A server closes a connection that has been silent for longer.
+const IDLE: Duration = Duration::from_millis(1500);
+const WORD: usize = 8;
+
+/// The idle links, by address.
+#[derive(Default)]
+pub struct Links(Mutex<BTreeMap<String, Link>>);
+
+struct Link {
+    connection: Connection,
+    server: u64,
+    used: Instant,
+}
+
+/// What a round of visits has found.
+pub struct Round {
+    /// The join of the stamps, as they were left.
+    pub stamp: Stamp,
+    /// More than half of the servers have shown a sound stamp, or there are none.
+    pub is_majority: bool,
+}
+
+pub async fn visit_all(shared: &Shared, pool: &Pool, raise: Raise) -> Round {
+    let visits = pool.servers.iter().map(|(address, _)| visit(shared, pool, address, raise));
+    let found: Vec<(u64, Stamp)> = join_all(visits).await.into_iter().flatten().collect();
+    let servers = BTreeSet::from_iter(found.iter().map(|it| it.0).filter(|it| pool.has(*it)));
+    Round {
+        stamp: found.iter().fold(Stamp::default(), |all, (_, one)| all.join(*one)),
+        is_majority: servers.len() > pool.listed / 2 || pool.listed == 0,
+    }
+}
+
+/// Returns the server's incarnation and its stamp afterwards, if it is this cluster's and that is sound.
+pub async fn visit(
+    shared: &Shared,
+    pool: &Pool,
+    address: &str,
+    raise: Raise,
+) -> Option<(u64, Stamp)> {
+    let links = &shared.stamps.links.0;
+    links.lock().retain(|_, link| link.used.elapsed() < IDLE);
+    let idle = links.lock().remove(address);
+    let visit = async {
+        let mut link = match idle {
+            Some(link) => link,
+            None => open(shared, pool, address).await?,
+        };
+        let stamp = exchange(shared, &mut link, raise).await?;
+        let server = link.server;
+        // What answers in a server's place is looked at afresh each time.
+        if pool.has(server) {
+            links.lock().insert(address.to_owned(), Link { used: Instant::now(), ..link });
+        }
+        Ok(stamp.map(|stamp| (server, stamp)))
+    };
+    within(LIMIT, visit).await.ok()?
+}
+
+async fn open(shared: &Shared, pool: &Pool, address: &str) -> io::Result<Link> {
+    let (mut connection, server) =
+        Connection::dial(address, Role::Coordinator, Role::MemoryServer, shared.secret.as_ref())
+            .await?;
+    let server = server.incarnation;
+    if !pool.has(server) {
+        let expected = pool.servers.iter().filter(|(at, _)| at == address);
+        expected.for_each(|(_, gone)| shared.stamps.note_gone(*gone));
+        let claim = [Verb::Read { offset: region::CLAIM, length: WORD as u32 }];
+        if call(&mut connection, &claim).await? != [pool.cluster] {
+            return Err(io::Error::other("its region is not this cluster's"));
+        }
+    }
+    Ok(Link { connection, server, used: Instant::now() })
+}
+
+async fn exchange(shared: &Shared, link: &mut Link, raise: Raise) -> io::Result<Option<Stamp>> {
+    let read = Verb::Read { offset: region::ERA, length: size_of::<StampWords>() as u32 };
+    let mut found = shared.stamps.last_seen(link.server);
+    loop {
+        let asked = clock::now().moment;
+        let [expected, new] = [found, raise.apply(found)].map(|it| it.map(u64::to_le_bytes));
+        let (expected, new) = (expected.as_flattened(), new.as_flattened());
+        let verbs = [Verb::Swap { offset: region::ERA, expected, new }, read];
+        found = call(&mut link.connection, &verbs).await?;
+        note(shared, link.server, found, asked);
+        if raise.apply(found) == found {
+            return Ok(Stamp::decode(found));
+        }
+    }
+}
+
+/// Returns the last words of the results.
+async fn call<const N: usize>(link: &mut Connection, verbs: &[Verb<'_>]) -> io::Result<[u64; N]> {
+    let mut request = Vec::new();
+    let start = frame::begin(&mut request);
+    verbs.iter().for_each(|verb| verb.encode(&mut request));
+    frame::end(&mut request, start);
+    link.send_frame(&request).await?;
+    let reply = link.receive_frame(1 + verbs.len() * N * WORD).await?;
+    let words = reply.strip_prefix(&[DONE]).and_then(|it| it.as_chunks::<WORD>().0.last_chunk());
+    words.map(|it| it.map(u64::from_le_bytes)).ok_or_else(|| io::Error::other("it refused a verb"))
+}

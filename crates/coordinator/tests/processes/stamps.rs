@@ -1,0 +1,240 @@
+//! The pool as a witness: of restarts while a coordinator is away, and of takeovers.
+
+use std::thread;
+
+use hotshard_coordinator::admin::Client;
+use hotshard_coordinator::{Phase, Stamp};
+use hotshard_memory_server::Running;
+use hotshard_wire::verb::Verb;
+use hotshard_wire::{Role, region};
+use rustix::process::Signal;
+
+use crate::admin::with_servers;
+use crate::disks::put_back_older;
+use crate::five::comes_to_serve;
+use crate::group::{A_WHILE, Group, Launch, copy_folder, eventually};
+use crate::majority::formed;
+use crate::node::{Link, Node, Witness};
+
+/// Each coordinator has an older copy of its folder beside it.
+fn with_copies(count: u16) -> (Group, Vec<Running>, Witness) {
+    let ((mut group, servers), mut witness) = (with_servers(count), Witness::default());
+    let has_pool = |group: &Group, id| group.view(id).status.memory_servers == 2;
+    eventually("all know the pool", || {
+        (0..count.into()).all(|id| has_pool(&group, id)).then_some(())
+    });
+    witness.commit(&group);
+    thread::sleep(A_WHILE);
+    group.kill_all();
+    for id in 0..count.into() {
+        copy_folder(&group.folder(id), &group.folder(id).with_extension("older"));
+    }
+    group.start_all();
+    witness.commit(&group);
+    (group, servers, witness)
+}
+
+/// Waits until no entry is on its way to these coordinators. The witness's nodes have all been evicted.
+fn come_to_rest(group: &Group, ids: &[usize]) {
+    eventually("the log is at rest", || {
+        let applied = || Vec::from_iter(ids.iter().map(|id| group.health(*id).applied));
+        let before = applied();
+        thread::sleep(A_WHILE);
+        applied().iter().chain(&before).all(|it| *it == before[0]).then_some(())
+    });
+}
+
+fn stay_asking(group: &Group, ids: &[usize]) {
+    thread::sleep(2 * A_WHILE);
+    assert!(ids.iter().all(|id| group.health(*id).phase == Phase::Asking));
+}
+
+#[test]
+fn one_restarts_with_any_folder_while_another_is_down() {
+    let (mut group, _servers, mut witness) = with_copies(3);
+    let [down, others @ ..] = group.roles();
+    group.kill(down);
+    let tampers: [fn(&Group, usize); 3] = [|_, _| {}, put_back_older, Group::wipe];
+    for (tamper, id) in tampers.into_iter().zip(others.into_iter().cycle()) {
+        witness.commit(&group);
+        come_to_rest(&group, &others);
+        group.kill(id);
+        tamper(&group, id);
+        group.start(id);
+        comes_to_serve(&group, id);
+    }
+    witness.commit(&group);
+    group.start_all();
+    witness.commit(&group);
+}
+
+#[test]
+fn a_majority_comes_back_without_the_rest() {
+    for count in [3, 5] {
+        let (mut group, _servers, mut witness) = with_copies(count);
+        come_to_rest(&group, &Vec::from_iter(0..count.into()));
+        group.kill_all();
+        (0..=usize::from(count / 2)).for_each(|id| group.start(id));
+        witness.commit(&group);
+    }
+}
+
+#[test]
+fn two_that_lack_an_entry_wait_for_the_third() {
+    for tamper in [put_back_older, Group::wipe] {
+        let (mut group, _servers, mut witness) = with_copies(3);
+        let [_keeper, forgetful, behind] = group.roles();
+        group.kill(behind);
+        witness.commit(&group);
+        group.kill_all();
+        tamper(&group, forgetful);
+        group.start(forgetful);
+        group.start(behind);
+        stay_asking(&group, &[forgetful, behind]);
+        group.start_all();
+        witness.commit(&group);
+    }
+}
+
+#[test]
+fn two_that_lose_their_folders_do_not_go_on_from_a_log_that_was_behind() {
+    let (mut group, _servers, mut witness) = with_copies(3);
+    let [first, second, behind] = group.roles();
+    group.kill(behind);
+    witness.commit(&group);
+    group.kill_all();
+    [first, second].into_iter().for_each(|id| group.wipe(id));
+    (0..3).for_each(|id| group.start(id));
+    stay_asking(&group, &[first, second]);
+    assert!(group.view(first).status.problems.concat().contains("went on beyond"));
+}
+
+#[test]
+fn folders_that_are_lost_in_place_need_no_second_server() {
+    let (mut group, mut servers, mut witness) = with_copies(3);
+    formed(&group);
+    servers.pop();
+    for id in [0, 1, 0] {
+        group.kill(id);
+        group.wipe(id);
+        group.start_all();
+        witness.commit(&group);
+    }
+}
+
+/// An entry that neither the pool nor the third has heard of could be lost without a trace.
+#[test]
+fn two_that_are_cut_from_the_pool_commit_nothing_without_the_third() {
+    let (mut group, _servers, mut witness) = with_copies(3);
+    formed(&group);
+    group.kill_all();
+    let addresses = group.cluster.servers.clone();
+    (0..3).for_each(|id| addresses.iter().for_each(|at| group.refuse_dials(id, at)));
+    group.start_all();
+    witness.commit(&group);
+    come_to_rest(&group, &[0, 1, 2]);
+    let [leader, follower, third] = group.roles();
+    let applied = group.health(leader).applied;
+    group.kill(leader);
+    let withholds = |id| group.view(id).status.problems.concat().contains("withholds");
+    eventually("one says why", || (withholds(follower) || withholds(third)).then_some(()));
+    thread::sleep(A_WHILE);
+    assert_eq!([follower, third].map(|id| group.health(id).applied), [applied; 2]);
+    addresses
+        .iter()
+        .for_each(|at| [follower, third].iter().for_each(|id| group.allow_dials(*id, at)));
+    witness.commit(&group);
+}
+
+/// Coordinator 2 has missed an entry. Returns a group of it and two newcomers, none of them started.
+fn behind_a_running_majority(old: &mut Group, witness: &mut Witness) -> Group {
+    old.kill(2);
+    witness.commit(old);
+    let mut new = Group::new(3);
+    copy_folder(&old.folder(2), &new.folder(2));
+    new.cluster = old.cluster.clone();
+    new
+}
+
+fn is_refused_and_the_old_go_on(new: &Group, old: &mut Group, witness: &mut Witness) {
+    let says_why = |id| new.view(id).status.problems.concat().contains("went on beyond");
+    eventually("the newcomers say why", || (0..2).all(says_why).then_some(()));
+    // Long enough for a takeover to end.
+    thread::sleep(3 * A_WHILE);
+    assert!((0..2).all(|id| new.health(id).phase != Phase::Serving));
+    witness.commit(old);
+    old.start_all();
+    witness.commit(old);
+}
+
+#[test]
+fn vouching_does_not_replace_a_majority_that_has_gone_on() {
+    let (mut old, _servers, mut witness) = with_copies(3);
+    let mut new = behind_a_running_majority(&mut old, &mut witness);
+    (0..2).for_each(|id| new.start(id));
+    new.processes[2] = Some(Launch { vouch: true, ..new.launch(2) }.spawn());
+    is_refused_and_the_old_go_on(&new, &mut old, &mut witness);
+}
+
+#[test]
+fn older_copies_do_not_replace_a_majority_that_has_gone_on() {
+    let (mut old, _servers, mut witness) = with_copies(3);
+    let mut new = behind_a_running_majority(&mut old, &mut witness);
+    (0..2).for_each(|id| copy_folder(&old.folder(id).with_extension("older"), &new.folder(id)));
+    (0..3).for_each(|id| new.start(id));
+    is_refused_and_the_old_go_on(&new, &mut old, &mut witness);
+}
+
+#[test]
+fn newcomers_that_reach_the_pool_late_are_refused_then() {
+    let (mut old, _servers, mut witness) = with_copies(3);
+    let mut new = behind_a_running_majority(&mut old, &mut witness);
+    let addresses = new.cluster.servers.clone();
+    (0..3).for_each(|id| addresses.iter().for_each(|at| new.refuse_dials(id, at)));
+    (0..2).for_each(|id| new.start(id));
+    new.processes[2] = Some(Launch { vouch: true, ..new.launch(2) }.spawn());
+    new.leader();
+    (0..3).for_each(|id| addresses.iter().for_each(|at| new.allow_dials(id, at)));
+    is_refused_and_the_old_go_on(&new, &mut old, &mut witness);
+}
+
+#[test]
+fn a_majority_that_runs_on_commits_nothing_once_it_is_replaced() {
+    let (mut old, _servers, mut witness) = with_copies(3);
+    come_to_rest(&old, &[0, 1, 2]);
+    let mut new = Group::new(3);
+    (0..3).for_each(|id| old.process(id).signal(Signal::STOP));
+    (0..3).for_each(|id| copy_folder(&old.folder(id), &new.folder(id)));
+    new.start_all();
+    (0..3).for_each(|id| old.process(id).signal(Signal::CONT));
+    let applied = || (0..3).map(|id| old.health(id).applied).max();
+    let before = applied();
+    let client = Client::new(old.addresses.clone(), None).with_timeout(A_WHILE);
+    assert!(client.remove_server(&old.cluster.servers[0], true).is_err());
+    assert_eq!(applied(), before);
+    witness.commit(&new);
+}
+
+#[test]
+fn a_damaged_stamp_shuts_nobody_out_and_is_mended() {
+    let (group, _servers, _) = with_copies(3);
+    let run = |verb: Verb| {
+        let mut link = Link::dial(&group.cluster.servers[0], Role::Coordinator).unwrap();
+        let mut body = Vec::new();
+        verb.encode(&mut body);
+        link.send_frame(&body).unwrap();
+        link.frame().unwrap().split_off(1)
+    };
+    run(Verb::Write { offset: region::ERA + 2, bytes: &[0x10] });
+    eventually("it is mended", || {
+        let bytes = run(Verb::Read { offset: region::ERA, length: 40 });
+        let word = |nth: usize| u64::from_le_bytes(bytes.as_chunks().0[nth]);
+        let stamp = Stamp { era: word(0), term: word(1), last: (word(2), word(3)) };
+        (stamp.era < 0x10_0000 && stamp.last.1 > 0 && stamp.encode()[4] == word(4)).then_some(())
+    });
+    for address in &group.addresses {
+        eventually("it grants a lease", || {
+            Node::join(&group).ask_for_lease(address).ok()?.lease_from
+        });
+    }
+}
