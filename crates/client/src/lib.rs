@@ -53,6 +53,8 @@ pub use flow::Flow;
 pub use hotshard_format::fields::{Fields, FieldsBuf};
 pub use hotshard_format::record::{Content, Kind};
 pub use hotshard_format::time::{LEAST_WRITE_TIME, REMEMBER_IDS_FOR, REQUEST_LIMIT, UnixMillis};
+#[doc(hidden)]
+pub use hotshard_format::write::Outline;
 pub use hotshard_format::write::{
     Condition, Error, Expiry, ExpiryGuard, Outcome, Write, WriteId, parse_counter,
 };

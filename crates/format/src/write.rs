@@ -71,6 +71,21 @@ pub enum Write {
     /// [`Error::ListTooLong`]. It does nothing else.
     #[doc(hidden)]
     ReturnAtMost(u32),
+    /// Gives only this much of a value, so that a list returns no more than its caller shows.
+    #[doc(hidden)]
+    Outline(Outline),
+}
+
+/// The first four are given in `number`, and the others in `old`, as a hash whose other parts are empty.
+#[doc(hidden)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outline {
+    StringLength,
+    FieldCount,
+    HasField(#[serde(with = "serde_bytes")] Vec<u8>),
+    FieldLength(#[serde(with = "serde_bytes")] Vec<u8>),
+    Names,
+    Values,
 }
 
 /// Refuses a list inside a list before it is read. A short frame of those would use up the stack.
@@ -104,6 +119,7 @@ impl Write {
                     | Self::GetAndExpire(Expiry::Keep)
                     | Self::GetFields(_)
                     | Self::ReturnAtMost(_)
+                    | Self::Outline(_)
             )
         })
     }
@@ -154,7 +170,9 @@ impl Write {
             Self::SetFields { fields, .. }
             | Self::DeleteFields(fields)
             | Self::GetFields(fields) => [encoded(fields), 0],
-            Self::IncrementFloat(bytes) | Self::IncrementField { name: bytes, .. } => {
+            Self::IncrementFloat(bytes)
+            | Self::IncrementField { name: bytes, .. }
+            | Self::Outline(Outline::HasField(bytes) | Outline::FieldLength(bytes)) => {
                 [bytes.len(), 0]
             }
             Self::DeleteIfEquals(value) => [0, value.len()],

@@ -90,8 +90,10 @@ impl Replies {
         match done {
             Done::Write(Ok(outcome)) if matches!(self.waiting[0].shape, Shape::Transaction(..)) => {
                 self.open_transaction();
-                outcome.steps().for_each(|step| match self.waiting[0].shape {
-                    Shape::Read(_) => self.take_found(found_by(&step), &wall),
+                outcome.steps().for_each(|step| match &self.waiting[0].shape {
+                    Shape::Read(view) if !view.is_number() => {
+                        self.take_found(found_by(&step), &wall)
+                    }
                     _ => self.take_outcome(&step),
                 });
             }

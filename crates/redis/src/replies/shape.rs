@@ -1,7 +1,8 @@
 //! What each kind of reply makes of one result.
 
 use hotshard_client::{
-    Content, Error, Fields, FieldsBuf, Kind, MAX_KEY, MAX_VALUE, Outcome, Page, UnixMillis, Write,
+    Content, Error, Fields, FieldsBuf, Kind, MAX_KEY, MAX_VALUE, Outcome, Outline, Page,
+    UnixMillis, Write,
 };
 
 use super::{Failure, Reply, error_code};
@@ -91,7 +92,7 @@ impl Shape {
         match self {
             Self::Ok => out.status("OK"),
             Self::Returned => out.bulk_or_null(outcome.old.as_deref()),
-            Self::Number => out.integer(outcome.number),
+            Self::Number | Self::Read(_) => out.integer(outcome.number),
             Self::Spent => {
                 out.array(2);
                 out.integer(u8::from(outcome.applied));
@@ -133,12 +134,27 @@ impl View {
     pub fn step(&self) -> Write {
         match self {
             Self::Existing | Self::Type | Self::TimeToLive(_) => Write::Describe,
-            Self::Hash(
-                HashView::Field(name) | HashView::HasField(name) | HashView::FieldLength(name),
-            ) => Write::GetFields(FieldsBuf::names([name])),
+            Self::Length => Write::Outline(Outline::StringLength),
+            Self::Hash(HashView::Count) => Write::Outline(Outline::FieldCount),
+            Self::Hash(HashView::HasField(name)) => Write::Outline(Outline::HasField(name.clone())),
+            Self::Hash(HashView::FieldLength(name)) => {
+                Write::Outline(Outline::FieldLength(name.clone()))
+            }
+            Self::Hash(HashView::Names) => Write::Outline(Outline::Names),
+            Self::Hash(HashView::Values) => Write::Outline(Outline::Values),
+            Self::Hash(HashView::Field(name)) => Write::GetFields(FieldsBuf::names([name])),
             Self::Hash(HashView::Fields(names, _)) => Write::GetFields(names.clone()),
             _ => Write::Inspect,
         }
+    }
+
+    /// Whether that step's number is the reply.
+    pub(super) fn is_number(&self) -> bool {
+        matches!(
+            self,
+            Self::Length
+                | Self::Hash(HashView::Count | HashView::HasField(_) | HashView::FieldLength(_))
+        )
     }
 
     /// Writes the part of the reply for one key, and says whether that exists.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hotshard_client::{
-    Credit, Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, REQUEST_LIMIT, Write,
+    Credit, Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, Outline, REQUEST_LIMIT, Write,
 };
 
 use super::{Due, Place, ROUND, Schedule, Spares, WINDOW, Work};
@@ -198,6 +198,7 @@ pub(super) fn most_returned(write: &Write) -> usize {
                 | Write::GetAndExpire(_)
                 | Write::GetFields(_)
                 | Write::Inspect
+                | Write::Outline(Outline::Names | Outline::Values)
         )
     };
     if write.steps().iter().any(returns) { MAX_LIST_BYTES } else { 0 }

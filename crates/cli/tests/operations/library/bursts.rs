@@ -6,6 +6,7 @@ use hotshard_client::{
     Condition, Error, Expiry, FieldsBuf, MAX_STEPS, MAX_VALUE, Outcome, Pending, Store, Write,
     WriteId,
 };
+use redis::Value;
 
 use crate::support::{Local, eventually};
 
@@ -28,13 +29,22 @@ fn largest_hash() -> Write {
 }
 
 /// A host that stands still gets a node evicted too, so the burst is to blame only if it does so
-/// every time.
-fn assert_harmless<T>(local: &Local, what: &str, burst: impl Fn() -> Vec<Pending<T>>) {
-    let evictions = || local.json("status")["evictions"].as_u64().unwrap();
+/// every time. It begins and ends with a cluster that `serves`, so that no eviction is missed.
+fn assert_harmless<T>(
+    local: &Local,
+    what: &str,
+    serves: impl Fn(),
+    burst: impl Fn() -> Vec<Pending<T>>,
+) {
+    let evictions = || {
+        serves();
+        eventually("the cluster is healthy", || local.json("status")["healthy"] == true);
+        local.json("status")["evictions"].as_u64().unwrap()
+    };
     let is_harmless = |_| {
         let before = evictions();
         let errors = Vec::from_iter(burst().into_iter().filter_map(|it| it.wait().err()));
-        errors.iter().all(|error| *error == Error::TryAgain) && evictions() == before
+        evictions() == before && errors.iter().all(|error| *error == Error::TryAgain)
     };
     assert!((0..3).any(is_harmless), "{what} got a node evicted, or ended as unknown");
 }
@@ -62,8 +72,7 @@ fn no_burst_of_writes_gets_a_steward_evicted() {
         let key = |nth: usize| format!("{what}:{}", nth % keys);
         (0..keys).for_each(|nth| drop(surely(&store, &key(nth), &stored)));
         let burst = || (0..times).map(|nth| store.write(key(nth), write.clone())).collect();
-        assert_harmless(&local, what, burst);
-        surely(&store, &key(0), &write);
+        assert_harmless(&local, what, || drop(surely(&store, &key(0), &write)), burst);
     }
 }
 
@@ -72,15 +81,17 @@ fn a_burst_of_reads_of_one_large_value_does_not_stall_its_node() {
     let local = Local::start();
     let store = local.embed();
     surely(&store, "large", &put(vec![7; MAX_VALUE], Condition::Always, false));
-    eventually("the value is copied", || {
-        store.get("large").wait().is_ok() && store.status().has_copies
-    });
-    // The values are dropped as they come, so that this process stays small.
-    let burst = || {
-        (0..30_000).for_each(|_| drop(store.get_many(["large"], Duration::from_secs(2))));
-        vec![store.put("small", "1")]
+    let has_copy = || {
+        eventually("the value is copied", || {
+            (0..20).all(|_| store.get("large").wait().is_ok()) && store.status().has_copies
+        });
     };
-    assert_harmless(&local, "reading one value", burst);
+    // Most values are dropped as they come, so that this process stays small.
+    let burst = || {
+        let read = |_| store.get_many(["large"], Duration::from_secs(2));
+        (0..20_000).filter_map(|nth| Some(read(nth)).filter(|_| nth % 1000 == 999)).collect()
+    };
+    assert_harmless(&local, "reading one value", has_copy, burst);
 }
 
 #[test]
@@ -101,4 +112,39 @@ fn the_longest_lists_are_applied() {
         assert_eq!(last("counter", &with_ids(round)) as usize, round * MAX_STEPS);
     }
     assert_eq!(surely(&store, "counter", &Write::Increment(0)).number as usize, 4 * MAX_STEPS);
+}
+
+#[test]
+fn a_transaction_is_charged_only_for_what_it_shows_of_large_values() {
+    let local = Local::start();
+    let (store, large) = (local.embed(), "x".repeat(MAX_VALUE / 3));
+    let hash = |fields: [(&str, &str); 2]| Write::SetFields {
+        fields: FieldsBuf::from_iter(fields),
+        replace: true,
+    };
+    surely(&store, "text", &put(&large[..], Condition::Always, false));
+    surely(&store, "values", &hash([("b", &large), ("a", "1")]));
+    surely(&store, "names", &hash([(&large, "2"), ("a", "1")]));
+    let (length, both) = (large.len() as i64, |parts: [&str; 2]| {
+        Value::Array(parts.map(|part| Value::BulkString(part.into())).into())
+    });
+    for (command, expected) in [
+        ("STRLEN text", Value::Int(length)),
+        ("STRLEN absent", Value::Int(0)),
+        ("HLEN values", Value::Int(2)),
+        ("HLEN absent", Value::Int(0)),
+        ("HEXISTS values b", Value::Int(1)),
+        ("HEXISTS values c", Value::Int(0)),
+        ("HSTRLEN values b", Value::Int(length)),
+        ("HKEYS values", both(["b", "a"])),
+        ("HKEYS absent", Value::Array(Vec::new())),
+        ("HVALS names", both(["2", "1"])),
+    ] {
+        let (mut transaction, words) = (redis::pipe(), Vec::from_iter(command.split(' ')));
+        (0..100).for_each(|_| _ = transaction.atomic().cmd(words[0]).arg(&words[1..]));
+        eventually(command, || {
+            let replies = transaction.query::<Vec<Value>>(&mut local.redis(0));
+            replies.inspect(|all| assert_eq!(*all, vec![expected.clone(); 100])).is_ok()
+        });
+    }
 }

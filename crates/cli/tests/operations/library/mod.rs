@@ -5,6 +5,7 @@ mod bursts;
 mod hashes;
 mod ids;
 mod lists;
+mod outages;
 
 use hotshard_client::{Entry, Store};
 

@@ -28,7 +28,9 @@ pub struct Queued {
 impl Queued {
     #[inline]
     pub fn is_read(&self) -> bool {
-        matches!(self.write, Write::Inspect | Write::Describe | Write::GetFields(_))
+        let deletes =
+            |step: &Write| matches!(step, Write::Delete { .. } | Write::DeleteIfEquals(_));
+        !self.write.stores() && !self.write.steps().iter().any(deletes)
     }
 }
 

@@ -3,7 +3,7 @@
 use hotshard_format::fields::{Fields, FieldsBuf};
 use hotshard_format::record::Kind;
 use hotshard_format::time::NotBehind;
-use hotshard_format::write::{Error, Expiry, Outcome, parse_counter};
+use hotshard_format::write::{Error, Expiry, Outcome, Outline, parse_counter};
 
 use super::value::{Table, Value};
 use super::{State, TABLE_WORK, Terms, fits};
@@ -24,6 +24,20 @@ impl State<'_> {
         self.work += TABLE_WORK * fields.as_bytes().len();
         let table = Value::Table(Box::new(fields.into()));
         (self.value, self.float, self.kind) = (Some(table), None, Kind::Hash);
+    }
+
+    pub(super) fn outline(&mut self, outline: &Outline, out: &mut Outcome) -> Result<(), Error> {
+        out.number = match outline {
+            Outline::StringLength => self.string()?.map_or(0, <[u8]>::len),
+            Outline::FieldCount => self.table()?.count(),
+            Outline::HasField(name) => self.table()?.get(name).is_some().into(),
+            Outline::FieldLength(name) => self.table()?.get(name).map_or(0, <[u8]>::len),
+            Outline::Names | Outline::Values => {
+                out.old = Some(self.table()?.half(*outline == Outline::Names));
+                0
+            }
+        } as i64;
+        Ok(())
     }
 
     pub(super) fn put_hash(&mut self, fields: &FieldsBuf, expiry: Expiry, from: NotBehind) -> bool {

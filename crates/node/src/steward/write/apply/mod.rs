@@ -12,7 +12,7 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::{Horizon, Seen, Until};
 use hotshard_format::time::{NotAhead, NotBehind, UnixMillis};
 use hotshard_format::write::{
-    Condition, Error, Expiry, ExpiryGuard, Outcome, Write, most_returned, parse_counter,
+    Condition, Error, Expiry, ExpiryGuard, Outcome, Outline, Write, most_returned, parse_counter,
 };
 
 use self::value::Value;
@@ -81,6 +81,7 @@ pub fn returns_value(step: &Write) -> bool {
             | Write::Inspect
             | Write::GetAndExpire(_)
             | Write::GetFields(_)
+            | Write::Outline(Outline::Names | Outline::Values)
             | Write::IncrementFloat(_)
     )
 }
@@ -270,6 +271,7 @@ impl<'a> State<'a> {
             }
             Write::Atomic(steps) => self.apply_all(steps, terms, out)?,
             Write::ReturnAtMost(_) => false,
+            Write::Outline(outline) => self.outline(&outline, out).map(|()| false)?,
         })
     }
 

@@ -24,7 +24,9 @@ impl Value<'_> {
     pub fn bytes(&self) -> &[u8] {
         match self {
             Self::Bytes(bytes) => bytes,
-            Self::Table(table) => table.encoded.get_or_init(|| in_order(table.fields.iter())),
+            Self::Table(table) => {
+                table.encoded.get_or_init(|| encode(in_order(table.fields.iter())))
+            }
         }
     }
 
@@ -47,11 +49,17 @@ pub struct Table {
     encoded: OnceCell<Vec<u8>>,
 }
 
-fn in_order<'a>(fields: impl Iterator<Item = (&'a Part, &'a (usize, Part))>) -> Vec<u8> {
+fn in_order<'a>(
+    fields: impl Iterator<Item = (&'a Part, &'a (usize, Part))>,
+) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
     let mut fields = Vec::from_iter(fields);
     fields.sort_by_key(|(_, (place, _))| *place);
     fields.dedup_by_key(|(_, (place, _))| *place);
-    FieldsBuf::from_iter(fields.into_iter().map(|(name, (_, value))| (name, value))).into_bytes()
+    fields.into_iter().map(|(name, (_, value))| (&name[..], &value[..]))
+}
+
+fn encode<'a>(fields: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Vec<u8> {
+    FieldsBuf::from_iter(fields).into_bytes()
 }
 
 impl From<Fields<'_>> for Table {
@@ -105,6 +113,16 @@ impl Table {
 
     /// Those of the named fields that exist, encoded as a hash.
     pub fn select(&self, names: Fields<'_>) -> Vec<u8> {
-        in_order(names.iter().filter_map(|(name, _)| self.fields.get_key_value(name)))
+        encode(in_order(names.iter().filter_map(|(name, _)| self.fields.get_key_value(name))))
+    }
+
+    /// The fields with only their `names`, or else only their values.
+    pub fn half(&self, names: bool) -> Vec<u8> {
+        let half = |(name, value)| if names { (name, &[][..]) } else { (&[][..], value) };
+        encode(in_order(self.fields.iter()).map(half))
+    }
+
+    pub fn count(&self) -> usize {
+        self.fields.len()
     }
 }

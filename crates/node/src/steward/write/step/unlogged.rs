@@ -5,23 +5,20 @@
 
 use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::Until;
-use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
 use hotshard_map::Proposal;
 
-use super::{Known, Pause, WriteStep};
+use super::{Known, Pause, WriteStep, longest_entry};
 use crate::channel::pool::Unreadable;
 use crate::large_replies::large_bytes;
 use crate::steward::write::apply::{State, Terms};
 use crate::steward::write::ids::forgetting_time;
 
 impl WriteStep<'_> {
-    /// The first read that need not wait for a write. A lookup's has no limit, and no place in any order.
+    /// A read passes the writes before it. None of those has been answered, and an origin that needs
+    /// an order waits for that.
     fn next_read(&self, from: usize) -> Option<usize> {
-        (from..self.queue.writes().len()).find(|&nth| {
-            let queued = &self.queue.writes()[nth];
-            queued.is_read() && (nth == 0 || queued.limit == Moment::NEVER)
-        })
+        (from..self.queue.writes().len()).find(|&nth| self.queue.writes()[nth].is_read())
     }
 
     pub(super) fn has_unlogged_read(&self) -> bool {
@@ -60,10 +57,15 @@ impl WriteStep<'_> {
                 continue;
             }
             let (until, turn) = (Until::NEVER, self.ctx.turn.fresh());
-            let terms = Terms { wall, from: self.ctx.expiry_from, until, room: 0, turn };
+            let room = longest_entry(&self.ctx.map.settings) - queued.key.len();
+            let terms = Terms { wall, from: self.ctx.expiry_from, until, room, turn };
             let is_lost = own.is_none() && records.clone().any(|record| record.is_none());
             let result =
                 if is_lost { Err(Error::DataLoss) } else { state.apply(queued.write, terms) };
+            assert!(
+                !result.as_ref().is_ok_and(|it| it.applied),
+                "what is not logged changes nothing"
+            );
             self.ctx.turn.pay(state.work + large_bytes(&result));
             queued.asker.reply_with_proof(self.ctx, result);
         }
