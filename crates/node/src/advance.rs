@@ -4,11 +4,12 @@
 use hotshard_format::cell::Cell;
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::slot::{SLOT_BYTES, Slot};
+use hotshard_format::slot::{BUCKET_SLOTS, SLOT_BYTES, Slot};
 use hotshard_map::{Extent, Tables};
 use hotshard_wire::verb::Verb;
 
 use crate::context::Context;
+use crate::damage::Bounds;
 use crate::purpose::Purpose;
 
 /// The most swaps that may be unanswered.
@@ -27,6 +28,7 @@ pub struct Advance {
     has_checks: bool,
     /// Nor had it unwritten ones.
     is_written: bool,
+    bounds: Bounds,
     /// It was not stale, so this is a replay.
     is_current: bool,
     /// It only makes sure that no correction brings back what `seen` was.
@@ -52,6 +54,7 @@ impl Advancing {
             new,
             has_checks: false,
             is_written: false,
+            bounds: Bounds::default(),
             ruins: false,
             is_current: false,
         });
@@ -83,7 +86,8 @@ impl Advancing {
             let is_current = ctx.shard(advance.shard).tables.stale_on(advance.server).is_none();
             let has_checks = ctx.map.has_checks(advance.shard);
             let is_written = ctx.map.is_written(advance.shard);
-            let advance = Advance { has_checks, is_written, is_current, ..advance };
+            let bounds = Bounds::new(&ctx.map, ctx.shard(advance.shard).tables.buckets);
+            let advance = Advance { has_checks, is_written, bounds, is_current, ..advance };
             let new = if advance.ruins { Cell::ruined() } else { Cell::of(advance.new) };
             let swap = Verb::Swap {
                 offset: table.offset + u64::from(advance.position) * SLOT_BYTES as u64,
@@ -129,7 +133,12 @@ impl Advance {
         if self.is_current && !self.has_checks && !found.has_a_check() && found.sound().is_none() {
             return true;
         }
-        let slot = if self.has_checks { found.corrected() } else { Some(found.unchecked()) };
+        let may_be = |slot: &Slot| self.bounds.admit(*slot, self.position / BUCKET_SLOTS as u32);
+        let slot = if self.has_checks {
+            found.corrected().filter(may_be)
+        } else {
+            Some(found.unchecked())
+        };
         let is_outdone = |slot| self.new.is_after(slot) || slot == self.new;
         found != Cell::of(self.new)
             && slot.is_some_and(|slot| is_outdone(slot) || !upheld(Rule::ForwardOnly))
@@ -146,7 +155,10 @@ mod tests {
         let (new, later) = (first.after(first), first.after(first.after(first)));
         let (shard, server, position, seen) = Default::default();
         let (has_checks, is_written, is_current, ruins) = (true, true, true, false);
+        let mut map = hotshard_map::Map::default();
+        map.segments.push(None);
         let advance = Advance {
+            bounds: Bounds::new(&map, 1),
             shard,
             server,
             position,

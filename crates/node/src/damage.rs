@@ -10,7 +10,7 @@ use hotshard_format::checksum::Address;
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
-use hotshard_map::{Extent, Mark, Place, Proposal};
+use hotshard_map::{Extent, Map, Mark, Place, Proposal};
 use rustc_hash::FxHashMap;
 
 use crate::channel::pool::Unreadable;
@@ -41,15 +41,37 @@ pub struct Damage {
     warning: Every,
 }
 
-/// Whether these buckets, of a table with `buckets` in all, can be taken as they are: each cell passes
-/// its check, and holds a slot that fits there and is not lost.
-#[inline]
-pub fn are_plain(bytes: &[u8], numbers: impl IntoIterator<Item = u32>, buckets: u32) -> bool {
-    let unused = Cell::of(Slot::UNUSED);
-    bytes.chunks(BUCKET_BYTES as usize).zip(numbers).all(|(bytes, number)| {
-        let is_plain = |slot: Slot| slot.fits(number, buckets) && !slot.is_lost();
-        Cell::all_in(bytes).all(|cell| cell == unused || cell.sound().is_some_and(is_plain))
-    })
+/// What a slot of one table can hold. Noise passes a cell's check once in 256 times, and hardly ever this too.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Bounds {
+    pub buckets: u32,
+    /// How many ids of segments have ever been in use.
+    segments: usize,
+}
+
+impl Bounds {
+    #[inline]
+    pub fn new(map: &Map, buckets: u32) -> Self {
+        Self { buckets, segments: map.segments.len() }
+    }
+
+    /// Whether a steward could have put the slot in this bucket.
+    #[inline]
+    pub fn admit(self, slot: Slot, bucket: u32) -> bool {
+        slot.fits(bucket, self.buckets)
+            && (slot.is_empty() || slot.is_lost() || slot.segment().index() < self.segments)
+    }
+
+    /// Whether these buckets can be taken as they are: each cell passes its check, and holds a slot
+    /// that may be there and is not lost.
+    #[inline]
+    pub fn are_plain(self, bytes: &[u8], numbers: impl IntoIterator<Item = u32>) -> bool {
+        let unused = Cell::of(Slot::UNUSED);
+        bytes.chunks(BUCKET_BYTES as usize).zip(numbers).all(|(bytes, number)| {
+            let is_plain = |slot: Slot| self.admit(slot, number) && !slot.is_lost();
+            Cell::all_in(bytes).all(|cell| cell == unused || cell.sound().is_some_and(is_plain))
+        })
+    }
 }
 
 impl Context {

@@ -205,6 +205,8 @@ pub enum Flips {
     /// A run of zeros on that server, from part of a slot to many pages. Tables that are still being
     /// written are spared.
     Zeros,
+    /// A run of slots turns to noise there.
+    Noise,
     /// One bit, two bits or zeros in every replica, which excuses every error but no wrong answer.
     Ruin,
 }

@@ -22,7 +22,7 @@ impl Plan {
     pub fn with_damaged_tables(mut self) -> Self {
         let mut dice = Dice::new(self.seed.rotate_left(16));
         // While links stay cut, the group must serve every key, also with the good replica out of reach.
-        let all = [Flips::One, Flips::One, Flips::Several, Flips::Zeros, Flips::Ruin];
+        let all = [Flips::One, Flips::One, Flips::Several, Flips::Zeros, Flips::Noise, Flips::Ruin];
         let flips = if self.cuts.is_empty() { dice.pick(&all) } else { Flips::One };
         let (longest_gap, mut at) =
             (dice.spread(20 * MILLI, SECOND), dice.between(0, self.load.span));
@@ -77,13 +77,13 @@ impl World {
     }
 
     pub(crate) fn damage_tables(&mut self, s: usize, flips: Flips, one_in: u32) {
-        let is_one_server = matches!(flips, Flips::Several | Flips::Zeros);
+        let is_one_server = matches!(flips, Flips::Several | Flips::Zeros | Flips::Noise);
         let s = if is_one_server { *self.faults.damaged.get_or_insert(s) } else { s };
         let excuses = &mut self.faults.excuses;
         if flips == Flips::Ruin {
             (excuses.data_lost, excuses.double_loss) = (true, true);
         }
-        // How many more halves of cells the present run of zeros takes.
+        // How many more halves of cells the present run takes.
         let mut run = 0;
         for Position { places, has_checks, is_written } in self.positions() {
             if !has_checks || run == 0 && self.dice.below(one_in as usize) > 0 {
@@ -97,12 +97,14 @@ impl World {
                     zeroed |= u128::from(if run > 0 { u64::MAX } else { 0 }) << (64 * half);
                     run = run.saturating_sub(1);
                 }
+            } else if flips == Flips::Noise {
+                run = if run == 0 { 2 * self.dice.spread(1, 2048) } else { run } - 2;
             } else if flips == Flips::Ruin && self.dice.percent(20) {
                 zeroed = u128::MAX;
             }
             let is_hit = |place: &&(usize, u64)| match flips {
                 Flips::One => place.0 == s,
-                Flips::Several | Flips::Zeros => place.0 == s && places.len() == 2,
+                Flips::Several | Flips::Zeros | Flips::Noise => place.0 == s && places.len() == 2,
                 Flips::Ruin => true,
             };
             for &place in places.iter().filter(is_hit).filter(|_| is_written || zeroed == 0) {
@@ -160,6 +162,7 @@ impl Flips {
         let two = (1u128 | 1 << gap).rotate_left(first);
         match self {
             Self::One => 1 << first,
+            Self::Noise => u128::from(dice.any()) << 64 | u128::from(dice.any()),
             Self::Zeros => unreachable!("what zeros flip depends on the cell"),
             Self::Ruin => dice.pick(&[1 << first, two]),
             Self::Several => {

@@ -127,8 +127,16 @@ fn a_record_with_no_good_replica_is_lost_until_that_is_accepted() {
         let read = local.redis(node).get::<_, Option<String>>("budget");
         assert_eq!(read.unwrap_err().code(), Some("DATALOSS"));
     }
-    let scan = redis::cmd("SCAN").arg((0, "COUNT", 1000)).exec(&mut local.redis(0));
-    assert_eq!(scan.unwrap_err().code(), Some("DATALOSS"));
+    // On a busy machine, a page may end before it comes to that key.
+    let mut cursor = 0;
+    let error = loop {
+        match redis::cmd("SCAN").arg((cursor, "COUNT", 1000)).query(&mut local.redis(0)) {
+            Ok::<(u64, Vec<Vec<u8>>), _>((next, _)) => cursor = next,
+            Err(error) => break error,
+        }
+        assert_ne!(cursor, 0, "the scan has passed over the key");
+    };
+    assert_eq!(error.code(), Some("DATALOSS"));
     eventually("it is a problem", || problems(&local).contains(PROBLEM));
     outlast_the_leader(&mut local, PROBLEM);
 

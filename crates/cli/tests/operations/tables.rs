@@ -143,17 +143,38 @@ fn zeros_in_either_table_change_no_answer_and_are_mended() {
     }
 }
 
+/// Noise passes a check once in 256 times. Here each wrong slot does, fits, and looks the newer one.
+#[test]
+fn noise_that_passes_its_check_loses_to_the_other_table() {
+    for (policy, server) in [("static", 0), ("static", 1), ("pooled", 0), ("pooled", 1)] {
+        let mut local = cluster(policy);
+        let content = local.fill(500);
+        let (cells, used) = table_at_rest(&local, content.len());
+        let ghost = |at: usize| {
+            let slot = Slot::from_bits(cells[at] ^ 1 << 60 | 1 << 110);
+            u128::from_le_bytes(*Cell::of(slot).as_bytes())
+        };
+        flip(&local, server, used.iter().map(|&at| (at, cells[at] ^ ghost(at))));
+        // The last slot of each bucket is unused, and shows the damage.
+        let last = (15..cells.len()).step_by(16).filter(|at| !used.contains(at));
+        flip(&local, server, last.map(|at| (at, 0xF0F0)));
+        restart_nodes(&mut local);
+        assert_serves(&local, &content);
+    }
+}
+
 /// The server with the other table stays down, so a slot that could not be read would stop all cleaning.
 #[test]
 fn two_flipped_bits_are_put_right_in_the_only_table_within_reach() {
     let mut local = cluster("pooled");
     let content = local.fill(500);
     let (cells, used) = table_at_rest(&local, content.len());
-    local.cluster.kill(Role::MemoryServer, 1).unwrap();
-    eventually("it is down", || local.cluster.status().unwrap()["memory_servers"] == 1);
     // One bit of the tag, and one of the tag, the size or the location.
     let pairs = (0..64).map(|nth| 1 << (nth % 16) | 1 << (20 + nth));
     flip(&local, 0, used.iter().copied().zip(pairs));
+    // Nobody reads the tables before this. After it, the steward may load them at once.
+    local.cluster.kill(Role::MemoryServer, 1).unwrap();
+    eventually("it is down", || local.cluster.status().unwrap()["memory_servers"] == 1);
     let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
     for (key, value) in &content {
         eventually("the key is read", || {

@@ -20,7 +20,7 @@ use super::vouchers::{Claim, Vouchers};
 use super::{LARGE, Locating, Origin, Running, Work, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::damage::are_plain;
+use crate::damage::Bounds;
 use crate::lookups::Asked;
 use crate::purpose::{Purpose, Reader};
 use crate::{Answer, Done, Lookups};
@@ -182,7 +182,7 @@ impl Origin {
         let counts = same && ctx.holds_lease() || !upheld(Rule::DirectReadCheck);
         let Some(buckets) = buckets.filter(|_| counts) else { return self.retry(ctx, request) };
         let size = shard.tables.buckets;
-        if !are_plain(buckets, buckets_of(of.tag(), size), size) {
+        if !Bounds::new(&ctx.map, size).are_plain(buckets, buckets_of(of.tag(), size)) {
             return self.leave_to_steward(ctx, request);
         }
         let slots = Cell::all_in(buckets).map(Cell::unchecked);

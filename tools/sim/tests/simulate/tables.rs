@@ -43,12 +43,13 @@ fn damage_in_one_table_gives_no_error_through_moves() {
 }
 
 #[test]
-fn zeros_in_one_table_give_no_error_through_moves_and_replays() {
+fn zeros_or_noise_in_one_table_give_no_error_through_moves_and_replays() {
     assert_reaches(
         &["doubtful tables gone over", "tails with records", "whole scans"],
         12,
         |seed| {
-            let zeros = (0, Who::AnyServer, flips(Flips::Zeros, 50));
+            let zeros =
+                (0, Who::AnyServer, flips([Flips::Zeros, Flips::Noise][seed as usize / 2 % 2], 50));
             let reshape = (MILLI, Who::Owner, Fault::Reshape { moved: Some(true), owned: None });
             let mut scenes =
                 Vec::from_iter((1..4).map(|nth| at(300 * nth, Who::Owner, &[zeros, reshape])));

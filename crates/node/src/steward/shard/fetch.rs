@@ -19,7 +19,7 @@ use super::ShardState;
 use super::reconcile::Reconciling;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::damage::are_plain;
+use crate::damage::Bounds;
 use crate::purpose::Purpose;
 use crate::steward::Waiter;
 use crate::steward::write::key_queue::KeyQueues;
@@ -131,7 +131,8 @@ impl ShardState {
         }
         let numbers = || self.runs(&fetch).into_iter().flatten();
         let needs_both = !ctx.map.has_checks(self.id) || matches!(fetch.waiter, Waiter::Renewal);
-        if first.is_none() && !needs_both && are_plain(bytes, numbers(), self.index.buckets()) {
+        let bounds = Bounds::new(&ctx.map, self.index.buckets());
+        if first.is_none() && !needs_both && bounds.are_plain(bytes, numbers()) {
             self.install(&fetch, bytes);
             return Some(Fetched::Installed { flaws: 0 });
         }

@@ -1,11 +1,13 @@
 //! Decides what a position holds, when the tables' cells for it fail their checks or differ.
 //!
-//! A cell that passes is believed. If none does, each gives the slot that it was if only one bit has
+//! A cell that passes is believed, unless another that passes differs or it lies alone among damage.
+//! Noise can pass too, so then the records decide. If none passes, each gives the slot that it was if only one bit has
 //! flipped, or else those that it may have been if two have. Such a slot is believed once its record
 //! has borne it out. If nothing is left and no table can still be asked, the slot is lost.
 
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::cell::Cell;
 use hotshard_format::checksum::Address;
@@ -17,6 +19,7 @@ use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
+use crate::damage::Bounds;
 use crate::pace::Every;
 use crate::purpose::Purpose;
 
@@ -36,6 +39,8 @@ pub struct Case<'a> {
     pub bucket: u32,
     pub buckets: u32,
     pub cells: &'a [Cell],
+    /// For each, whether its table has worse than a flipped bit in this bucket.
+    pub tainted: &'a [bool],
     /// The shard has no other table, not even a stale one.
     pub are_all: bool,
     /// Two flipped bits may be searched for now.
@@ -61,8 +66,18 @@ impl Witnesses {
         let has_checks = ctx.map.has_checks(shard);
         let fits = |slot: &Slot| slot.fits(bucket, buckets);
         // An older format's cell may pass by chance, also when it is damaged.
-        let with_checks = cells.iter().filter(|cell| has_checks || cell.has_a_check());
-        if let Some(slot) = newest(with_checks.filter_map(|cell| cell.sound()).filter(fits)) {
+        let with_checks =
+            cells.iter().zip(case.tainted).filter(|it| has_checks || it.0.has_a_check());
+        let bounds = Bounds::new(&ctx.map, buckets);
+        let sound = with_checks.filter_map(|(cell, &is_tainted)| Some((cell.sound()?, is_tainted)));
+        let sound = ArrayVec::<_, 2>::from_iter(sound.filter(|it| bounds.admit(it.0, bucket)));
+        match sound[..] {
+            [(slot, false)] => return Some(slot),
+            [(one, _), (other, _)] if one == other => return Some(one),
+            _ => {}
+        }
+        let likely = self.borne_out(ctx, case, sound.iter().map(|it| it.0))?;
+        if let Some(slot) = newest(likely.into_iter()) {
             return Some(slot);
         }
         // No record vouches for a version. Of two old slots that differ, the one that looks newer is
@@ -218,7 +233,15 @@ mod tests {
     }
 
     fn case(cells: &[Cell], are_all: bool) -> Case<'_> {
-        Case { shard: ShardId(0), bucket: 0, buckets: 1, cells, are_all, may_search: true }
+        Case {
+            shard: ShardId(0),
+            bucket: 0,
+            buckets: 1,
+            cells,
+            tainted: &[false; 2],
+            are_all,
+            may_search: true,
+        }
     }
 
     #[test]

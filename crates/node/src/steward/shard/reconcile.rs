@@ -11,7 +11,7 @@ use hotshard_wire::verb::Verb;
 use super::ShardState;
 use super::judge::Case;
 use crate::context::Context;
-use crate::damage::are_plain;
+use crate::damage::Bounds;
 use crate::purpose::Purpose;
 use crate::steward::write::key_queue::KeyQueues;
 
@@ -54,22 +54,36 @@ impl<'a> Reconciling<'a> {
         (it.unsettled == 0).then_some((good, it.flaws))
     }
 
+    fn bounds(&self) -> Bounds {
+        Bounds::new(&self.ctx.map, self.shard.index.buckets())
+    }
+
+    /// Whether a table's bucket has worse damage than a flipped bit, which may have hit any of its cells.
+    fn is_tainted(&self, bucket: u32, bytes: &[u8]) -> bool {
+        let is_slot =
+            |cell: Cell| cell.corrected().is_some_and(|it| self.bounds().admit(it, bucket));
+        self.has_checks
+            && !Cell::all_in(bytes).all(|cell| !self.is_written && cell.is_blank() || is_slot(cell))
+    }
+
     fn bucket(&mut self, bucket: u32, opinions: &[(Extent, &[u8])]) -> [u8; BUCKET] {
         let (first, mut good) = (opinions[0].1, [0; BUCKET]);
         if self.has_checks
             && opinions.iter().all(|&(_, bytes)| bytes == first)
-            && are_plain(first, [bucket], self.shard.index.buckets())
+            && self.bounds().are_plain(first, [bucket])
         {
             good.copy_from_slice(first);
             return good;
         }
+        let tainted = opinions.iter().map(|(_, bytes)| self.is_tainted(bucket, bytes));
+        let tainted = ArrayVec::<_, 2>::from_iter(tainted);
         // For each table, the cells that are flawed, and those of them that are to be rewritten.
-        let mut marked = [(0u32, 0u32); 2];
+        let (mut marked, unsettled) = ([(0u32, 0u32); 2], self.unsettled);
         for (at, new) in good.as_chunks_mut().0.iter_mut().enumerate() {
             let cell = |(_, bytes): &(_, &[u8])| Cell::all_in(&bytes[at * SLOT_BYTES..]).next();
             let cells = ArrayVec::<_, 2>::from_iter(opinions.iter().filter_map(cell));
             let position = bucket * BUCKET_SLOTS as u32 + at as u32;
-            let Some(slot) = self.slot(position, &cells) else {
+            let Some(slot) = self.slot(position, &cells, &tainted) else {
                 self.unsettled += 1;
                 continue;
             };
@@ -82,6 +96,10 @@ impl<'a> Reconciling<'a> {
                 }
             }
         }
+        // The plain damage must stay until the whole bucket is settled, or a wrong cell that passes its check would be believed.
+        if self.unsettled > unsettled {
+            return good;
+        }
         for (&opinion, (flawed, rewritten)) in opinions.iter().zip(marked) {
             self.flaws += (flawed & !(flawed << 1)).count_ones();
             self.rewrite(bucket, opinion, rewritten, &good);
@@ -89,7 +107,7 @@ impl<'a> Reconciling<'a> {
         good
     }
 
-    fn slot(&mut self, position: u32, cells: &[Cell]) -> Option<Slot> {
+    fn slot(&mut self, position: u32, cells: &[Cell], tainted: &[bool]) -> Option<Slot> {
         let ShardState { id: shard, ref mut index, ref mut witnesses, .. } = *self.shard;
         let (bucket, buckets) = (position / BUCKET_SLOTS as u32, index.buckets());
         let slot = if index.has_bucket(bucket) {
@@ -99,8 +117,10 @@ impl<'a> Reconciling<'a> {
         } else {
             let are_all = cells.len() == self.ctx.shard(shard).tables.all_replicas().count();
             let may_search = self.unsettled < SEARCHES;
-            witnesses
-                .judge(self.ctx, Case { shard, bucket, buckets, cells, are_all, may_search })?
+            witnesses.judge(
+                self.ctx,
+                Case { shard, bucket, buckets, cells, tainted, are_all, may_search },
+            )?
         };
         index.note_loss(position, slot);
         Some(slot)
@@ -111,7 +131,7 @@ impl<'a> Reconciling<'a> {
         let index = &self.shard.index;
         !(index.has_bucket(bucket)
             && (self.has_checks || cell.has_a_check())
-            && cell.sound().is_some_and(|it| it.fits(bucket, index.buckets())))
+            && cell.sound().is_some_and(|it| self.bounds().admit(it, bucket)))
     }
 
     /// Whether a flawed cell is to be replaced by `slot` now. It counts those that are damaged.
