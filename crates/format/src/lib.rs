@@ -7,6 +7,7 @@ pub mod checksum;
 pub mod cursor;
 pub mod encoding;
 pub mod fields;
+pub mod footer;
 pub mod ids;
 pub mod peer;
 pub mod record;

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use hotshard_format::batch::{HEAD, Stamped};
 use hotshard_format::checksum::{Address, Checksums};
+use hotshard_format::footer::{FOOTER, Footer};
 use hotshard_map::{Change, Delta, Extent, Recovery, Span};
 use hotshard_wire::verb::Verb;
 
@@ -20,8 +21,7 @@ impl Plan {
     pub fn with_damaged_logs(mut self) -> Self {
         let mut dice = Dice::new(self.seed.rotate_left(32));
         let (both, mut at) = (dice.percent(20), dice.between(0, self.load.span));
-        // A record whose good replica is cut off cannot be read, and one with none holds up a drain.
-        self.cuts.clear();
+        // A record with no good replica holds up a drain.
         for scene in self.scenes.iter_mut().filter(|_| both) {
             scene.acts.retain(|(.., fault)| !matches!(fault, Fault::Drain));
         }
@@ -34,6 +34,7 @@ impl Plan {
                 Harm::Flip(part, which),
                 Harm::Mangle(part, which),
                 Harm::Anywhere(dice.spread(256, 64 << 10) as u32),
+                Harm::Zero(which, dice.spread(8, 1 << 20) as u32),
             ];
             let fault = Fault::DamageLogs { harm: dice.pick(&harms), both };
             self.scenes.push(befall(at, Who::AnyServer, fault));
@@ -47,6 +48,7 @@ impl World {
     pub(crate) fn damage_logs(&mut self, s: usize, harm: Harm, both: bool) {
         let s = *self.faults.damaged.get_or_insert(s);
         self.faults.excuses.data_lost |= both;
+        let checksums = Checksums::new(self.map().settings.seed);
         let logs = self.map().all_segments().filter(|(_, row)| row.state.writer().is_some());
         for (segment, row) in Vec::from_iter(logs.map(|(id, row)| (id, row.clone()))) {
             let places = Vec::from_iter(row.replicas.iter().filter_map(|it| self.place_of(it)));
@@ -61,20 +63,39 @@ impl World {
                 Harm::Flip(part, which) => (self.part_of_batch(here, start, part, which), 1),
                 Harm::Mangle(part, which) => (self.part_of_batch(here, start, part, which), 4),
                 Harm::Wipe(which) => (self.part_of_batch(here, start, Part::Head, which), 0),
+                Harm::Zero(which, bytes) => {
+                    let size = self.setup.segment_bytes as usize;
+                    let head = self.part_of_batch(here, start, Part::Head, which);
+                    (head.map(|head| head.start..size.min(head.start + bytes as usize)), 0)
+                }
             };
             let Some(range) = range.filter(|range| !range.is_empty()) else { continue };
             self.tally.add("logs damaged", 1);
             for &(server, base) in places.iter().filter(|&&place| both || place == here) {
                 let server = self.servers[server].as_mut().expect("it has the replica");
-                if let Harm::Wipe(_) = harm {
-                    server
-                        .run(Verb::Write { offset: base + range.start as u64, bytes: &[0; HEAD] });
+                let before = server.region.bytes()[base as usize..][range.clone()].to_vec();
+                if flips == 0 {
+                    let (offset, zeros) = (base + range.start as u64, vec![0; range.len()]);
+                    server.run(Verb::Write { offset, bytes: &zeros });
                 }
                 for _ in 0..flips {
                     server.flip(
                         base + (range.start + self.dice.below(range.len())) as u64,
                         &mut self.dice,
                     );
+                }
+                // Nothing can tell a replica with no trace of its use from that of a spare.
+                let replica = &server.region.bytes()[base as usize..];
+                let footer = Footer::address(start, self.setup.segment_bytes);
+                if Stamped::at_start(replica, start, &checksums).is_none()
+                    && Footer::decode(
+                        &replica[footer.offset as usize..][..FOOTER],
+                        footer,
+                        &checksums,
+                    )
+                    .is_none()
+                {
+                    server.run(Verb::Write { offset: base + range.start as u64, bytes: &before });
                 }
             }
         }

@@ -178,6 +178,8 @@ pub enum Harm {
     Mangle(Part, Which),
     /// The head of one batch is zeroed.
     Wipe(Which),
+    /// This many bytes are zeroed from the start of one batch on, or all to the segment's end.
+    Zero(Which, u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

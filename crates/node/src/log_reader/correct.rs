@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use hotshard_format::batch::{HEAD, Stamped, Stored};
 use hotshard_format::checksum::{Address, Checksums};
+use hotshard_format::footer::Footer;
 use hotshard_format::ids::ServerId;
 
 use super::replica::Replica;
@@ -54,6 +55,13 @@ impl Corrector {
             });
         }
         batch.is_whole = batch.damaged(checksums).is_empty();
+    }
+
+    /// The footer in `bytes`, if at most one bit is wrong.
+    pub fn footer(bytes: &[u8], at: Address, checksums: &Checksums) -> Option<Footer> {
+        let decode = |bytes: &[u8]| Footer::decode(bytes, at, checksums);
+        decode(bytes)
+            .or_else(|| Self::default().undo(&mut bytes.to_vec(), 0..bytes.len(), 0, decode))
     }
 
     /// Flips the bit in `range` with which the bytes pass a `check` that hashes about this many.

@@ -9,8 +9,9 @@ mod correct;
 mod replica;
 
 use arrayvec::ArrayVec;
-use hotshard_format::batch::{Entry, HEAD, Stamped, Stored};
+use hotshard_format::batch::{Entry, HEAD, IN_TAIL, Stamped, Stored};
 use hotshard_format::checksum::{Address, Checksums};
+use hotshard_format::footer::Footer;
 use hotshard_format::ids::{BatchNumber, ServerId};
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
@@ -95,6 +96,8 @@ pub struct LogReader {
     known_end: Option<u32>,
     /// The batch before it has a stamp, which pool formats 1 and 2 lack.
     is_stamped: bool,
+    /// It was appended together with a footer.
+    had_footer: bool,
     /// The one to read first comes first.
     replicas: ArrayVec<Replica, 2>,
     /// While a damaged batch is being skipped: its offset, and what its heads say.
@@ -117,6 +120,7 @@ impl LogReader {
             at,
             known_end: None,
             is_stamped: false,
+            had_footer: false,
             replicas,
             skipping: None,
             corrector,
@@ -135,6 +139,11 @@ impl LogReader {
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> {
         self.replicas.iter().map(|replica| replica.server)
+    }
+
+    /// The footers that it has found.
+    pub fn footers(&self) -> impl Iterator<Item = Footer> {
+        self.replicas.iter().filter_map(Replica::footer)
     }
 
     /// Goes on, and returns nothing while it waits.
@@ -201,7 +210,7 @@ impl LogReader {
         let mut present = ArrayVec::new();
         for (which, replica) in self.replicas.iter_mut().enumerate() {
             if !self.unasked.contains(&replica.server) {
-                (!replica.is_reading()).then(|| present.push(which))?;
+                (!replica.is_reading(ctx, self.at)).then(|| present.push(which))?;
             }
         }
         (!present.is_empty() || self.replicas.is_empty()).then_some(present)
@@ -223,6 +232,9 @@ impl LogReader {
         let length = length.max(ahead).min(self.room(ctx));
         let replica = &mut self.replicas[which];
         if allowed(replica.server) {
+            if self.known_end.is_none() {
+                replica.fetch_footer(ctx, self.at);
+            }
             self.asked_bytes += u64::from(replica.fetch(ctx, self.at, length));
         }
     }
@@ -272,7 +284,11 @@ impl LogReader {
                 _ => {}
             }
         }
-        Ok(Found::End)
+        // What took the footer may have taken the last batches too. A last replica may never have had
+        // one, if a recovery wrote its batches.
+        let lacks_footer =
+            self.known_end.is_none() && self.had_footer && self.footers().next().is_none();
+        Ok(if lacks_footer && self.replicas.len() == 2 { Found::Damaged } else { Found::End })
     }
 
     /// Tries to make a batch of one replica's bytes, though its head or trailer is damaged in all.
@@ -315,6 +331,7 @@ impl LogReader {
 
     fn pass(&mut self, batch: Checked, checksums: &Checksums) -> Found {
         self.is_stamped = Stamped::at_start(&batch.bytes, self.at, checksums).is_some();
+        self.had_footer = self.is_stamped && batch.stored.number != IN_TAIL;
         self.at = self.at.plus(batch.stored.length);
         Found::Batch(batch)
     }

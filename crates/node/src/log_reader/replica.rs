@@ -4,11 +4,13 @@ use std::sync::{Arc, OnceLock};
 
 use hotshard_format::batch::{HEAD, Stamped, Stored, Unreadable};
 use hotshard_format::checksum::{Address, Checksums};
+use hotshard_format::footer::{FOOTER, Footer};
 use hotshard_format::ids::ServerId;
 use hotshard_format::record::Record;
 use hotshard_wire::frame::MAX_BODY;
 use hotshard_wire::verb::Verb;
 
+use super::correct::Corrector;
 use crate::context::Context;
 use crate::purpose::Purpose;
 
@@ -35,7 +37,7 @@ pub enum Sight {
     Batch(Stored),
     /// A batch was written there, and its head or trailer is damaged.
     Flawed,
-    /// No sign that a batch was written there, or soon after.
+    /// No sign that a batch was written there or after.
     Blank,
 }
 
@@ -63,20 +65,40 @@ pub struct Replica {
     reply: Option<Reply>,
     /// Where a batch is known to have been written before `bytes` were read.
     written: Option<u32>,
+    /// The segment's footer, once its place has been read.
+    footer: Option<Option<Footer>>,
+    footer_reply: Option<Reply>,
 }
 
 impl Replica {
     pub fn new(server: ServerId) -> Self {
-        Self { server, from: 0, bytes: Vec::new(), reply: None, written: None }
+        Self {
+            server,
+            from: 0,
+            bytes: Vec::new(),
+            reply: None,
+            written: None,
+            footer: None,
+            footer_reply: None,
+        }
     }
 
-    /// Takes in the reply if it has come, and says whether one is still awaited.
-    pub fn is_reading(&mut self) -> bool {
+    pub fn footer(&self) -> Option<Footer> {
+        self.footer.flatten()
+    }
+
+    /// Takes in the replies that have come, and says whether one is still awaited.
+    pub fn is_reading(&mut self, ctx: &Context, at: Address) -> bool {
+        if let Some(bytes) = self.footer_reply.as_ref().and_then(Reply::get) {
+            let at = Footer::address(at, ctx.map.settings.segment_bytes);
+            self.footer = (!bytes.is_empty()).then(|| Corrector::footer(bytes, at, &ctx.checksums));
+            self.footer_reply = None;
+        }
         if let Some(bytes) = self.reply.as_ref().and_then(Reply::get) {
             self.bytes.extend_from_slice(bytes);
             self.reply = None;
         }
-        self.reply.is_some()
+        self.reply.is_some() || self.footer_reply.is_some()
     }
 
     /// The bytes that are at hand from `at` on.
@@ -94,13 +116,24 @@ impl Replica {
         let kept = self.window(at).len();
         self.bytes.drain(..self.bytes.len() - kept);
         self.from = at.offset;
-        let length = (length - kept as u32).min(CHUNKS.1);
-        let Some(offset) = ctx.replica_offset(self.server, at.plus(kept as u32)) else { return 0 };
+        let length = length.saturating_sub(kept as u32).min(CHUNKS.1);
+        self.reply = self.read(ctx, at.plus(kept as u32), length);
+        if self.reply.is_some() { length } else { 0 }
+    }
+
+    /// Reads the footer of the segment that `at` is in, unless it has.
+    pub fn fetch_footer(&mut self, ctx: &mut Context, at: Address) {
+        if self.footer.is_none() {
+            let at = Footer::address(at, ctx.map.settings.segment_bytes);
+            self.footer_reply = self.read(ctx, at, FOOTER as u32);
+        }
+    }
+
+    fn read(&self, ctx: &mut Context, at: Address, length: u32) -> Option<Reply> {
+        let offset = ctx.replica_offset(self.server, at).filter(|_| length > 0)?;
         let reply = Reply::default();
         let purpose = Purpose::Log(reply.clone());
-        let sent = ctx.pool.send(self.server, &[Verb::Read { offset, length }], purpose);
-        self.reply = sent.then_some(reply);
-        if sent { length } else { 0 }
+        ctx.pool.send(self.server, &[Verb::Read { offset, length }], purpose).then_some(reply)
     }
 
     pub fn look(&mut self, place: Place, checksums: &Checksums) -> Result<Sight, Wanting> {
@@ -121,7 +154,8 @@ impl Replica {
         let Some(reach) = reach.filter(|_| self.written != Some(at.offset)) else {
             return Ok(Sight::Flawed);
         };
-        if !shows_a_batch(self.exactly(at, reach.min(room))?, at, checksums) {
+        let is_claimed = self.footer.ok_or(Wanting(0))?.is_some_and(|it| at.offset < it.end);
+        if !is_claimed && !shows_a_batch(self.exactly(at, reach.min(room))?, at, checksums) {
             return Ok(Sight::Blank);
         }
         // The writer may be alive, and the sign newer than the bytes that failed. So they are read again.

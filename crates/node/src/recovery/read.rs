@@ -146,6 +146,7 @@ fn step(
             found @ (Found::End | Found::Lost | Found::Freed) => {
                 scan.is_lost = matches!(found, Found::Lost);
                 scan.ends_in_both = reader.servers().count() == 2 && reader.unasked.is_empty();
+                scan.footers = reader.footers().collect();
                 Progress::Done
             }
         }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::batch::Marks;
 use hotshard_format::checksum::Address;
+use hotshard_format::footer::Footer;
 use hotshard_format::ids::{BatchNumber, SegmentId, ServerId};
 use hotshard_map::{Span, Tail};
 use rustc_hash::FxHashSet;
@@ -22,6 +23,8 @@ pub struct Scan {
     pub ends_in_both: bool,
     /// The servers that were silent while some of it was read.
     pub unasked: BTreeSet<ServerId>,
+    /// Each was read after its server was fenced, so it covers every batch that committed here.
+    pub footers: Vec<Footer>,
 }
 
 /// Batches that are damaged in every replica that was asked.
@@ -34,19 +37,20 @@ pub struct Hole {
 
 impl Scan {
     pub fn new(start: Address) -> Self {
-        let (batches, holes, unasked) = Default::default();
-        Self { start, batches, holes, is_lost: false, ends_in_both: false, unasked }
+        let (batches, holes, unasked, footers) = Default::default();
+        Self { start, batches, holes, is_lost: false, ends_in_both: false, unasked, footers }
     }
 
     /// Whether the batch with the number `missing` may be in a hole. The batches below `finished`
     /// were committed when one before `missing` was closed, so all that was appended ahead of any of
     /// them is older still.
     fn may_hide(&self, missing: BatchNumber, finished: BatchNumber) -> bool {
-        self.holes.iter().any(|hole| {
-            let later = &self.batches[hole.batches_before..];
-            hole.numbers.as_ref().is_none_or(|numbers| numbers.contains(&missing))
-                && later.iter().all(|batch| batch.stored.number >= finished)
-        })
+        self.footers.iter().all(|footer| missing < footer.next)
+            && self.holes.iter().any(|hole| {
+                let later = &self.batches[hole.batches_before..];
+                hole.numbers.as_ref().is_none_or(|numbers| numbers.contains(&missing))
+                    && later.iter().all(|batch| batch.stored.number >= finished)
+            })
     }
 }
 
@@ -57,7 +61,7 @@ pub struct Survivors {
     /// The rest of the batches, and the numbers of all that were found more than once.
     pub others: Vec<Checked>,
     pub repeated: BTreeSet<BatchNumber>,
-    /// Those of the newest batch.
+    /// The newest that a batch or a footer has.
     pub marks: Marks,
     /// A batch that may have been committed is in no replica.
     pub lost: bool,
@@ -87,6 +91,11 @@ impl Survivors {
         let found: BTreeMap<_, _> = copies.into_iter().map(|it| (it.stored.number, it)).collect();
         // The writer's own mark is as true as the one in the map, and newer.
         let marks = found.values().next_back().map(|batch| batch.stored.marks).unwrap_or_default();
+        let marks =
+            scans.iter().flat_map(|scan| &scan.footers).fold(marks, |marks, footer| Marks {
+                trim: marks.trim.max(footer.marks.trim),
+                finished: marks.finished.max(footer.marks.finished),
+            });
         let trim = trim.max(marks.trim);
         // All tables have the batches up to here, so one that is missing takes only replies with it.
         let unfinished = trim.max(marks.finished);

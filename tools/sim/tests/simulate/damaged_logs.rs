@@ -55,6 +55,34 @@ fn a_recovery_waits_for_the_good_replica_that_is_away() {
     });
 }
 
+/// The steward has acknowledged writes that no table has, and one replica shows no trace of their batch.
+#[test]
+fn zeros_over_the_last_batch_do_not_pass_for_the_end_of_the_log() {
+    assert_reaches(&["logs damaged", "tails with records"], 60, |seed| {
+        let bytes = [512, 4096, u32::MAX][seed as usize % 3];
+        let mut plan = good_replica_is_away(seed, Harm::Zero(Which::Last, bytes));
+        plan.scenes[0].acts.push((0, Who::Subject, cut(Hosts::SERVERS, Way::Out, 50)));
+        plan.scenes[0].acts[0].0 = MILLI;
+        plan.setup.policy = hotshard_control::Policy::Static;
+        plan
+    });
+}
+
+/// Nothing has been written for a while, so the tables have every batch.
+#[test]
+fn damage_to_the_last_batch_of_a_log_at_rest_makes_no_recovery_wait() {
+    for seed in 0..8 {
+        let harms = [Harm::Zero(Which::Last, 512), mangle(3), mangle(4), mangle(5)];
+        let mut plan = good_replica_is_away(seed, harms[seed as usize % 4]);
+        plan.load.write_percent = 0;
+        plan.scenes = vec![at(500, Who::Owner, &plan.scenes[0].acts)];
+        let Report { failure, tally } = run(&plan, false);
+        assert_eq!(failure, None, "seed {seed}");
+        let paths = ["logs damaged", "tails with a server down"];
+        assert!(paths.iter().all(|path| tally.counts.contains_key(path)), "seed {seed} waited");
+    }
+}
+
 #[test]
 fn one_flipped_bit_does_not_make_a_recovery_wait_for_a_server() {
     for seed in 0..18 {
@@ -165,7 +193,7 @@ fn old_bytes_in_large_segments_cause_no_read_that_a_server_refuses() {
 
 #[test]
 fn the_first_seeds_pass_with_damaged_logs() {
-    let seeds = 4 * Theme::TURNS.len() as u64;
+    let seeds = 12 * Theme::TURNS.len() as u64;
     let tally = assert_passes(seeds, |seed| Plan::random(seed).with_damaged_logs());
     for path in ["damaged_records", "catch_ups", "tails with records"] {
         assert!(tally.counts.contains_key(path), "no seed reached {path:?}");

@@ -6,6 +6,7 @@
 //! replies too, or those are in a later batch.
 
 mod catch_up;
+mod footers;
 mod growth;
 mod missed;
 pub mod segments;
@@ -31,6 +32,7 @@ use crate::context::Context;
 use crate::pace::{Every, Pace};
 use crate::purpose::Purpose;
 use crate::steward::QueueId;
+use crate::steward::log::footers::Footing;
 use crate::steward::log::growth::Growth;
 use crate::steward::log::segments::{Segments, capacity, is_usable};
 use crate::steward::log::streams::{Stream, Streams};
@@ -99,6 +101,8 @@ pub struct Log {
     room: usize,
     pub trim: BatchNumber,
     next_trim: Option<NextTrim>,
+    /// The marks when it last came to rest.
+    rested: Marks,
     /// The bytes of all batches so far.
     logged: u64,
     trimming: Every,
@@ -202,7 +206,7 @@ impl Log {
     }
 
     fn close(&mut self, ctx: &Context) {
-        let marks = Marks { trim: self.trim, finished: self.finished };
+        let marks = self.marks();
         let limit = self.open_limit.take().unwrap_or(Moment::NEVER);
         while let (number, Some((stream, open))) = (self.open_number(), self.open.next_used()) {
             let batch = open.builder.finish(number, marks, &ctx.checksums);
@@ -232,6 +236,7 @@ impl Log {
     pub fn append(&mut self, ctx: &mut Context) {
         self.close(ctx);
         let (mut all_placed, mut pauses) = (true, false);
+        let (next, marks) = (self.open_number(), self.marks());
         let skip = (self.committed.0 - self.finished.0) as usize;
         for (number, closed) in
             (self.committed.0..).map(BatchNumber).zip(self.closed.range_mut(skip..))
@@ -260,12 +265,14 @@ impl Log {
             (closed.address, closed.attempt) = (Some(address), closed.attempt + 1);
             closed.retry_at = ctx.now + retry_pause(closed.attempt);
             closed.awaited = replicas.iter().map(|replica| replica.server).collect();
+            let footing = Footing::new(ctx, address.plus(closed.batch.length()), next, marks);
             let bytes = closed.batch.bytes_for(address, &ctx.checksums);
             for replica in replicas {
                 let write =
                     Verb::Write { offset: replica.offset + u64::from(address.offset), bytes };
                 let purpose = Purpose::Append { batch: number, attempt: closed.attempt };
-                let sent = ctx.pool.send(replica.server, &[write, ctx.pool.fence_read()], purpose);
+                let verbs = [write, footing.write(replica), ctx.pool.fence_read()];
+                let sent = ctx.pool.send(replica.server, &verbs, purpose);
                 assert!(sent, "a batch is placed only on servers that are ready");
             }
         }
@@ -392,6 +399,7 @@ impl Log {
             let unpublished = self.closed.iter().filter(|closed| closed.unpublished > 0);
             self.overdue_at = unpublished.map(|closed| closed.limit).chain(self.open_limit).min();
             self.move_trim(ctx);
+            self.come_to_rest(ctx);
             let attempts = self.closed.iter().filter(|closed| !closed.committed);
             let attempts = attempts.filter_map(|closed| closed.address);
             self.segments.seal(ctx, self.trim, |id| attempts.clone().any(|at| at.segment == id));

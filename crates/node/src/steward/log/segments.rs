@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hotshard_format::checksum::Address;
+use hotshard_format::footer::FOOTER;
 use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId, ServerId};
 use hotshard_format::time::Moment;
 use hotshard_map::{Extents, LEAST_SPARES, Map, Member, Proposal, SegmentState};
@@ -40,7 +41,11 @@ struct Open {
 
 impl Open {
     fn room(&self, ctx: &Context) -> usize {
-        if self.closed { 0 } else { (ctx.map.settings.segment_bytes - self.next.offset) as usize }
+        if self.closed {
+            0
+        } else {
+            (ctx.map.settings.segment_bytes - self.next.offset) as usize - FOOTER
+        }
     }
 
     /// Whether records should stay out of it, since they would be kept from the cleaner too.
@@ -127,7 +132,7 @@ impl Segments {
             let at = prompt.or_else(|| first(&|server| !hedge && ctx.pool.is_ready(server)))?;
             let open = &mut self.open[at];
             let address = open.next;
-            if length <= ctx.map.settings.segment_bytes - address.offset {
+            if length as usize <= open.room(ctx) {
                 open.next = address.plus(length);
                 if stream == Stream::Missed {
                     self.stale |= !open.is_for_missed();
@@ -147,6 +152,12 @@ impl Segments {
         for open in self.open.iter_mut().filter(|open| open.next.segment == at.segment) {
             open.needed = open.needed.max(batch.next());
         }
+    }
+
+    /// Those that have batches and take more, each by where its batches end.
+    pub fn in_use(&self) -> impl Iterator<Item = (Address, &Extents)> {
+        let in_use = self.open.iter().filter(|open| !open.closed && open.next.offset > 0);
+        in_use.map(|open| (open.next, &open.replicas))
     }
 
     /// Whether each has a replica on a server that answers.
