@@ -43,6 +43,8 @@ Afterwards all 6,000 writes of the first case are answered, and the transaction 
 `library::bursts::no_burst_of_writes_gets_a_steward_evicted` in `crates/cli/tests/operations` holds the worst inputs that were found. In `crates/node`, `a_table_keeps_the_fields_that_a_list_would`,
 `a_decimal_is_read_as_the_library_reads_it` and `a_tie_is_rounded_to_even` compare the new code with slow twins, and `work_that_declares_nothing_still_ends_a_turn` covers the clock.
 
+The simulator passed 1,500 seeds with every new bound shrunk to a few hundred or thousand bytes, so that steps are put off all the time. With the real bounds its small records seldom reach them.
+
 ## The cost
 
 A lone write to a hash now makes a table, which takes several times as long as one pass did, and 64 bytes for each field while it runs. The clock is read once for each 4 KiB of work. The powers of five take

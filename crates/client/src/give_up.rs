@@ -15,6 +15,8 @@ use crate::jobs::Kind;
 
 /// The least and the most time that the node gets after a deadline, for handing the result back.
 const GRACE: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(100));
+/// An idle pipeline keeps memory for at most this many jobs.
+const KEPT_PLACES: usize = 4096;
 
 pub(crate) struct GiveUp {
     pub at: Moment,
@@ -73,7 +75,11 @@ impl Flights {
     /// Returns the caller's token and result, unless the job was given up.
     #[inline]
     pub fn end(&mut self, place: u64, done: Done) -> Option<(u64, Done)> {
-        let (token, give_up) = self.all.remove(place as usize)?;
+        let flight = self.all.remove(place as usize);
+        if self.all.is_empty() && self.all.capacity() > KEPT_PLACES {
+            self.all = Slab::new();
+        }
+        let (token, give_up) = flight?;
         self.by_time.remove(&(give_up.at, place as usize));
         Some((token, give_up.end_with(Some(done))))
     }
