@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use hotshard_link::{Secret, start_handshake};
 use hotshard_wire::handshake::{self, Side};
-use hotshard_wire::{Identity, Role, frame};
+use hotshard_wire::verb::{DONE, Verb};
+use hotshard_wire::{Identity, Role, frame, region};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 
@@ -96,6 +97,31 @@ impl Connection {
     pub async fn call<T: DeserializeOwned>(&mut self, message: &impl Serialize) -> io::Result<T> {
         self.send(message).await?;
         self.receive().await
+    }
+
+    /// Returns once something can be received. It may be dropped without harm.
+    pub async fn readable(&mut self) -> io::Result<()> {
+        self.0.fill_buf().await.map(drop)
+    }
+
+    /// Has a memory server run these verbs, and returns the last words of their results.
+    pub async fn run<const N: usize>(&mut self, verbs: &[Verb<'_>]) -> io::Result<[u64; N]> {
+        let mut request = Vec::new();
+        let start = frame::begin(&mut request);
+        verbs.iter().for_each(|verb| verb.encode(&mut request));
+        frame::end(&mut request, start);
+        self.send_frame(&request).await?;
+        let reply = self.receive_frame(1 + verbs.len() * size_of::<[u64; N]>()).await?;
+        let words = reply.strip_prefix(&[DONE]).and_then(|it| it.as_chunks().0.last_chunk());
+        words
+            .map(|it| it.map(u64::from_le_bytes))
+            .ok_or_else(|| io::Error::other("it refused a verb"))
+    }
+
+    /// The cluster that has claimed a memory server's region, or zero.
+    pub async fn claim(&mut self) -> io::Result<u64> {
+        let [cluster] = self.run(&[Verb::Read { offset: region::CLAIM, length: 8 }]).await?;
+        Ok(cluster)
     }
 }
 

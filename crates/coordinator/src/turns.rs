@@ -13,8 +13,8 @@ use crate::peer::Roster;
 
 /// How long after it last heard of the leader a follower may campaign, by Raft's timeouts.
 const FIRST_TURN: Duration = Duration::from_millis(200);
-/// Raft's own random timeouts keep such near coordinators apart.
-const NEGLIGIBLE: Duration = Duration::from_millis(20);
+/// Coordinators that are nearer than this need no special care.
+pub const NEGLIGIBLE: Duration = Duration::from_millis(20);
 /// A longer round trip is a fault, and no reason to wait longer.
 const FURTHEST: Duration = Duration::from_millis(200);
 

@@ -23,7 +23,7 @@ pub struct Client {
 }
 
 pub struct Link {
-    connection: Connection,
+    pub(super) connection: Connection,
     address: String,
     run: Run,
 }
@@ -57,6 +57,15 @@ impl Client {
         call: &Call,
         limit: Duration,
     ) -> io::Result<T> {
+        let mut link = self.lend().await?;
+        let answer = within(limit, link.connection.call(call)).await;
+        let answer = self.accept(&link, answer)?;
+        self.give_back(link);
+        answer.map_err(io::Error::other)
+    }
+
+    /// Takes out a link to the run that counts. It is closed unless it is given back.
+    pub(super) async fn lend(&mut self) -> io::Result<Link> {
         self.link.take_if(|link| !self.shared.roster.counts(self.id, link.run));
         if self.link.is_none() {
             let Shared { roster, spares, .. } = &*self.shared;
@@ -65,13 +74,24 @@ impl Client {
                 spares.take(self.id, |it| it.address == address && roster.counts(self.id, it.run));
         }
         self.connect().await?;
-        let mut link = self.link.take().expect("it has just connected");
+        let link = self.link.take().expect("it has just connected");
         self.check(link.run)?;
-        let answer = within(limit, link.connection.call(call)).await;
-        let answer: Answer<T> = answer.inspect_err(|_| self.shared.spares.discard(self.id))?;
-        self.check(link.run)?;
+        Ok(link)
+    }
+
+    /// For a link on which every call has been answered.
+    pub(super) fn give_back(&mut self, link: Link) {
         self.link = Some(link);
-        answer.map_err(io::Error::other)
+    }
+
+    /// Passes an answer on if it has come from the run that counts.
+    pub(super) fn accept<T>(
+        &self,
+        link: &Link,
+        answer: io::Result<Answer<T>>,
+    ) -> io::Result<Answer<T>> {
+        let answer = answer.inspect_err(|_| self.shared.spares.discard(self.id))?;
+        self.check(link.run).map(|()| answer)
     }
 
     fn check(&self, run: Run) -> io::Result<()> {

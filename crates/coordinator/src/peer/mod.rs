@@ -1,9 +1,10 @@
-//! What coordinators say to each other. A link opens with a [`Hello`], and then carries one
-//! [`Call`] and its answer at a time.
+//! What coordinators say to each other. A link opens with a [`Hello`], and then carries each
+//! [`Call`] and its answer in order.
 
 mod ballot;
 mod client;
 mod network;
+mod pipeline;
 mod roll_call;
 mod roster;
 mod server;

@@ -4,8 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -17,9 +19,11 @@ use serde::de::DeserializeOwned;
 use super::Call;
 use super::ballot::Ballot;
 use super::client::Client;
+use super::pipeline::Pipeline;
 use crate::raft::{Snapshot, Types, Vote};
 use crate::shared::Shared;
 use crate::store::Image;
+use crate::turns::NEGLIGIBLE;
 
 // Raft's own limits follow its heartbeat, and would give up on every call to a slow disk.
 const QUICK: Duration = Duration::from_millis(500);
@@ -78,6 +82,30 @@ impl RaftNetworkV2<Types> for Caller {
         let limit = if request.entries.is_empty() { QUICK } else { WITH_SYNC };
         let result: StreamAppendResult<Types> = self.call(Call::Append(request), limit).await?;
         Ok(result.map_err(Into::into))
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Called<BoxStream<'s, Called<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + OptionalSend + Unpin + 'static,
+    {
+        // Near by, waiting for each answer costs little and lets entries gather for one sync.
+        if self.shared.roster.round_trip() < NEGLIGIBLE {
+            return stream_append_sequential(self, requests, option);
+        }
+        let pipeline = Pipeline::new(&mut self.client, requests.fuse(), WITH_SYNC);
+        let answers = stream::unfold(Some(pipeline), |pipeline| async {
+            let mut pipeline = pipeline?;
+            Some(match pipeline.next().await.transpose()? {
+                Ok(Ok(acknowledged)) => (Ok(Ok(acknowledged)), Some(pipeline)),
+                Ok(Err(refusal)) => (Ok(Err(refusal.into())), None),
+                Err(error) => (Err(Unreachable::new(&error).into()), None),
+            })
+        });
+        Box::pin(async { Ok(answers.boxed()) })
     }
 
     async fn pre_vote(

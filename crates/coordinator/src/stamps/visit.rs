@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use hotshard_link::clock;
 use hotshard_map::StampWords;
-use hotshard_wire::verb::{DONE, Verb};
-use hotshard_wire::{Role, frame, region};
+use hotshard_wire::verb::Verb;
+use hotshard_wire::{Role, region};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -20,7 +20,6 @@ use crate::shared::Shared;
 const LIMIT: Duration = Duration::from_secs(1);
 /// A server closes a connection that has been silent for longer.
 const IDLE: Duration = Duration::from_millis(1500);
-const WORD: usize = 8;
 
 /// The idle links, by address.
 #[derive(Default)]
@@ -84,8 +83,7 @@ async fn open(shared: &Shared, pool: &Pool, address: &str) -> io::Result<Link> {
     if !pool.has(server) {
         let expected = pool.servers.iter().filter(|(at, _)| at == address);
         expected.for_each(|(_, gone)| shared.stamps.note_gone(*gone));
-        let claim = [Verb::Read { offset: region::CLAIM, length: WORD as u32 }];
-        if call(&mut connection, &claim).await? != [pool.cluster] {
+        if connection.claim().await? != pool.cluster {
             return Err(io::Error::other("its region is not this cluster's"));
         }
     }
@@ -100,22 +98,10 @@ async fn exchange(shared: &Shared, link: &mut Link, raise: Raise) -> io::Result<
         let [expected, new] = [found, raise.apply(found)].map(|it| it.map(u64::to_le_bytes));
         let (expected, new) = (expected.as_flattened(), new.as_flattened());
         let verbs = [Verb::Swap { offset: region::ERA, expected, new }, read];
-        found = call(&mut link.connection, &verbs).await?;
+        found = link.connection.run(&verbs).await?;
         note(shared, link.server, found, asked);
         if raise.apply(found) == found {
             return Ok(Stamp::decode(found));
         }
     }
-}
-
-/// Returns the last words of the results.
-async fn call<const N: usize>(link: &mut Connection, verbs: &[Verb<'_>]) -> io::Result<[u64; N]> {
-    let mut request = Vec::new();
-    let start = frame::begin(&mut request);
-    verbs.iter().for_each(|verb| verb.encode(&mut request));
-    frame::end(&mut request, start);
-    link.send_frame(&request).await?;
-    let reply = link.receive_frame(1 + verbs.len() * N * WORD).await?;
-    let words = reply.strip_prefix(&[DONE]).and_then(|it| it.as_chunks::<WORD>().0.last_chunk());
-    words.map(|it| it.map(u64::from_le_bytes)).ok_or_else(|| io::Error::other("it refused a verb"))
 }

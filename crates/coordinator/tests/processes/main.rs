@@ -2,6 +2,7 @@
 
 mod admin;
 mod disks;
+mod far;
 mod faults;
 mod fitness;
 mod five;

@@ -1,0 +1,69 @@
+//! Sends entries to a far coordinator without waiting for the answers to those before them.
+//!
+//! Raft follows each commit with a call that announces it. One at a time, the next entry would wait for
+//! that call's answer, and each commit would take two round trips.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use futures_util::{Stream, StreamExt};
+use openraft::raft::{AppendEntriesRequest, StreamAppendResult};
+use tokio::time::Instant;
+
+use super::client::{Client, Link};
+use super::{Answer, Call};
+use crate::connection::within;
+use crate::raft::Types;
+
+/// The most calls that await their answers. The callee syncs each by itself, so more would be slow.
+const WINDOW: usize = 3;
+
+pub struct Pipeline<'a, S> {
+    client: &'a mut Client,
+    requests: S,
+    /// The link, while there are calls on it, and when each of those was sent.
+    busy: Option<(Link, VecDeque<Instant>)>,
+    limit: Duration,
+}
+
+impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> {
+    /// `requests` must go on giving `None` once it has ended.
+    pub fn new(client: &'a mut Client, requests: S, limit: Duration) -> Self {
+        Self { client, requests, busy: None, limit }
+    }
+
+    /// The answer to the oldest call, or `None` after the last. It must not be called after an error.
+    pub async fn next(&mut self) -> io::Result<Option<StreamAppendResult<Types>>> {
+        let (mut link, mut sent, mut request) = match self.busy.take() {
+            Some((link, sent)) => (link, sent, None),
+            None => {
+                let Some(first) = self.requests.next().await else { return Ok(None) };
+                (self.client.lend().await?, VecDeque::new(), Some(first))
+            }
+        };
+        let left = self.limit.saturating_sub(sent.front().map_or(Duration::ZERO, Instant::elapsed));
+        let exchange = async {
+            loop {
+                if let Some(request) = request.take() {
+                    sent.push_back(Instant::now());
+                    link.connection.send(&Call::Append(request)).await?;
+                }
+                tokio::select! {
+                    biased;
+                    readable = link.connection.readable() => break readable?,
+                    Some(next) = self.requests.next(), if sent.len() < WINDOW => request = Some(next),
+                }
+            }
+            link.connection.receive::<Answer<_>>().await
+        };
+        let answer = within(left, exchange).await;
+        let answer = self.client.accept(&link, answer)?;
+        sent.pop_front();
+        match sent.is_empty() {
+            true => self.client.give_back(link),
+            false => self.busy = Some((link, sent)),
+        }
+        answer.map(Some).map_err(io::Error::other)
+    }
+}
