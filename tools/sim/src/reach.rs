@@ -50,7 +50,7 @@ impl World {
                     paths.push(("segments kept", matches!(row.state, SegmentState::Kept(_))));
                     let alike = || map.all_segments().filter(|(_, it)| it.state == row.state);
                     let is_open = matches!(row.state, SegmentState::Open(_));
-                    paths.push(("logs held back", is_open && alike().count() > 6 * LONG_LOG));
+                    paths.push(("logs held back", is_open && alike().count() > 4 * LONG_LOG));
                 }
                 Change::Segment(id, None) => paths.extend([
                     ("spares freed for a recovery", is_dead_spare(*id, &self.map_before)),

@@ -38,8 +38,6 @@ impl Plan {
         }
         if !is_full && dice.percent(3) {
             (setup.segment_bytes, setup.nodes) = (PACKAGED_SEGMENT, setup.nodes.min(3));
-            // The slow rates are meant for tiny segments. One of these would take seconds to read.
-            setup.tuning.bulk_bytes_per_second = None;
         }
         setup.region_bytes = region_bytes(&setup, &load, 1);
         let mut author = Author { dice, setup, span: load.span };

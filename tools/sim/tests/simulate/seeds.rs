@@ -74,3 +74,13 @@ fn a_seed_replays_exactly() {
         assert_eq!(replay(), elsewhere, "seed {seed}");
     }
 }
+
+/// Few seeds draw both, and reading a whole segment then takes seconds.
+#[test]
+fn the_first_seeds_with_packaged_segments_and_slow_upkeep_pass() {
+    let is_rare = |plan: &Plan| {
+        plan.setup.segment_bytes == 16 << 20 && plan.setup.tuning.bulk_bytes_per_second.is_some()
+    };
+    let plans = Vec::from_iter((0..).map(Plan::scarce).filter(is_rare).take(40));
+    assert_passes(plans.len() as u64, |nth| plans[nth as usize].clone());
+}

@@ -2,6 +2,7 @@
 
 mod steward;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, MapVersion};
@@ -45,6 +46,8 @@ pub struct Node {
     heard: Vec<Moment>,
     confirmed: MapVersion,
     advice: Vec<Advice>,
+    /// The attempt in which it asked for room, in each recovery that it has.
+    asked: BTreeMap<Incarnation, u32>,
     steward: Steward,
 }
 
@@ -238,13 +241,17 @@ impl Node {
         let unswept = self.map.servers.iter().filter(|(_, row)| row.swept < version && row.up);
         let unswept = unswept.filter(|(_, row)| !self.silent(row, now, world));
         proposals.extend(unswept.map(|(&server, _)| Proposal::Swept { server, version }));
-        for (&evicted, row) in &self.map.recoveries {
+        let recoveries = &self.map.recoveries;
+        self.asked.retain(|of, _| recoveries.get(of).is_some_and(|row| row.recoverer == Some(id)));
+        for (&evicted, row) in recoveries {
             let attempt = row.attempt;
             proposals.extend(match &row.tail {
                 _ if row.done || row.recoverer != Some(id) => None,
                 Some(_) => Some(Proposal::Recovered { evicted }),
-                // The map refuses room by raising the attempt, so every other attempt does without.
-                None if row.room.is_empty() && attempt % 2 == 1 => {
+                // The map refuses room by raising the attempt that asked for it.
+                None if row.room.is_empty()
+                    && *self.asked.entry(evicted).or_insert(attempt) == attempt =>
+                {
                     Some(Proposal::Room { evicted, attempt, segments: 1, avoid: Vec::new() })
                 }
                 None => Some(Proposal::Decide { evicted, attempt, tail: Tail::default() }),

@@ -13,8 +13,8 @@ use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{REQUEST_LIMIT, plus_drift};
 
-use super::Log;
 use super::streams::Stream;
+use super::{Log, TRIM_EVERY};
 use crate::channel::peers::Receipt;
 use crate::context::Context;
 use crate::pace::Every;
@@ -23,6 +23,8 @@ use crate::pace::Every;
 const REMEMBER: Duration = plus_drift(REQUEST_LIMIT);
 /// How long origins get to confirm their replies. A working one needs a fraction of that.
 const PATIENCE: Duration = Duration::from_millis(60);
+/// They get less once this many segments have been logged meanwhile, since none of those can be cleaned.
+const PATIENT_SEGMENTS: u64 = 4;
 
 /// What the trim mark will be once the replies sent before are safe.
 pub struct NextTrim {
@@ -66,13 +68,16 @@ impl Log {
 
     /// Logs the unconfirmed replies again if that pays, and says whether all of them are committed.
     fn carry(&mut self, ctx: &mut Context, next: &mut NextTrim) -> bool {
+        let segment = u64::from(ctx.map.settings.segment_bytes);
+        if self.logged - next.logged >= PATIENT_SEGMENTS * segment {
+            next.reviewing.hasten(TRIM_EVERY);
+        }
         if next.carrying.is_none()
             && self.segments.any_awaits(self.trim)
             && next.reviewing.due(ctx.now, PATIENCE)
         {
             let unlogged = unconfirmed_replies(ctx, &next.receipts);
             let bytes = unlogged.iter().map(most_bytes).sum::<usize>() as u64;
-            let segment = u64::from(ctx.map.settings.segment_bytes);
             if bytes <= (segment / 8).max((self.logged - next.logged) / 2) {
                 next.carrying = Some(Carrying { unlogged, end: BatchNumber(0) });
             }
