@@ -18,6 +18,6 @@ Commands of older releases replay under the old rules.
 
 **Cost.** A full pool repairs fewer tables before keys are deleted or a server is added.
 
-**Not solved.** While a table is stale, each delete also leaves an entry in a kept segment, which is not cleaned. In a pool that is too full to repair its tables, a tester got 300,000 to 520,000 deletes of small values through, where it had been 145, and then they stopped until a server came back. Dropping the stale tables would end that, but it would give up the second replica of their index.
+**Not solved at first.** While a table is stale, each delete also leaves an entry in a kept segment, which is not cleaned. In a pool that is too full to repair its tables, a tester got 300,000 to 520,000 deletes of small values through, where it had been 145, and then they stopped until a server came back. Dropping the stale tables would end that, but it would give up the second replica of their index.
 
-We tried to keep deletes out of the kept segments even in a shortage. That got about 700,000 deletes through in two runs, but they still stopped, so we left it out. Kept segments would have to be compacted, or freed table by table.
+We tried to keep deletes out of the kept segments even in a shortage. That got about 700,000 deletes through in two runs, but they still stopped, so we left it out. Kept segments would have to be compacted, or freed table by table. [A later fix](bug-deletes-use-up-the-pool.md) went another way.

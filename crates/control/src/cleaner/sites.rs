@@ -34,9 +34,10 @@ struct Need {
 }
 
 impl Need {
-    /// A repair goes before growth, since it needs less.
+    /// A repair goes before growth, since it needs less, and after two far smaller tables.
     fn of(tables: &Tables, wanted_bytes: u64, map: &Map) -> Self {
         let beside = survivor(tables, map).map(|replica| replica.server);
+        let beside = beside.filter(|_| wanted_bytes > tables.bytes() / 2);
         Self { bytes: if beside.is_some() { tables.bytes() } else { wanted_bytes }, beside }
     }
 

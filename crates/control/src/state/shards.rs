@@ -5,7 +5,7 @@ use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
 use hotshard_map::{Extent, Map, Placement, Shard, Tables};
 
 use super::{Kind, State};
-use crate::pool::{Content, Supply, usable};
+use crate::pool::{Content, usable};
 
 /// Whether nodes could read these tables directly.
 pub(crate) fn poolable(tables: &Tables, map: &Map) -> bool {
@@ -27,17 +27,19 @@ impl State {
         }
         let kept = survivor(&row.tables, &self.map).filter(|_| self.map.settings.pool_format >= 2);
         let needs_both = kept.is_none() || buckets != row.tables.buckets;
-        let both = needs_both.then(|| self.draft_both(buckets)).flatten();
+        let both = needs_both.then(|| self.draft_both(buckets, row.tables.buckets)).flatten();
         if let Some(draft) = both.or_else(|| self.draft_one(&row.tables, kept?.server)) {
             self.put_shard(id, Shard { draft: Some(draft), ..row });
         }
     }
 
-    fn draft_both(&mut self, buckets: u32) -> Option<Tables> {
+    fn draft_both(&mut self, buckets: u32, old: u32) -> Option<Tables> {
         let (supply, bytes) = (self.supply(), u64::from(buckets) * BUCKET_BYTES);
         let blocks = bytes / u64::from(self.map.settings.segment_bytes);
         if !self.is_of_older_release() {
-            return self.sparing(bytes, |state| state.new_tables(buckets));
+            // Tables that take less than one of the old ones soon give back what they take.
+            let least = if buckets <= old / 2 { (supply.deep / 2).max(1) } else { supply.kept };
+            return self.leaving(least, bytes, |state| state.new_tables(buckets));
         }
         let room =
             supply.free >= blocks + supply.deep / 2 || self.pool.sites_have_room(&self.map, bytes);
@@ -45,9 +47,19 @@ impl State {
     }
 
     /// Takes room for tables, unless that turns out to cost segments which deletes and cleaning need.
-    /// What a table costs depends on the gaps and on the other servers, so it is tried.
     fn sparing<T>(&mut self, bytes: u64, take: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
-        let Supply { free, kept, .. } = self.supply();
+        self.leaving(self.supply().kept, bytes, take)
+    }
+
+    /// The same, down to `kept` free segments. What a table costs depends on the gaps and on the other
+    /// servers, so it is tried.
+    fn leaving<T>(
+        &mut self,
+        kept: u64,
+        bytes: u64,
+        take: impl FnOnce(&mut Self) -> Option<T>,
+    ) -> Option<T> {
+        let free = self.supply().free;
         let most_cost = 2 * (bytes / u64::from(self.map.settings.segment_bytes) + 2);
         if free >= kept + most_cost || self.is_of_older_release() {
             return take(self);

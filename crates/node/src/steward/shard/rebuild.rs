@@ -12,7 +12,7 @@ use hotshard_format::ids::{MapVersion, ShardId};
 use hotshard_format::peer::Cursor;
 use hotshard_format::slot::{BUCKET_SLOTS, Slot};
 use hotshard_format::time::Moment;
-use hotshard_map::{MemberState, Proposal, Tables};
+use hotshard_map::{MemberState, Proposal, Space, Tables};
 use hotshard_wire::verb::Verb;
 
 use super::growth::Growth;
@@ -219,7 +219,7 @@ fn is_due(ctx: &Context, shard: &ShardState) -> bool {
         || shard.loading.forfeit
         || row.tables.replicas.iter().any(|replica| ctx.pool.is_ready(replica.server));
     let grows = shard.fill.crowded && shard.index.buckets() < Cursor::BUCKETS;
-    let shrinks = shard.fill.sparse.wanted.is_some() && ctx.map.globals.space.has_room();
+    let shrinks = shard.fill.sparse.wanted.is_some() && ctx.map.globals.space != Space::Tight;
     // Nobody knows where a lost slot would belong in a table of another size.
     let resizes = (grows || shrinks) && !shard.index.has_lost_slots();
     (resizes || lacks_a_replica(ctx, shard) || row.draft.is_some())
@@ -255,7 +255,8 @@ impl Rebuilder {
     /// `planned` bytes.
     pub fn review(&mut self, ctx: &Context, shard: &mut ShardState, planned: u64) -> u64 {
         self.inserts += u64::from(std::mem::take(&mut shard.fill.inserts));
-        shard.fill.sparse.follow(&shard.index, ctx.map.settings.first_buckets, ctx.now);
+        let is_full = ctx.map.globals.space == Space::Full;
+        shard.fill.sparse.follow(&shard.index, ctx.map.settings.first_buckets, is_full, ctx.now);
         let tables = &ctx.shard(shard.id).tables;
         if tables.replicas.is_empty() && shard.index.keys().is_none() && !shard.loading.forfeit {
             // There is nothing left to rebuild from.
@@ -314,6 +315,8 @@ impl Rebuilder {
             Some(rate) if !self.urgent_waits => (&mut self.gentle, rate),
             _ => (bulk, bulk_rate(ctx)),
         };
+        // The log of a stale table cannot be cleaned until the shard has two replicas again.
+        let is_pressed = lacks_a_replica(ctx, shard) && !ctx.map.globals.space.has_room();
         let (keys, rebuild) = (shard.index.keys()?, shard.rebuild.as_mut()?);
         if matches!(shard.stage, Stage::Proposed { .. }) {
             return None;
@@ -324,6 +327,9 @@ impl Rebuilder {
             let buckets = match shard.index.buckets() {
                 buckets if shard.index.has_lost_slots() => buckets,
                 buckets if shard.fill.crowded || keys > buckets * ROOMY => size::larger(buckets),
+                buckets if is_pressed => {
+                    size::snug(buckets, keys, ctx.map.settings.first_buckets).unwrap_or(buckets)
+                }
                 buckets => shard.fill.sparse.wanted.unwrap_or(buckets),
             };
             if rebuild.asking.proposal_due(ctx.now) {

@@ -11,6 +11,9 @@ use super::index::Index;
 /// two fifths of its size. It grows by half when it is full, so neither undoes the other.
 const KEYS_FOR_BUCKET: u32 = 8;
 const GAIN: (u32, u32) = (2, 5);
+/// The same in a shortage.
+const SNUG_KEYS_FOR_BUCKET: u32 = 10;
+const SNUG_GAIN: (u32, u32) = (2, 3);
 /// A table must be that sparse for this long. One that is emptied to be loaded again keeps its size.
 const SPARSE_FOR: Duration = Duration::from_secs(10);
 
@@ -24,10 +27,19 @@ pub fn larger(buckets: u32) -> u32 {
     Cursor::grown(buckets, wanted)
 }
 
+/// The next size of a table whose cluster began with `first`, if it needs only `wanted` and that `gain`s enough.
+fn shrunk(buckets: u32, wanted: u32, first: u32, gain: (u32, u32)) -> Option<u32> {
+    let grown = std::iter::successors(Some(first), |&size| (size < buckets).then(|| larger(size)));
+    Cursor::shrunk(buckets, wanted, grown).filter(|shrunk| shrunk * gain.1 <= buckets * gain.0)
+}
+
 fn smaller(buckets: u32, keys: u32, least: u32) -> Option<u32> {
-    let grown = std::iter::successors(Some(least), |&size| (size < buckets).then(|| larger(size)));
-    let shrunk = Cursor::shrunk(buckets, keys.div_ceil(KEYS_FOR_BUCKET).max(least), grown)?;
-    (shrunk * GAIN.1 <= buckets * GAIN.0).then_some(shrunk)
+    shrunk(buckets, keys.div_ceil(KEYS_FOR_BUCKET).max(least), least, GAIN)
+}
+
+/// The size for a table when the pool has no room, which keeps none for keys that are only expected.
+pub fn snug(buckets: u32, keys: u32, first: u32) -> Option<u32> {
+    shrunk(buckets, keys.div_ceil(SNUG_KEYS_FOR_BUCKET), first, SNUG_GAIN)
 }
 
 /// Watches for a table that deletes have left far too large.
@@ -41,8 +53,9 @@ pub struct Sparseness {
 }
 
 impl Sparseness {
-    /// No table shrinks below `least`, which is the size that the cluster was created with.
-    pub fn follow(&mut self, index: &Index, least: u32, now: Moment) {
+    /// No table shrinks below `least`, which is the size that the cluster was created with, unless the pool
+    /// `is_full`.
+    pub fn follow(&mut self, index: &Index, least: u32, is_full: bool, now: Moment) {
         let visible = index.tally.of_table();
         if let (Some(all), Some(visible)) = (index.keys(), visible) {
             self.hidden = all - visible;
@@ -50,6 +63,10 @@ impl Sparseness {
         let size = visible.and_then(|keys| smaller(index.buckets(), keys + self.hidden, least));
         self.since = size.map(|_| self.since.unwrap_or(now));
         self.wanted = size.filter(|_| self.since.is_some_and(|since| now - since >= SPARSE_FOR));
+        if is_full {
+            let size = visible.and_then(|keys| snug(index.buckets(), keys + self.hidden, least));
+            self.wanted = size.filter(|size| *size <= index.buckets() / 2);
+        }
     }
 }
 
@@ -69,7 +86,7 @@ mod tests {
     }
 
     proptest! {
-        /// Each step grows the table, or else deletes down to that many keys.
+        /// Each step grows the table, or else deletes down to that many keys, if that is odd in a shortage.
         #[test]
         fn a_cursor_restarts_in_every_later_table(
             first in 2u32..3000,
@@ -80,10 +97,12 @@ mod tests {
                 let last = sizes[sizes.len() - 1];
                 let next = match step {
                     None => Some(larger(last)).filter(|_| last < Cursor::BUCKETS),
+                    Some(keys) if keys % 2 == 1 => snug(last, keys, first),
                     Some(keys) => smaller(last, keys, first),
                 };
                 let Some(next) = next else { continue };
-                prop_assert!((first..=Cursor::BUCKETS).contains(&next));
+                let least = if step.is_some_and(|keys| keys % 2 == 1) { 1 } else { first.min(last) };
+                prop_assert!((least..=Cursor::BUCKETS).contains(&next));
                 prop_assert!(sizes.iter().all(|&old| Cursor(0).at(1, old).bucket(next) == 0));
                 sizes.push(next);
             }
