@@ -16,5 +16,5 @@ Date: 2027-01-07
 
 **Cost.** A load slows to as little as 24 MiB a second for each steward when the headroom is nearly gone, and other writes wait with it. This is a pace and not a quota, so a leader that is silent for over half a second can still be overshot.
 
-**Still open.** Ids are live data for 60 s, and `Crowded` keeps no room for them. 50,000 spends a second need 87 MB, which a crowded pool of this size does not have, so it turns `Full`. The room that they need depends on the rate of spends,
-which is not known when new keys are admitted. We made no attempt at this.
+**Left open.** Ids are live data for 60 s, and `Crowded` keeps no room for them. 50,000 spends a second need 87 MB, which a crowded pool of this size does not have, so it turns `Full`. The room that they need depends on the rate of spends,
+which is not known when new keys are admitted. We made no attempt at this at first, and [did later](bug-ids-fill-a-crowded-pool.md).

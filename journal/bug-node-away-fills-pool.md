@@ -1,25 +1,20 @@
-# A load fills a crowded pool while a node is away (open)
+# A load filled a crowded pool while a node was away
 
 Date: 2027-01-07
 
-Found by a tester of the fixes for a full pool.
+**Found by** a tester of the fixes for a full pool.
 
-## How it showed
+**How it showed.** A load waited at `Crowded`. One of three nodes was restarted, the load was let in meanwhile, and afterwards every overwrite got `OOM`. Version 0.2.0 has it too.
 
-A load waited at `Crowded`. One of three nodes was restarted, the load was let in meanwhile, and afterwards overwrites got `OOM`. Version 0.2.0 has it too.
+**Cause.** The limit kept three open segments for each steward that was present, so it rose while one was away. The reserve depends on the number of members, so it did the same when bidders left.
+`room_after_loss_bytes` and the check of a drain promised more at such times too.
 
-## The cause
+**Fix.** The replicated state keeps the most members and the most stewards that the cluster has had at once, counted by address, and all three sums use those (`state/crowd.rs`).
+We thought of forgetting a node after some time, but any such time brings the bug back for a longer absence.
 
-The limit in `crowding.rs` counts the stewards that are present, so it rises while one is away.
+Nodes that are added to a crowded pool have the same effect, and no count can foresee them. They take from [the room for ids](bug-ids-fill-a-crowded-pool.md), and stewards give up their spare segments once half of that is gone.
 
-## The fix
+**Tests.** `a_load_gets_none_of_the_room_of_nodes_that_are_away` in `crates/cli/tests/operations/room.rs`, and
+`a_crowded_pool_has_room_for_ids_and_stays_crowded_while_nodes_are_away` in `crates/control/tests/cluster/cleaning.rs`.
 
-None yet.
-
-## The test
-
-`tools/known-issues/cases/node_away_lets_load_fill_pool.py` is expected to fail.
-
-## The cost
-
-None yet.
+**Cost.** A cluster that shrinks for good does not get that room back, which is up to five segments for each former steward and two for each other node.

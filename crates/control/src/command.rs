@@ -138,4 +138,8 @@ pub(crate) enum Step {
         address: String,
         incarnation: Option<u64>,
     },
+    /// Says whether the pool is [packed](hotshard_map::Additions::packed).
+    Pack(bool),
+    /// Says whether new ids are [rationed](hotshard_map::Additions::rationed).
+    Ration(bool),
 }

@@ -97,6 +97,11 @@ pub struct Additions {
     /// offset. Until that is written there, the map is its second replica.
     pub owed: BTreeMap<(SegmentId, ServerId), BTreeMap<u32, Bytes>>,
     pub marks: BTreeSet<Mark>,
+    /// Since this version the pool is *packed*: live data has taken half of the room for ids. Stewards
+    /// then do with one spare segment.
+    pub packed: Option<MapVersion>,
+    /// Since this version it has taken all of that room, and stewards ration new ids.
+    pub rationed: Option<MapVersion>,
     pub passed: Passed,
     /// The shards that have no key left which expires by that time. With the last one, it is forgotten.
     pub reaped: BTreeSet<ShardId>,
@@ -147,6 +152,8 @@ pub enum Change {
     Owed(SegmentId, ServerId, Option<(u32, Bytes)>),
     /// Sets or clears it.
     Mark(Mark, bool),
+    Packed(Option<MapVersion>),
+    Rationed(Option<MapVersion>),
     /// No shard is reaped up to the new time.
     Passed(Passed),
     Reaped(Vec<ShardId>),
@@ -175,6 +182,8 @@ impl Map {
                 (self.additions.passed, self.additions.reaped) = (passed, BTreeSet::new());
             }
             Change::Reaped(shards) => self.additions.reaped.extend(shards),
+            Change::Rationed(since) => self.additions.rationed = since,
+            Change::Packed(since) => self.additions.packed = since,
             Change::Ageing(ageing) => self.additions.ageing = ageing,
             Change::LastForfeit(version) => self.additions.last_forfeit = version,
             Change::InPlace(id, row) => set(&mut self.additions.tails_in_place, id, row),

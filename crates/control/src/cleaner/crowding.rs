@@ -1,5 +1,5 @@
 //! Stops the live data from growing before cleaning becomes hopeless, so that keys which are there
-//! can still be written.
+//! can still be written, and the ids of their spends remembered.
 //!
 //! A survey is too slow for that, since a bulk load can fill a small pool within one round. So
 //! stewards also say by how much their data has grown, a segment at a time.
@@ -7,11 +7,21 @@
 use hotshard_map::Space;
 
 use super::{Cleaner, DENSE};
+use crate::command::Step;
 use crate::leader::View;
 
 /// A crowded pool takes new keys again below this share of its limit, so that it does not turn with
 /// every survey.
 const RELIEF: f64 = 0.98;
+/// New keys leave room for more ids than there are: so many bytes, which 30,000 spends a second fill,
+/// and this share of the ceiling. In a small pool it is no more than the second share.
+const ID_BYTES: f64 = (64 << 20) as f64;
+const ID_SHARES: (f64, f64) = (0.01, 0.2);
+/// A pool is packed once this share of that room is taken. At the ceiling it would be too late, since
+/// cleaning hardly pays there while stewards have all their spares.
+const PACKED: f64 = 0.5;
+/// That, and the rationing of ids, end once this share of it is free again.
+const ID_RELIEF: f64 = 0.1;
 
 /// What the live data has grown by since this coordinator began to count, in bytes.
 #[derive(Debug, Default)]
@@ -50,9 +60,24 @@ impl Growth {
 }
 
 /// The most live data, in segments, that leaves the average sealed segment worth cleaning.
-fn limit(view: View) -> Option<f64> {
-    let room = view.state.pool.room_with_all(view.map, view.state.holdings().count() as u64);
+fn ceiling(view: View) -> Option<f64> {
+    let room = view.state.pool.room_with_all(view.map, view.state.additions.crew);
     (room > 0).then_some(room as f64 * DENSE)
+}
+
+/// The part of the ceiling that is kept for ids. Nothing tells beforehand how many will come.
+fn id_room(ceiling: f64, view: View) -> f64 {
+    let fixed = ID_BYTES / f64::from(view.map.settings.segment_bytes);
+    (fixed + ceiling * ID_SHARES.0).min(ceiling * ID_SHARES.1)
+}
+
+/// The live data at which new keys are refused.
+fn limit(view: View) -> Option<f64> {
+    ceiling(view).map(|ceiling| ceiling - id_room(ceiling, view))
+}
+
+fn live(view: View) -> f64 {
+    view.stock.growth.live_bytes() as f64 / f64::from(view.map.settings.segment_bytes)
 }
 
 impl Cleaner {
@@ -63,14 +88,24 @@ impl Cleaner {
         if stands && view.stock.growth.start.is_none() {
             return Space::Crowded;
         }
-        let live =
-            view.stock.growth.live_bytes() as f64 / f64::from(view.map.settings.segment_bytes);
         let share = if view.map.globals.space == Space::Crowded { RELIEF } else { 1.0 };
-        let is_over = limit(view).is_some_and(|limit| live >= limit * share);
+        let is_over = limit(view).is_some_and(|limit| live(view) >= limit * share);
         if is_over { Space::Crowded } else { Space::Ample }
     }
 
-    /// Whether it would be, if all that was written since the last survey were live.
+    /// Ids, more nodes or fewer servers can take a crowded pool to its ceiling. Stewards are then told.
+    pub(super) fn packing(&self, view: View) -> impl Iterator<Item = Step> {
+        let is_unknown = view.stock.growth.start.is_none() && self.may_be_crowded(view);
+        let turns = |was: bool, share: f64| {
+            let left = 1.0 - share + if was { ID_RELIEF } else { 0.0 };
+            let is_over = |ceiling| live(view) >= ceiling - left * id_room(ceiling, view);
+            Some(was && is_unknown || ceiling(view).is_some_and(is_over)).filter(|is| *is != was)
+        };
+        let pack = turns(view.map.additions.packed.is_some(), PACKED).map(Step::Pack);
+        pack.into_iter().chain(turns(view.map.additions.rationed.is_some(), 1.0).map(Step::Ration))
+    }
+
+    /// Whether it would be crowded, if all that was written since the last survey were live.
     pub(super) fn may_be_crowded(&self, view: View) -> bool {
         limit(view).is_some_and(|limit| self.needed(view) >= limit)
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use holes::Holes;
 use site::Site;
-pub(crate) use supply::{REPAIR_SHARE, Supply};
+pub(crate) use supply::{Crew, REPAIR_SHARE, Supply};
 
 /// Whether a server gets new extents, and its replicas count.
 pub(crate) fn usable(server: &Server) -> bool {

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use hotshard_format::ids::ServerId;
 use hotshard_map::{LEAST_SPARES, Map, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
+use serde::{Deserialize, Serialize};
 
 use super::Pool;
 
@@ -36,6 +37,13 @@ impl Supply {
     }
 }
 
+/// The most nodes that the cluster has had at once, for which the pool keeps room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Crew {
+    pub members: u64,
+    pub stewards: u64,
+}
+
 /// How many pairs of blocks on different servers can be made.
 fn pairs(blocks: impl Iterator<Item = u64>) -> u64 {
     let (sum, most) = blocks.fold((0, 0), |(sum, most), each| (sum + each, each.max(most)));
@@ -43,9 +51,7 @@ fn pairs(blocks: impl Iterator<Item = u64>) -> u64 {
 }
 
 /// The deep reserve and the whole one, for a pool of this capacity.
-fn reserves(capacity: u64, map: &Map) -> (u64, u64) {
-    let recovering = map.recoveries.values().filter(|row| !row.done).count();
-    let members = (map.members.len() + recovering) as u64;
+fn reserves(capacity: u64, members: u64) -> (u64, u64) {
     // Every member may need a segment for deletes, and losing a server takes up to a third of what is free.
     // Cleaning may make every member open a segment before it frees any.
     // And rounds that fit in a small reserve are too short to gain on the writes.
@@ -57,18 +63,19 @@ fn reserves(capacity: u64, map: &Map) -> (u64, u64) {
 impl Pool {
     /// The segments for records that the other usable servers would have, beside the gaps that are too
     /// short for a table and what repair keeps free. It is negative if not even the tables would fit.
-    pub fn room_without(&self, lost: ServerId, map: &Map, stewards: u64) -> i64 {
+    pub fn room_without(&self, lost: ServerId, map: &Map, crew: Crew) -> i64 {
         if let homeless @ 1.. = self.homeless_bytes(lost, map) {
             return -(homeless.div_ceil(map.settings.segment_bytes.into()) as i64);
         }
         let others = self.usable(map).filter(|(id, ..)| *id != lost);
         let others = Vec::from_iter(others.map(|(.., size)| size));
         let gaps = self.table_blocks(map) / map.shards.len().max(1) as u64 / 2;
-        let room = self.room_on(others.iter().copied(), map, stewards);
+        let room = self.room_on(others.iter().copied(), map, crew);
         let blocks = others.iter().map(|size| size / u64::from(map.settings.segment_bytes).max(1));
         let for_repair = pairs(blocks).saturating_sub(self.table_blocks(map)) / REPAIR_SHARE;
         // Segments do fit in the gaps, so the two allowances overlap.
-        let beside_gaps = self.room_on(others.into_iter(), map, 0) - gaps as i64;
+        let beside_gaps =
+            self.room_on(others.into_iter(), map, Crew { stewards: 0, ..crew }) - gaps as i64;
         beside_gaps.min(room - (for_repair as i64).min(room.max(0) / 2))
     }
 
@@ -108,19 +115,20 @@ impl Pool {
 
     /// The segments for records that all servers have, unless they are draining. One that is down will be
     /// back, or be replaced.
-    pub fn room_with_all(&self, map: &Map, stewards: u64) -> i64 {
+    pub fn room_with_all(&self, map: &Map, crew: Crew) -> i64 {
         let regions = map.servers.values().filter(|row| !row.draining).map(|row| row.region_bytes);
-        self.room_on(regions, map, stewards)
+        self.room_on(regions, map, crew)
     }
 
     /// What these regions leave for records beside the tables, the reserve and the stewards' open segments.
-    fn room_on(&self, regions: impl Iterator<Item = u64>, map: &Map, stewards: u64) -> i64 {
+    fn room_on(&self, regions: impl Iterator<Item = u64>, map: &Map, crew: Crew) -> i64 {
         let block = u64::from(map.settings.segment_bytes).max(1);
         let all = pairs(regions.map(|size| size / block));
         let tables = self.table_blocks(map);
-        let room = all as i64 - (tables + reserves(all.saturating_sub(tables), map).1) as i64;
+        let room =
+            all as i64 - (tables + reserves(all.saturating_sub(tables), crew.members).1) as i64;
         // In a pool with hardly more, stewards do with fewer, and the records lie in those.
-        room - (LEAST_SPARES as i64 * stewards as i64).min(room.max(0) * 2 / 3)
+        room - (LEAST_SPARES as i64 * crew.stewards as i64).min(room.max(0) * 2 / 3)
     }
 
     /// The usable server whose loss would take the most room.
@@ -134,7 +142,8 @@ impl Pool {
         let free = || self.usable(map).map(|(_, arena, _)| arena.holes.blocks());
         let soon = self.usable(map).map(|(_, a, _)| a.holes.blocks() + a.retired_bytes / block);
         let capacity = pairs(self.usable(map).map(|(_, a, size)| (size - a.table_bytes) / block));
-        let (deep, reserve) = reserves(capacity, map);
+        let recovering = map.recoveries.values().filter(|row| !row.done).count();
+        let (deep, reserve) = reserves(capacity, (map.members.len() + recovering) as u64);
         let kept = deep.midpoint(reserve);
         // A lost server takes free space and the members' open segments at once, and cleaning must go on.
         let deep = if map.servers.values().all(|server| server.up) { deep } else { deep / 2 };

@@ -3,6 +3,7 @@
 
 mod ageing;
 mod census;
+mod crowd;
 mod deal;
 mod drained;
 mod hand_over;
@@ -27,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Policy;
 use crate::command::{Command, Hints, Step};
-use crate::pool::{Pool, Supply};
+use crate::pool::{Crew, Pool, Supply};
 pub(crate) use census::{Census, Homes, Kind};
 use drained::Drained;
 pub(crate) use segments::Round;
@@ -65,6 +66,7 @@ pub struct State {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Additions {
     pub drained: Drained,
+    pub crew: Crew,
     /// Where the name of each server that has one last led to it.
     pub sockets: BTreeMap<ServerId, SocketAddr>,
     /// The incarnations that answer at addresses which are not theirs in the map.
@@ -145,6 +147,7 @@ impl State {
         self.pool.release(&self.map);
         self.remove_drained_servers();
         self.staff_recoveries(&command.hints);
+        self.note_crew();
         self.guard_reserve();
 
         let Effects { mut changes, moved } = std::mem::take(&mut self.effects);
@@ -206,6 +209,8 @@ impl State {
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
             Step::AcceptDamage => self.note_accepted_damage(),
             Step::Count(ended) => self.count(ended),
+            Step::Pack(is_packed) => self.pack(is_packed),
+            Step::Ration(is_rationed) => self.ration(is_rationed),
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {

@@ -249,7 +249,7 @@ fn a_pool_that_holds_its_data_is_never_full_after_a_short_fault() {
         cluster.run(ms(1000));
         cluster.within(ms(30_000), |c| c.status().healthy);
         cluster.world.records.put_rate = 0.0;
-        cluster.within(ms(2000), |c| c.map().globals.space == Space::Ample);
+        cluster.within(ms(2000), |c| c.map().globals.space.has_room());
         assert_eq!(cluster.world.records.refused, 0, "seed {seed}");
     }
 }
@@ -260,7 +260,7 @@ fn a_full_pool_tries_again_what_gained_nothing_before() {
     cluster.run(ms(5000));
     cluster.world.records.waste = 0;
     cluster.world.records.loading = false;
-    cluster.within(ms(10_000), |c| c.map().globals.space == Space::Ample);
+    cluster.within(ms(10_000), |c| c.map().globals.space.has_room());
 }
 
 /// These seeds leave no gap for some table if whole segments of records are kept for the stale ones.
@@ -414,4 +414,41 @@ fn a_round_with_every_server_down_does_not_make_live_segments_look_dead() {
         );
     }
     assert!(given_up > 0, "no round outlasted the servers");
+}
+
+/// Loads a pool a segment at a time until `enough`, with time for a survey after each.
+fn load_until(cluster: &mut Cluster, enough: impl Fn(&Cluster) -> bool) -> u64 {
+    let first = cluster.world.records.stored() as u64 / 64 + 1;
+    let is_enough = |segments: &u64| {
+        // Any overwrite of a key that is not there yet adds it.
+        cluster.world.records.size_for(*segments);
+        cluster.world.records.put_rate = 400.0;
+        cluster.run(ms(10_000));
+        enough(cluster)
+    };
+    (first..).find(is_enough).unwrap()
+}
+
+#[test]
+fn a_crowded_pool_has_room_for_ids_and_stays_crowded_while_nodes_are_away() {
+    let mut cluster = filled(&Shape::default(), 45);
+    let crowded = load_until(&mut cluster, |c| c.map().globals.space == Space::Crowded);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.running = false);
+    for _ in 0..100 {
+        cluster.run(ms(100));
+        assert_ne!(cluster.map().globals.space, Space::Ample);
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.running = true);
+    cluster.run(ms(5000));
+
+    let [packed, rationed] = [
+        load_until(&mut cluster, |c| c.map().additions.packed.is_some()),
+        load_until(&mut cluster, |c| c.map().additions.rationed.is_some()),
+    ];
+    assert!(packed >= crowded + 7 && rationed >= packed + 7, "{crowded}, {packed}, {rationed}");
+    cluster.elect(1);
+    cluster.run(ms(1000));
+    assert!(cluster.map().additions.rationed.is_some());
+    cluster.world.records.homes.truncate(64 * crowded as usize);
+    cluster.within(ms(5000), |c| c.map().additions.packed.or(c.map().additions.rationed).is_none());
 }

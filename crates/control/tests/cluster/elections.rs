@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use hotshard_map::Space;
-
 use crate::model::{Cluster, Node, Shape, ms};
 
 /// Passes the lead on every 1.5 s until `done`, which must come within `limit`.
@@ -76,7 +74,6 @@ fn a_new_leader_knows_what_is_live() {
         assert!((80..100).contains(&(live / crate::model::SEGMENT)), "{live}");
         cluster.run(ms(500));
     }
-    assert_eq!(cluster.map().globals.space, Space::Ample);
 }
 
 #[test]

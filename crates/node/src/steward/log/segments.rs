@@ -67,6 +67,8 @@ pub struct Segments {
     stale: bool,
     /// A segment with no more room than this is no spare.
     wanted: usize,
+    /// What it has last seen of [`hotshard_map::Additions::packed`].
+    packed: Option<MapVersion>,
     allocations: u64,
     allocating: Every,
     sealing: Every,
@@ -139,6 +141,7 @@ impl Segments {
                     (open.stream, open.missed) = (Some(stream), Some(ctx.now));
                 }
                 open.stream.get_or_insert(stream);
+                self.stale |= self.packed.is_some();
                 return Some((address, open.replicas.clone()));
             }
             assert!(address.offset > 0, "a batch fits in an empty segment");
@@ -212,8 +215,25 @@ impl Segments {
         }
     }
 
+    /// In a packed pool, closes the segments that are mostly empty but for the emptiest, so that the
+    /// cleaner can have their room. Otherwise only writes would fill them, and those may be stopped.
+    fn give_up_spares(&mut self, ctx: &Context) {
+        let packed = ctx.map.additions.packed;
+        if std::mem::replace(&mut self.packed, packed) == packed {
+            return;
+        }
+        self.stale = true;
+        let half = ctx.map.settings.segment_bytes as usize / 2;
+        let is_spare = |open: &&mut Open| open.room(ctx) > half && open.missed.is_none();
+        let mut spares = Vec::from_iter(self.open.iter_mut().filter(is_spare));
+        spares.sort_by_key(|open| open.room(ctx));
+        spares.pop();
+        spares.into_iter().for_each(|open| open.closed = packed.is_some());
+    }
+
     /// Asks for more segments if there are too few, or if all of them depend on one server.
     pub fn replenish(&mut self, ctx: &mut Context, has_shards: bool) {
+        self.give_up_spares(ctx);
         if !self.stale || !has_shards {
             return;
         }
@@ -229,15 +249,24 @@ impl Segments {
         // Spares count as used, so all members' extra ones together stay a small part of the pool.
         let segments = capacity(&ctx.map) / u64::from(ctx.map.settings.segment_bytes);
         let extra = self.filled.len().min(segments as usize / 16 / ctx.map.members.len());
-        let wanted = if ample { (2 + extra).clamp(LEAST_SPARES, MOST) } else { 1 };
+        // In a packed pool, the room of the other spares is what lets writes go on.
+        let is_lean = ctx.map.additions.packed.is_some();
+        let wanted = if ample && !is_lean { (2 + extra).clamp(LEAST_SPARES, MOST) } else { 1 };
+        // So the next is asked for before the one is full.
+        let early = if ample && is_lean { ctx.map.settings.segment_bytes as usize / 4 } else { 0 };
         let spares = || {
-            self.open
-                .iter()
-                .filter(|open| open.room(ctx) > self.wanted && !(ample && open.is_for_missed()))
+            self.open.iter().filter(|open| {
+                open.room(ctx) > self.wanted.max(early) && !(ample && open.is_for_missed())
+            })
         };
         let usable = || ctx.map.servers.keys().copied().filter(|&server| is_usable(ctx, server));
         let mut avoid = Vec::new();
-        if ample && usable().count() > 2 && spares().count() > 0 && spares().count() < wanted + 2 {
+        if ample
+            && !is_lean
+            && usable().count() > 2
+            && spares().count() > 0
+            && spares().count() < wanted + 2
+        {
             avoid.extend(
                 usable().filter(|&server| spares().all(|open| open.is_on(server))).map(Some),
             );

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use hotshard_format::ids::{BatchNumber, ShardId};
+use hotshard_format::seen::{Chunks, Seen};
 use hotshard_format::write::{Error, Write, WriteId};
 use hotshard_map::Space;
 
@@ -16,6 +17,9 @@ use crate::context::Context;
 /// What writing a chunk and deleting it costs, in ids that are written once more with their record.
 /// A key that takes `g` ids for each record has the least cost with chunks of `√(2 g CHUNK_COST)`.
 const CHUNK_COST: usize = 256;
+/// What an id takes in the pool with its part of a chunk's head, and what a key's first one takes besides.
+const ID_BYTES: usize = size_of::<Seen>() + 4;
+const FIRST_ID_BYTES: usize = size_of::<Chunks>() + 48;
 
 pub enum Passage {
     Apply,
@@ -89,13 +93,19 @@ impl<'a> Gate<'a> {
         let passage = match unknown {
             Some(passage) => passage,
             None if !can_spill => Passage::Refuse(Error::TooManyIds),
-            None if listed + count <= most => return Passage::Apply,
+            None if listed + count <= most && !is_rationed(ctx) => return Passage::Apply,
+            None if listed + count <= most => Passage::Apply,
             None if ctx.map.globals.space == Space::Full => Passage::Refuse(Error::OutOfMemory),
             None => Passage::Wait,
         };
         // A repeat needs neither room nor any other chunk.
         if own().all(|id| recent.find(id).is_some()) {
             return Passage::Apply;
+        }
+        // A key's first id may need a tombstone.
+        let first = if recent.as_bytes().is_empty() { self.key.len() + FIRST_ID_BYTES } else { 0 };
+        if matches!(passage, Passage::Apply) && !ids.ration.admits(ctx, first + count * ID_BYTES) {
+            return Passage::Refuse(Error::TooManyIds);
         }
         if let Passage::Wait = passage {
             self.is_full = listed + count > most;
@@ -210,6 +220,12 @@ impl<'a> Gate<'a> {
         }
         histories.put(self.key, history, ids);
     }
+}
+
+/// With no room at all, writes wait or fail for that.
+#[inline]
+fn is_rationed(ctx: &Context) -> bool {
+    ctx.map.additions.rationed.is_some() && ctx.map.globals.space.has_room()
 }
 
 /// Gives `recent` the ids that were seen, and says whether any verdict is open.

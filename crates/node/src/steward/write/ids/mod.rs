@@ -10,6 +10,7 @@ mod filter;
 mod gaps;
 mod gate;
 mod history;
+mod ration;
 mod recent;
 mod search;
 
@@ -27,6 +28,7 @@ pub use self::clock::{forgetting_time, lost_until, remember_until};
 pub use self::gate::{Gate, Passage};
 use self::history::History;
 pub use self::history::Need;
+use self::ration::Ration;
 pub use self::recent::Recent;
 use self::search::Search;
 use crate::context::Context;
@@ -84,6 +86,7 @@ pub struct Ids {
     wanted_until: Moment,
     /// When all the ids that this life has met may be forgotten.
     latest: Until,
+    ration: Ration,
     /// Chores that have yet to join their key queues.
     pub chores: Vec<(Fingerprint, Chore)>,
     /// A key queue that waited for a chunk can go on.

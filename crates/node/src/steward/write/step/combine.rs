@@ -121,6 +121,11 @@ impl WriteStep<'_> {
         if let Some(at) = own.and_then(|(.., record)| End::of(record?)).filter(|_| is_alone) {
             self.timers.cancel(at, self.id.of);
         }
+        // Ids stay in a record until it is next written, which a crowded pool cannot wait for.
+        if state.ids.added > 0 && self.ctx.map.globals.space == Space::Crowded {
+            let at = End::Ids(state.ids.newest_until());
+            self.timers.set(at, self.id.of, self.ctx.config.memory_budget);
+        }
         self.log(position, old, record, Change::Value(cached.map(Into::into)), (replies, limit));
         Ok(())
     }

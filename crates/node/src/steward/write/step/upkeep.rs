@@ -5,14 +5,14 @@ use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::Seen;
 use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
-use hotshard_map::SegmentState;
+use hotshard_map::{SegmentState, Space};
 use zerocopy::IntoBytes;
 
 use super::{Applied, Known, Pause, WriteStep};
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::State;
-use crate::steward::write::ids::{Done, Need, forgetting_time, lost_until};
+use crate::steward::write::ids::{Done, Need, Recent, forgetting_time, lost_until};
 use crate::steward::write::work::{Change, Replies};
 
 fn unasked() -> Applied {
@@ -24,11 +24,22 @@ impl WriteStep<'_> {
     pub(super) fn plan_upkeep(&mut self, found: &Candidates) -> Option<usize> {
         let is_due =
             |slot: Slot| slot.is_expiring() || self.is_in_victim(slot) || self.is_forfeit(slot);
-        if !found.iter().any(|&(_, slot)| is_due(slot)) {
+        if !found.iter().any(|&(_, slot)| is_due(slot) || self.sheds_ids()) {
             self.queue.end_upkeep(self.shard);
             return None;
         }
         found.iter().map(|(_, slot)| slot.size() as usize + MOST_FRAMING).max()
+    }
+
+    /// Whether a record is written again only to be rid of its ids.
+    fn sheds_ids(&self) -> bool {
+        self.ctx.map.globals.space == Space::Crowded
+    }
+
+    fn has_only_old_ids(&self, record: Record<'_>) -> bool {
+        record.role == Role::Value
+            && !record.ids.is_empty()
+            && Recent::new(record.ids, forgetting_time(self.ctx)).as_bytes().is_empty()
     }
 
     fn is_in_victim(&self, slot: Slot) -> bool {
@@ -54,7 +65,8 @@ impl WriteStep<'_> {
                 self.ids.meet(until);
             }
             let expired = end.is_some_and(|end| end.left(self.ctx).is_zero());
-            if !expired && !self.is_in_victim(slot) && !self.is_forfeit(slot) {
+            let sheds = self.sheds_ids() && record.is_some_and(|it| self.has_only_old_ids(it));
+            if !expired && !sheds && !self.is_in_victim(slot) && !self.is_forfeit(slot) {
                 if let Some(at) = end {
                     self.timers.set(at, self.id.of, self.ctx.config.memory_budget);
                 }

@@ -1,0 +1,100 @@
+//! What goes on in a pool that has little room.
+
+use std::ops::Range;
+
+use hotshard_client::{Error, Store};
+use hotshard_cluster::{Role, Signal, Spec};
+
+use crate::support::{Local, PATIENCE, eventually};
+
+const MEMORY: u64 = 128 << 20;
+const VALUE: [u8; 10_000] = [b'x'; 10_000];
+const BUDGETS: u64 = 100;
+
+/// Repeats a request for as long as it is only held up.
+fn settled<T>(mut request: impl FnMut() -> Result<T, Error>) -> Result<T, Error> {
+    let mut result = Err(Error::TryAgain);
+    eventually("a request has its result", || {
+        result = request();
+        !matches!(result, Err(Error::TryAgain | Error::Unknown))
+    });
+    result
+}
+
+/// Adds keys from `first` on until one is refused, and returns the number of that one.
+fn fill(store: &Store, first: u64) -> u64 {
+    let put = |nth| settled(|| store.put(format!("feature:{nth}"), VALUE).wait());
+    (first..).find(|nth| put(*nth) == Err(Error::OutOfMemory)).unwrap()
+}
+
+/// A cluster with budgets that takes no new key, and the number of its other keys.
+fn crowded(change: impl FnOnce(&mut Spec)) -> (Local, Store, u64) {
+    let local = Local::with(|spec| {
+        (spec.memory, spec.segment_bytes, spec.nodes) = (MEMORY, 4 << 20, 3);
+        change(spec);
+    });
+    let store = local.embed();
+    for nth in 0..BUDGETS {
+        settled(|| store.put(format!("budget:{nth}"), "1000000000").wait()).unwrap();
+    }
+    let keys = fill(&store, 0);
+    (local, store, keys)
+}
+
+/// Whether any of these spends was applied, and whether any was refused for its id. None gets `OOM`.
+fn spend(store: &Store, ids: Range<u64>) -> (bool, bool) {
+    let send = |id: u64| store.spend_once(format!("budget:{}", id % BUDGETS), 1, id.to_le_bytes());
+    let results = Vec::from_iter(Vec::from_iter(ids.map(send)).into_iter().map(|it| it.wait()));
+    assert!(!results.contains(&Err(Error::OutOfMemory)));
+    (results.iter().any(Result::is_ok), results.contains(&Err(Error::TooManyIds)))
+}
+
+/// Writes more than is free, so the cleaner must keep up.
+#[track_caller]
+fn assert_overwrites_go_on(store: &Store) {
+    for nth in 0..MEMORY / 2 / VALUE.len() as u64 {
+        settled(|| store.put(format!("feature:{}", nth % 500), VALUE).wait()).unwrap();
+    }
+}
+
+#[test]
+fn the_ids_of_spends_never_fill_a_crowded_pool() {
+    let (_local, store, _) = crowded(|spec| spec.add_flags(Role::Node, ["--remember-ids=3600"]));
+    let mut batches = (0..).map(|nth| spend(&store, nth * 5000..(nth + 1) * 5000));
+    let taken = batches.position(|(_, is_rationed)| is_rationed).unwrap();
+    assert!(taken * 5000 > 300_000, "there was room for only {taken} batches");
+    batches.by_ref().take(50).for_each(drop);
+    assert_overwrites_go_on(&store);
+    eventually("spends go on", || batches.next().unwrap().0);
+}
+
+#[test]
+fn a_load_gets_none_of_the_room_of_nodes_that_are_away() {
+    let (mut local, store, keys) = crowded(|_| {});
+    for node in [1, 2] {
+        local.cluster.signal(Role::Node, node, Signal::TERM).unwrap();
+        local.cluster.wait_exit(Role::Node, node, PATIENCE).unwrap();
+    }
+    local.wait_serving();
+    assert_eq!(fill(&store, keys), keys);
+    [1, 2].into_iter().for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
+    assert_overwrites_go_on(&store);
+}
+
+/// Two servers have no room for the tables that three had, so those would stay stale, and each delete
+/// would leave an entry that cannot be cleaned.
+#[test]
+fn tables_for_keys_that_never_came_make_way_for_their_own_repair() {
+    let (mut local, store, keys) = crowded(|spec| spec.expected_keys = Some(5_000_000));
+    local.cluster.kill(Role::MemoryServer, 0).unwrap();
+    eventually("every table has two replicas", || {
+        let status = local.json("status");
+        status["memory_servers"] == 2 && status["shards_stale"] == 0
+    });
+    for nth in 0..keys {
+        let key = format!("feature:{nth}");
+        assert!(settled(|| store.get(&key).wait()).unwrap().is_some());
+        settled(|| store.delete(&key).wait()).unwrap();
+    }
+    eventually("new keys are taken again", || store.put("new", "1").wait().is_ok());
+}

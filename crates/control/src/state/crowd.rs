@@ -1,0 +1,40 @@
+//! What the log keeps for the limit on live data.
+
+use std::collections::BTreeSet;
+
+use hotshard_map::Change;
+
+use super::State;
+use crate::pool::Crew;
+
+impl State {
+    /// Nodes that are away will be back, and need their room again. So it is never given to data.
+    pub(super) fn note_crew(&mut self) {
+        let Crew { members, stewards } = self.additions.crew;
+        let has_grown =
+            self.map.members.len() as u64 > members || self.holdings.len() as u64 > stewards;
+        if !has_grown || self.is_of_older_release() {
+            return;
+        }
+        // A node that restarts is a member twice for a moment.
+        let nodes = |only_stewards: bool| {
+            let all = self.map.members.iter();
+            let all = all.filter(|(id, _)| !only_stewards || self.holdings.contains_key(id));
+            BTreeSet::from_iter(all.map(|(_, row)| &row.applicant.address)).len() as u64
+        };
+        self.additions.crew =
+            Crew { members: members.max(nodes(false)), stewards: stewards.max(nodes(true)) };
+    }
+
+    pub(super) fn ration(&mut self, is_rationed: bool) {
+        if self.map.additions.rationed.is_some() != is_rationed {
+            self.change(Change::Rationed(is_rationed.then(|| self.next_version())));
+        }
+    }
+
+    pub(super) fn pack(&mut self, is_packed: bool) {
+        if self.map.additions.packed.is_some() != is_packed {
+            self.change(Change::Packed(is_packed.then(|| self.next_version())));
+        }
+    }
+}

@@ -1,0 +1,39 @@
+# The ids of spends filled a crowded pool
+
+Date: 2027-01-07
+
+**Found by** a tester of outages from recovery and free room.
+
+**How it showed.** A load took 3 x 256 MiB to `Crowded`. Then 1,000 budgets took 50,000 spends a second. After 1.1 million of them the pool was `Full`, and spends and overwrites got `OOM`.
+
+**Cause.** An id is live data for about 72 s, and new keys were let in up to the most that cleaning can bear. Nothing was left for ids, and nothing bounded them.
+
+**Fix.** Any pool has a rate of spends whose ids it cannot hold, so there is both room and a bound.
+
+1. New keys stop earlier, which leaves room for ids.
+2. Once half of that is taken, each steward does with one open segment that has room, and not three.
+3. Once all is taken, a steward admits a new id only in place of bytes that have gone since, or else at a pace of one segment in 72 s. It refuses the rest with `TRYAGAIN`, as it does when its memory for ids is full. Repeats are always answered.
+4. Ids used to stay in a budget's record until its next write, however old they were. In a crowded pool a timer now has the record written without them.
+
+So spends slow down to what the pool can remember, and other writes do not notice.
+
+**What we tried and dropped.**
+
+- To refuse all new ids at the ceiling would stop spends until the oldest were forgotten, which can be most of a minute. Hence the pace.
+- A pace for each steward that needs no word from the leader would start afresh with each restart, and would hold back a cluster whose ids only replace older ones.
+- At first steps 2 and 3 began together. With 2 million budgets that each got a spend now and then, the pool went `Full` just under the ceiling: the rationing ended, stewards took their spares back,
+  and garbage was spread so evenly that no segment was worth cleaning. The ceiling is only bearable without the spares, so they now go earlier.
+- At first the room was a fifth of any pool, up to 2 GiB. That took too much from pools of a few GiB.
+- We looked for a way to do without step 1. In that pool the spares are worth about 700,000 ids, or 14 s of those spends, after which they would have crawled for a minute.
+
+**Tests.** `the_ids_of_spends_never_fill_a_crowded_pool` in `crates/cli/tests/operations/room.rs`, the unit test in `ration.rs`, and
+`a_crowded_pool_has_room_for_ids_and_stays_crowded_while_nodes_are_away` in `crates/control/tests/cluster/cleaning.rs`.
+
+Two tests in that last file waited for `Ample` at the end of a shortage, with more data than new keys may now reach. They wait as long for `Ample` or `Crowded`.
+The simulator excuses a refused id at the times at which it excuses `OOM`.
+
+**Cost.** A pool takes fewer keys: 64 MiB and 1% less, or a fifth less if it is tiny. For 3 x 256 MiB the limit fell from 238 to 190 MiB.
+With one open segment, a steward in a packed pool cannot get around a slow server without a commit. The map has two more fields.
+
+**Left.** The timers of step 4 are in the steward's memory, so ids that are in a record when its shard moves stay until its next write or move.
+`room_after_loss_bytes` still counts up to the ceiling, so a pool that just fits is `Crowded` once the server is removed.
