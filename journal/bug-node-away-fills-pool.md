@@ -12,6 +12,9 @@ Date: 2027-01-07
 **Fix.** The replicated state keeps the most members and the most stewards that the cluster has had at once, counted by address, and all three sums use those (`state/crowd.rs`).
 We thought of forgetting a node after some time, but any such time brings the bug back for a longer absence.
 
+A tester of the coordinators' fixes found the reverse: the streams of a dump counted in the reserve, and made a pool `Crowded`. Nodes with no index budget never open a segment, and no longer count.
+`nodes_that_take_no_shards_take_no_room` shows that.
+
 Nodes that are added to a crowded pool have the same effect, and no count can foresee them. They take from [the room for ids](bug-ids-fill-a-crowded-pool.md), and stewards give up their spare segments once half of that is gone.
 
 **Tests.** `a_load_gets_none_of_the_room_of_nodes_that_are_away` in `crates/cli/tests/operations/room.rs`, and

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use hotshard_format::POOL_FORMAT;
 use hotshard_format::ids::ServerId;
 use hotshard_map::{LEAST_SPARES, Map, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
@@ -37,7 +38,7 @@ impl Supply {
     }
 }
 
-/// The most nodes that the cluster has had at once, for which the pool keeps room.
+/// The most nodes with an index budget that the cluster has had at once, for which the pool keeps room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Crew {
     pub members: u64,
@@ -142,8 +143,12 @@ impl Pool {
         let free = || self.usable(map).map(|(_, arena, _)| arena.holes.blocks());
         let soon = self.usable(map).map(|(_, a, _)| a.holes.blocks() + a.retired_bytes / block);
         let capacity = pairs(self.usable(map).map(|(_, a, size)| (size - a.table_bytes) / block));
+        // A node with no index budget never opens a segment, but older releases kept room for it.
+        let counts_all = map.settings.pool_format < POOL_FORMAT;
+        let members = map.members.values();
+        let members = members.filter(|row| counts_all || row.applicant.index_budget > 0).count();
         let recovering = map.recoveries.values().filter(|row| !row.done).count();
-        let (deep, reserve) = reserves(capacity, (map.members.len() + recovering) as u64);
+        let (deep, reserve) = reserves(capacity, (members + recovering) as u64);
         let kept = deep.midpoint(reserve);
         // A lost server takes free space and the members' open segments at once, and cleaning must go on.
         let deep = if map.servers.values().all(|server| server.up) { deep } else { deep / 2 };

@@ -11,15 +11,14 @@ impl State {
     /// Nodes that are away will be back, and need their room again. So it is never given to data.
     pub(super) fn note_crew(&mut self) {
         let Crew { members, stewards } = self.additions.crew;
-        let has_grown =
-            self.map.members.len() as u64 > members || self.holdings.len() as u64 > stewards;
+        let able = || self.map.members.iter().filter(|(_, row)| row.applicant.index_budget > 0);
+        let has_grown = able().count() as u64 > members || self.holdings.len() as u64 > stewards;
         if !has_grown || self.is_of_older_release() {
             return;
         }
         // A node that restarts is a member twice for a moment.
         let nodes = |only_stewards: bool| {
-            let all = self.map.members.iter();
-            let all = all.filter(|(id, _)| !only_stewards || self.holdings.contains_key(id));
+            let all = able().filter(|(id, _)| !only_stewards || self.holdings.contains_key(id));
             BTreeSet::from_iter(all.map(|(_, row)| &row.applicant.address)).len() as u64
         };
         self.additions.crew =

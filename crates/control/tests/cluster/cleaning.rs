@@ -452,3 +452,14 @@ fn a_crowded_pool_has_room_for_ids_and_stays_crowded_while_nodes_are_away() {
     cluster.world.records.homes.truncate(64 * crowded as usize);
     cluster.within(ms(5000), |c| c.map().additions.packed.or(c.map().additions.rationed).is_none());
 }
+
+#[test]
+fn nodes_that_take_no_shards_take_no_room() {
+    let mut cluster = filled(&Shape { segments_per_server: 400, ..Shape::default() }, 30);
+    cluster.run(ms(2000));
+    let room = |c: &Cluster| (c.map().globals.headroom, c.status().room_after_loss_bytes);
+    let before = room(&cluster);
+    cluster.nodes.extend((4..36).map(|nth| Node::new(nth, 0)));
+    cluster.within(ms(3000), |c| c.map().members.len() == 36);
+    assert_eq!(room(&cluster), before);
+}

@@ -188,6 +188,10 @@ impl Rebuild {
     }
 }
 
+fn stays(ctx: &Context) -> bool {
+    ctx.map.members.get(&ctx.me).is_some_and(|me| me.state == MemberState::Active)
+}
+
 fn lacks_a_replica(ctx: &Context, shard: &ShardState) -> bool {
     ctx.shard(shard.id)
         .tables
@@ -201,8 +205,7 @@ fn lacks_a_replica(ctx: &Context, shard: &ShardState) -> bool {
 /// The pace of the shard's rebuild, unless it is urgent and gets the full one. A shard cannot
 /// move while it is rebuilt, so on a node that is leaving, all are urgent.
 fn gentle_rate(ctx: &Context, shard: &ShardState, growth: &Growth) -> Option<u64> {
-    let stays = ctx.map.members.get(&ctx.me).is_some_and(|me| me.state == MemberState::Active);
-    let can_wait = stays && !shard.fill.full && !lacks_a_replica(ctx, shard);
+    let can_wait = stays(ctx) && !shard.fill.full && !lacks_a_replica(ctx, shard);
     growth.gentle_rate(bulk_rate(ctx), ctx.now).filter(|_| can_wait)
 }
 
@@ -219,7 +222,10 @@ fn is_due(ctx: &Context, shard: &ShardState) -> bool {
         || shard.loading.forfeit
         || row.tables.replicas.iter().any(|replica| ctx.pool.is_ready(replica.server));
     let grows = shard.fill.crowded && shard.index.buckets() < Cursor::BUCKETS;
-    let shrinks = shard.fill.sparse.wanted.is_some() && ctx.map.globals.space != Space::Tight;
+    // A full pool may never grant the draft, and a shard cannot move while it waits for one.
+    let space = ctx.map.globals.space;
+    let shrinks = shard.fill.sparse.wanted.is_some()
+        && (space.has_room() || space == Space::Full && stays(ctx));
     // Nobody knows where a lost slot would belong in a table of another size.
     let resizes = (grows || shrinks) && !shard.index.has_lost_slots();
     (resizes || lacks_a_replica(ctx, shard) || row.draft.is_some())
