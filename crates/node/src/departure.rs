@@ -64,6 +64,10 @@ impl Departure {
             (Stage::Closing(until), _) if is_idle || ctx.now >= until => Stage::Departing,
             (stage, _) => stage,
         };
+        // Its shards then need not wait until the coordinators are sure that its lease has run out.
+        if state == Some(MemberState::Evicting) {
+            self.given_up = Some(ctx.me);
+        }
         let departs = self.stage != Stage::Left && self.has_given_up(ctx.me);
         if departs {
             ctx.lease = Moment::default();
@@ -76,5 +80,27 @@ impl Departure {
         if self.repeat.proposal_due(ctx.now) {
             ctx.proposals.push(proposal);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::time::LEASE;
+    use hotshard_map::Applicant;
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_member_that_is_being_evicted_gives_its_lease_up_and_says_so() {
+        let (mut departure, ctx) = (Departure::default(), &mut Context::new(Config::for_tests()));
+        let (nonce, address, index_budget, seat, trim, allocations) = Default::default();
+        let (applicant, state) =
+            (Applicant { nonce, address, index_budget }, MemberState::Evicting);
+        (ctx.me, ctx.lease) = (Incarnation(1), ctx.now + LEASE);
+        ctx.map.members.insert(ctx.me, Member { applicant, seat, state, trim, allocations });
+        departure.poll(ctx, true, false);
+        assert!(!ctx.holds_lease() && departure.takes_jobs());
+        assert_eq!(ctx.proposals, [Proposal::Depart]);
     }
 }

@@ -128,6 +128,10 @@ impl Leader {
                     }
                 }
             }
+            // One that is being evicted has given its lease up.
+            ToCoordinator::Propose(from, proposals) if proposals.contains(&Proposal::Depart) => {
+                self.batcher.push(Step::Evicted(from));
+            }
             ToCoordinator::Report(from, report) if state.may_propose(from) => {
                 self.reports.record(from, *report, view.awake);
             }

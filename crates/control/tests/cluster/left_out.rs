@@ -1,7 +1,7 @@
 //! Who is left out, and when a member without shards is evicted for that.
 
 use hotshard_control::LinkId;
-use hotshard_map::{Reach, ToCoordinator};
+use hotshard_map::{MemberState, Proposal, Reach, ToCoordinator};
 
 use crate::model::{Cluster, Node, Shape, ms};
 
@@ -61,4 +61,15 @@ fn neither_stewards_nor_servers_give_way_to_the_streams_of_a_dump() {
     // They do give way to bidders, whose callers cannot move.
     assert_eq!(joined_by_four(false, from_stewards), (2, 3));
     assert_eq!(joined_by_four(false, from_a_server), (0, 2));
+}
+
+#[test]
+fn one_that_gives_its_lease_up_is_evicted_before_that_would_run_out() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    let id = cluster.nodes[0].id.unwrap();
+    cluster.nodes[0].blind_to = vec!["server-0".into()];
+    cluster.within(ms(1500), |c| c.map().members[&id].state == MemberState::Evicting);
+    let (message, now) = (ToCoordinator::Propose(id, vec![Proposal::Depart]), cluster.now);
+    cluster.control().received(LinkId(0), message, now);
+    cluster.within(ms(50), |c| !c.map().members.contains_key(&id));
 }
