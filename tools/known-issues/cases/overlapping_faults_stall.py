@@ -1,6 +1,6 @@
-"""Two faults that overlap stall a shard for nearly 3 s on an idle cluster, though each alone takes 1.5 s.
+"""Two faults that overlap stall a shard for just over 2 s on an idle cluster, though each alone takes 1 s.
 
-4 nodes and 4 servers. Node 0 is cut from the memory servers. 1.3 s later, just before its shards are dealt out, node 1 is cut from
+4 nodes and 4 servers. Node 0 is cut from the memory servers. 1 s later, just before its shards are dealt out, node 1 is cut from
 the other nodes. Nodes 2 and 3, every server and every coordinator reach one another throughout. 48 clients of nodes 2 and 3 each
 set and get one key. There are up to 3 rounds.
 
@@ -33,7 +33,7 @@ def once(steps: Sequence[Step], apart: float, nodes: int) -> tuple[float, int]:
     return end - start, counts.unknown
 
 
-def case(control: bool, steps: Sequence[Step] = STEPS, apart: float = 1.3, nodes: int = 4) -> tuple[bool, str]:
+def case(control: bool, steps: Sequence[Step] = STEPS, apart: float = 1.0, nodes: int = 4) -> tuple[bool, str]:
     for attempt in range(1, 4):
         stall, unknown = once(steps, 4 if control else apart, nodes)
         if showed := stall > 2.1 or unknown > 0:
