@@ -44,6 +44,8 @@ pub struct State {
     pub pause: Option<Duration>,
     /// A count takes this long, and fails if its deadline comes first.
     pub counting: Duration,
+    /// While set, a batch that is submitted after its deadline gets no answers.
+    pub keeps_deadlines: bool,
     /// How many writes each key has refused for being busy.
     refusals: HashMap<Vec<u8>, usize>,
     /// The first outcome of each write that had an id.
@@ -101,7 +103,7 @@ impl Rig {
 struct Fake {
     state: Arc<Mutex<State>>,
     running: Vec<(u64, Job, Instant)>,
-    /// The tokens of the counts that will miss their deadlines.
+    /// The tokens of the jobs that will miss their deadlines.
     late: HashSet<u64>,
     rng: Rng,
 }
@@ -125,6 +127,8 @@ impl Backend for Fake {
         let takes = if matches!(job, Job::Count) { state.counting } else { Duration::ZERO };
         let ends = if stalled { deadline } else { Instant::now() + takes };
         self.late.extend((!takes.is_zero() && ends > deadline).then_some(token));
+        let is_late = state.keeps_deadlines && deadline <= Instant::now();
+        self.late.extend((is_late && matches!(job, Job::Lookups(_))).then_some(token));
         self.running.push((token, job, ends.min(deadline)));
     }
 
@@ -139,9 +143,10 @@ impl Backend for Fake {
         self.rng.shuffle(&mut self.running);
         let ends = |job: &mut (_, _, Instant)| !paused && job.2 <= now && self.rng.bool();
         let ended = self.running.extract_if(.., ends);
-        out.extend(ended.map(|(token, job, _)| match self.late.remove(&token) {
-            true => (token, Done::Count(Err(Error::TryAgain))),
-            false => (token, state.apply(job)),
+        out.extend(ended.map(|(token, job, _)| match (self.late.remove(&token), job) {
+            (true, Job::Lookups(lookups)) => (token, Done::Lookups(lookups)),
+            (true, _) => (token, Done::Count(Err(Error::TryAgain))),
+            (false, job) => (token, state.apply(job)),
         }));
     }
 

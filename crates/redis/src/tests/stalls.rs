@@ -1,9 +1,7 @@
 //! What a stalled key costs the others.
 
-use std::time::{Duration, Instant};
-
 use super::client::code;
-use super::fake::{Rig, State};
+use super::fake::Rig;
 
 /// Stores `count` values of this length, and returns their keys.
 fn store(rig: &Rig, count: usize, length: usize) -> String {
@@ -17,7 +15,8 @@ fn a_lookup_with_a_deadline_loses_only_the_stalled_key_however_long_it_is() {
     for (count, length) in [(9999, 1), (60, 20_000), (3, 1 << 20)] {
         let rig = Rig::new();
         let keys = store(&rig, count, length);
-        let reply = rig.client().ask(&format!("HS.MGET 300000 stalled {keys}"));
+        rig.state().keeps_deadlines = true;
+        let reply = rig.client().ask(&format!("HS.MGET 1000000 stalled {keys}"));
         assert_eq!(reply.matches("TRYAGAIN").count(), 1, "{count} values of {length} bytes");
     }
 }
@@ -27,7 +26,7 @@ fn a_key_that_changes_is_answered_at_both_of_its_places_beside_a_stalled_one() {
     let rig = Rig::new();
     rig.state().rising = Some(b"counter".into());
     let keys = store(&rig, 500, 1);
-    let reply = rig.client().ask(&format!("HS.MGET 300000 counter stalled {keys} counter"));
+    let reply = rig.client().ask(&format!("HS.MGET 1000000 counter stalled {keys} counter"));
     assert!(reply.starts_with("[2, [+TRYAGAIN], v") && reply.ends_with("v, 2]"), "{reply}");
 }
 
@@ -37,11 +36,10 @@ fn stalled_writes_that_return_values_leave_room_for_other_clients() {
     store(&rig, 1, 1_000_000);
     let mut crowd = Vec::from_iter((0..100).map(|_| rig.client()));
     let writes: String = (0..10).map(|nth| format!("SET stalled{nth} 1 GET\n")).collect();
-    let began = Instant::now();
+    rig.state().paused = true;
     crowd.iter_mut().for_each(|client| _ = client.send(&writes));
-    rig.until(|rig| rig.state().jobs == 1000 || began.elapsed() > Duration::from_secs(1));
-    let State { jobs, ended, .. } = *rig.state();
-    assert_eq!((jobs, ended), (1000, 0), "all have room at once");
+    rig.until(|rig| rig.state().jobs == 1000);
+    rig.state().paused = false;
     assert_eq!(rig.client().ask("SET k0 new GET").len(), 1_000_000);
     assert_eq!(code(&crowd[0].reply()), "TRYAGAIN");
 }
