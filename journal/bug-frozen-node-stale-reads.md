@@ -44,10 +44,12 @@ The host was too loaded to measure any of this, so the figures in `docs/performa
 
 ## What is left
 
-An `UNKNOWN` is final by the steward's clock. If a steward is frozen past the write's deadline and yet is not evicted, it can still log the write when it wakes. The origin cannot wait for its word and also end in 2 s.
-Likewise, a command that lies unread in a frozen node's socket until the node has joined again is taken for new.
+A steward could still [apply a write after its `UNKNOWN`](bug-frozen-steward-applies-after-unknown.md), and [answer stale reads in a move](bug-frozen-in-a-move.md). Both have been fixed since.
+A command that lies unread in a frozen node's socket until the node has joined again is taken for new.
 
 ## Tests
 
 `tools/sim/tests/simulate/frozen.rs` freezes owners, sharers and direct readers. `sabotage::proof` and `sabotage::vouch_for_tables` show that those runs fail without each half.
 The sabotage tests of three rules about the pair leases of copies went with those rules. The script for one of them lives on as `no_voucher_overtakes_a_lost_invalidation`.
+That was too much: two of the rules remained. `sabotage::pair_lease_cap` is back, and `sabotage::voucher_in_order` tests the order of frames for what now depends on it.
+The check that one node serves a shard also skipped a node for good once it was frozen. It now skips only an evicted life, for what is left of its lease, and random seeds draw `Freeze`.

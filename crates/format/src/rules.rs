@@ -57,10 +57,16 @@ pub enum Rule {
     HoldAfterCatchUp,
     /// A write is logged only before its limit, which is a pair lease short of its origin's deadline.
     WriteLimit,
+    /// Limits are judged by a clock that makes up for the time in which the boot clock stood still.
+    MissedTime,
+    /// A steward takes a write up only with a proof, and so with a reading of other clocks.
+    ProofForWrites,
     /// A steward answers no read of a key whose logged write is past its limit.
     AwaitOverdue,
     /// A direct read needs a pair lease from the shard's steward.
     DirectLease,
+    /// A pair lease ends no later than its giver's own lease.
+    PairLeaseCap,
     /// A steward gives no pair lease while a logged write is past its limit.
     WithholdLease,
     /// An origin says that a write's outcome is unknown only at the write's deadline.

@@ -112,6 +112,8 @@ pub struct Grant {
     pub leading: bool,
     pub cluster: u64,
     pub wall: UnixMillis,
+    /// Its boot clock, read after the renewal came.
+    pub clock: Moment,
 }
 
 /// The planner's wish for a shard, sent to its steward, who reshapes it if the epoch still matches.

@@ -2,7 +2,7 @@
 
 use hotshard_wire::frame::{self, MAX_BODY};
 use hotshard_wire::prefetch::prefetch_span;
-use hotshard_wire::region::{FIRST_EXTENT, HEADER_BYTES, MAX_CONNECTIONS};
+use hotshard_wire::region::{CLOCK, FIRST_EXTENT, HEADER_BYTES, MAX_CONNECTIONS};
 use hotshard_wire::verb::{DONE, Malformed, REFUSED, Verb};
 use hotshard_wire::{Identity, Role};
 use memmap2::{Advice, MmapMut};
@@ -125,6 +125,12 @@ impl Region {
     fn set(&mut self, Place(index): Place, holder: Option<Identity>, listed: u64) {
         self.places[index] = holder;
         self.set_word(index as u64 * 8, listed);
+    }
+
+    /// Shows a reading of the boot clock, which must be later than the frames that run next.
+    #[inline]
+    pub fn set_clock(&mut self, nanos: u64) {
+        self.set_word(CLOCK, nanos);
     }
 
     pub(crate) fn set_word(&mut self, offset: u64, word: u64) {

@@ -216,6 +216,7 @@ impl Server {
         if !client.is_blocked() {
             moved += client.connection.read()?;
         }
+        self.region.set_clock(boot_nanos());
         let earlier_replies = client.replies.len();
         let mut request_bytes = 0;
         while !client.is_blocked() {

@@ -9,6 +9,7 @@ use hotshard_map::{Counters, Map, Proposal, Shard, Span, Survey};
 use hotshard_wire::prefetch::prefetch_whole;
 
 use crate::Config;
+use crate::channel::missed_time::MissedTime;
 use crate::channel::peers::Peers;
 use crate::channel::pool::{Pool, Unreadable};
 use crate::channel::scheduler::Scheduler;
@@ -23,6 +24,7 @@ pub struct Context {
     pub config: Config,
     /// Read after the input that is being handled arrived.
     pub now: Moment,
+    pub missed: MissedTime,
     /// When the pool round before this one began, or 5 ms ago if that is later. Background work catches
     /// up from there, so it keeps its pace however far apart they are.
     pub last_pool_round: Moment,
@@ -65,6 +67,7 @@ impl Context {
             sharer: Sharer::new(config.memory_budget),
             config,
             now: Moment::default(),
+            missed: MissedTime::default(),
             last_pool_round: Moment::default(),
             wall: NotAhead::default(),
             expiry_from: NotBehind::default(),
@@ -88,6 +91,12 @@ impl Context {
             callers_held: Moment::default(),
             wake: Moment::NEVER,
         }
+    }
+
+    /// The time on the clock that peers are shown, and that limits and held pair leases are on.
+    #[inline]
+    pub fn shown(&self) -> Moment {
+        self.now + self.missed.total()
     }
 
     pub fn is_member(&self) -> bool {

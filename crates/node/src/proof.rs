@@ -1,5 +1,5 @@
-//! Holds back all that a steward would say from its memory, until something that it sent after the
-//! request came shows that it had not been evicted by then.
+//! Holds back each request to a steward, until something that it sent after the request came shows
+//! that it had not been evicted by then, and [what time it is](crate::channel::missed_time).
 //!
 //! A lease cannot show that, since the node's clock may have stood still. Either of two things can:
 //!
@@ -16,12 +16,12 @@ use hotshard_format::ids::ServerId;
 use hotshard_format::peer::Cursor;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{LEASE, Moment, less_drift};
-use hotshard_format::write::{Error, Outcome};
+use hotshard_format::write::Write;
 use smallvec::SmallVec;
 
+use crate::channel::missed_time::read_clock;
 use crate::channel::pool::Pool;
 use crate::channel::session::Peer;
-use crate::large_replies::large_bytes;
 use crate::purpose::Purpose;
 use crate::steward::Asker;
 
@@ -37,15 +37,14 @@ pub enum Held {
     Scan(Asker, Cursor, u32),
     Survey(Asker, Range<u32>),
     Vouch(Peer, u64),
-    /// To a write that changed nothing, and so has no commit.
-    Reply(Asker, Box<Result<Outcome, Error>>),
+    Write(Asker, Box<HeldWrite>),
 }
 
-impl Held {
-    #[inline]
-    fn reply_bytes(&self) -> usize {
-        if let Self::Reply(_, result) = self { large_bytes(result) } else { 0 }
-    }
+pub struct HeldWrite {
+    pub limit: Moment,
+    pub patience: u16,
+    pub key: SmallVec<[u8; 32]>,
+    pub write: Write,
 }
 
 /// Reads of the fence word.
@@ -61,8 +60,6 @@ struct Probe {
 pub struct Proofs {
     /// Each with when it came.
     held: VecDeque<(Moment, Held)>,
-    /// Of the large replies among them.
-    pub reply_bytes: usize,
     first: u64,
     /// Those before this may go.
     proven: u64,
@@ -74,7 +71,6 @@ pub struct Proofs {
 impl Proofs {
     #[inline]
     pub fn hold(&mut self, request: Held, now: Moment) {
-        self.reply_bytes += request.reply_bytes();
         self.held.push_back((now, request));
     }
 
@@ -93,7 +89,6 @@ impl Proofs {
     pub fn next(&mut self) -> Option<Held> {
         let (_, request) = self.held.pop_front()?;
         self.first += 1;
-        self.reply_bytes -= request.reply_bytes();
         Some(request)
     }
 
@@ -102,6 +97,7 @@ impl Proofs {
     pub fn probe(
         &mut self,
         pool: &mut Pool<Purpose>,
+        now: Moment,
         witnesses: impl FnOnce(&Pool<Purpose>) -> Option<SmallVec<[ServerId; 2]>>,
     ) -> bool {
         let is_prompt = |probe: &Probe| probe.unanswered.iter().all(|id| pool.is_healthy(*id));
@@ -112,7 +108,8 @@ impl Proofs {
         self.probes += 1;
         let (number, end) = (self.probes, self.first + self.held.len() as u64);
         let read = [pool.fence_read()];
-        let sent = unanswered.iter().all(|id| pool.send(*id, &read, Purpose::Proof(number)));
+        let sent = (unanswered.iter())
+            .all(|&id| read_clock(pool, id, now) && pool.send(id, &read, Purpose::Proof(number)));
         self.probe = sent.then_some(Probe { number, end, unanswered });
         true
     }

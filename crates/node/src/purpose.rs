@@ -21,6 +21,8 @@ pub enum Purpose {
     Heartbeat,
     /// The same, for the probe with this number.
     Proof(u64),
+    /// The server's clock, asked for at this time.
+    Clock(Moment),
     /// Bytes of a segment, which either replica can give.
     Segment(Address, Reader),
     /// A part of one replica of a log.

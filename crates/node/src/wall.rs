@@ -16,6 +16,9 @@ use hotshard_map::Grant;
 /// How long a peer's frame may have been on its way, since a link that is silent for longer is dropped.
 const LONGEST_DELAY: Duration = Duration::from_secs(1);
 
+/// The least gain of the wall clock on the boot clock, between two readings, that is a step.
+const LEAP: Duration = Duration::from_millis(25);
+
 /// Another host's wall clock, which was read between two of our moments.
 #[derive(Clone, Copy, Debug)]
 struct Reading {
@@ -46,6 +49,11 @@ pub struct WallClocks {
     bounds: Option<[Reading; 2]>,
     /// From each other member's newest frame.
     peers: BTreeMap<Incarnation, Reading>,
+    /// When a freeze was last noticed, and how much this host's wall clock has missed in freezes.
+    frozen: Option<(Moment, Duration)>,
+    /// This host's clocks as last read, and when the wall clock last leapt ahead of the other.
+    own: Option<Now>,
+    leapt: Option<Moment>,
     /// That of the last to go. It stands in while there is no other, for as long as its bounds tell.
     departed: Option<Reading>,
 }
@@ -60,6 +68,24 @@ impl WallClocks {
         let floor = all.get(last_of_majority).copied();
         all.sort_by_key(|reading| reading.most(now));
         self.bounds = floor.map(|floor| [floor, all[last_of_majority]]);
+    }
+
+    /// Takes note that the boot clock has missed this much. So has the wall clock, unless it has leapt.
+    pub fn stood_still(&mut self, missed: Duration, now: Moment) {
+        if self.leapt.is_none_or(|at| now - at > LONGEST_DELAY) {
+            self.frozen = Some((now, missed + self.frozen.unwrap_or_default().1));
+        }
+    }
+
+    /// Forgets a freeze once the wall clock leaps ahead, or later grants show that it is not behind.
+    #[inline]
+    pub fn follow_own(&mut self, now: Now) {
+        let (last, Now { moment, wall }) = (self.own.replace(now).unwrap_or(now), now);
+        if Duration::from_millis(wall.0.saturating_sub(last.wall.0)) > moment - last.moment + LEAP {
+            (self.leapt, self.frozen) = (Some(moment), None);
+        }
+        let Some([floor, _]) = &self.bounds else { return };
+        self.frozen.take_if(|(at, _)| floor.asked >= *at && wall >= floor.least(moment));
     }
 
     /// The peer read its clock after it had a frame that left at `asked`.
@@ -81,9 +107,10 @@ impl WallClocks {
             _ => return (NotAhead(wall), NotBehind(wall)),
         };
         let (least, most) = (theirs.least(moment), theirs.most(moment));
+        let missed = self.frozen.unwrap_or_default().1.as_millis() as u64;
         match self.is_outvoted(now, [least, most]) {
             true => (NotAhead(least), NotBehind(most)),
-            false => (NotAhead(least.min(wall)), NotBehind(most.max(wall))),
+            false => (NotAhead(least.min(UnixMillis(wall.0 + missed))), NotBehind(most.max(wall))),
         }
     }
 
@@ -153,6 +180,28 @@ mod tests {
                 assert!(own == 0 || setting.0.0 - judging.0.0 <= 1);
             }
         }
+    }
+
+    #[test]
+    fn a_wall_clock_that_was_frozen_holds_no_expiry_back() {
+        let mut clocks = WallClocks::default();
+        let judged = |clocks: &mut WallClocks, millis, [own, theirs]: [i64; 2]| {
+            let (lease_from, shown) = (Some(at(millis)), wall(millis, theirs));
+            let grant = Grant { lease_from, voters: 1, wall: shown, ..Grant::default() };
+            let now = Now { moment: at(millis), wall: wall(millis, own) };
+            clocks.granted(&grant, now.moment);
+            clocks.follow_own(now);
+            clocks.read(now).0.0.0 as i64 - wall(millis, 0).0 as i64
+        };
+        clocks.stood_still(Duration::from_secs(3), at(NOW));
+        assert_eq!(judged(&mut clocks, NOW, [-3000, 0]), 0);
+        assert_eq!(judged(&mut clocks, NOW + 100, [-3000, HOUR]), 0);
+        // Once the clock has been set right, the freeze explains nothing any more.
+        assert_eq!(judged(&mut clocks, NOW + 200, [0, 0]), 0);
+        assert_eq!(judged(&mut clocks, NOW + 300, [0, HOUR]), 0);
+        // Nor does one in which the wall clock ran on.
+        clocks.stood_still(Duration::from_secs(3), at(NOW + 300));
+        assert_eq!(judged(&mut clocks, NOW + 400, [0, HOUR]), 0);
     }
 
     fn delays() -> impl Strategy<Value = [u64; 3]> {

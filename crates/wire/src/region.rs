@@ -1,6 +1,6 @@
 //! The layout of the start of a memory server's region, which is all zeros when the server starts.
 //!
-//! The server itself knows the header, and the words by which it asks its cluster to let it go.
+//! The server itself knows the header, its clock, and the words by which it asks its cluster to let it go.
 
 /// The read-only header: one little-endian `u64` for each connection that the server can hold,
 /// with the incarnation of the node that has it open, or zero.
@@ -36,7 +36,10 @@ pub const REFUSAL_BYTES: usize = 256;
 /// Five words in which the coordinators say how far they have come. The first is their era.
 pub const ERA: u64 = REFUSAL + REFUSAL_BYTES as u64;
 
+/// The server's boot clock in nanoseconds, read after the frame in hand came. Up to 0.2.0 it stays zero.
+pub const CLOCK: u64 = ERA + 40;
+
 /// Where the space for tables and segments begins.
 pub const FIRST_EXTENT: u64 = 16 << 10;
 
-const _: () = assert!(ERA + 40 <= FIRST_EXTENT);
+const _: () = assert!(CLOCK + 8 <= FIRST_EXTENT);

@@ -94,7 +94,21 @@ impl Theme {
 impl Plan {
     /// The plan that `seed` stands for.
     pub fn random(seed: u64) -> Self {
-        Self::themed(Theme::of(seed), seed)
+        Self::themed(Theme::of(seed), seed).with_freezes()
+    }
+
+    /// Stops the clock too in some of its pauses. That has dice of its own, so all else stays as it is.
+    fn with_freezes(mut self) -> Self {
+        let mut dice = Dice::new(self.seed.rotate_left(32));
+        let percent = dice.pick(&[0, 50, 100]);
+        for (.., fault) in self.scenes.iter_mut().flat_map(|scene| &mut scene.acts) {
+            if let Fault::Pause(span) = *fault
+                && dice.percent(percent)
+            {
+                *fault = Fault::Freeze(span);
+            }
+        }
+        self
     }
 
     /// The plan that `seed` would stand for if it had this theme.

@@ -326,6 +326,7 @@ mod tests {
             leading: false,
             cluster: 1,
             wall: UnixMillis(0),
+            clock: at(0),
         };
         let capped = |millis| cap(grant, Duration::from_millis(millis)).lease_from;
         assert_eq!(

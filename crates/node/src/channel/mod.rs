@@ -27,6 +27,7 @@ mod datagram_path;
 pub mod dial;
 mod frame_cost;
 pub mod io;
+pub mod missed_time;
 pub mod pair_lease;
 pub mod peers;
 pub mod pool;

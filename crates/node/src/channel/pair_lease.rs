@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use hotshard_format::peer::Head;
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, PAIR_LEASE, less_drift};
 
 /// Pair leases are asked for until this long after the last use of one.
@@ -45,7 +46,8 @@ impl PairLeases {
     /// Meets the peer's request, with a lease that ends before our own does. Returns its end on the
     /// peer's clock, or zero.
     pub fn give(&mut self, now: Moment, own_lease: Moment) -> Moment {
-        let (asked, length) = (std::mem::take(&mut self.asked), (own_lease - now).min(PAIR_LEASE));
+        let left = if upheld(Rule::PairLeaseCap) { own_lease - now } else { PAIR_LEASE };
+        let (asked, length) = (std::mem::take(&mut self.asked), left.min(PAIR_LEASE));
         if asked == Moment::default() || length.is_zero() {
             return Moment::default();
         }

@@ -7,6 +7,7 @@ use hotshard_map::{Change, Delta, Map, ToNode};
 
 use super::Node;
 use crate::Trouble;
+use crate::channel::missed_time::Witness;
 use crate::channel::peers::Peers;
 use crate::channel::pool::Pool;
 use crate::channel::session::Peer;
@@ -42,6 +43,9 @@ impl Node {
             }
             ToNode::Grant(grant) => {
                 self.met_other_cluster &= grant.lease_from.is_none();
+                if let Some(asked) = grant.lease_from.filter(|asked| *asked <= self.ctx.now) {
+                    self.clock_heard(Witness::Coordinator(grant.coordinator), grant.clock, asked);
+                }
                 let lease = self.coordinators.granted(which, grant, self.ctx.now);
                 if !self.departure.has_given_up(self.ctx.me) {
                     self.ctx.lease = lease;

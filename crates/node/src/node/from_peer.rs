@@ -12,7 +12,7 @@ use zerocopy::FromBytes;
 
 use super::Node;
 use crate::channel::session::{Peer, Way};
-use crate::proof::Held;
+use crate::proof::{Held, HeldWrite};
 use crate::steward::Asker;
 
 /// The messages whose cache misses overlap.
@@ -74,13 +74,12 @@ impl Node {
                 self.origin.found(ctx, request, slot)
             }
             Message::Write { request, limit, patience, key, write } => {
-                steward.write(
-                    ctx,
-                    Asker { peer, request },
-                    (limit, patience),
-                    key,
-                    write.into_owned(),
-                );
+                let (asker, write) = (Asker { peer, request }, write.into_owned());
+                if !upheld(Rule::ProofForWrites) {
+                    return steward.write(ctx, asker, (limit, patience), key, write);
+                }
+                let held = HeldWrite { limit, patience, key: key.into(), write };
+                ctx.proofs.hold(Held::Write(asker, Box::new(held)), ctx.now);
             }
             Message::Scan { request, cursor, count } => {
                 ctx.proofs.hold(Held::Scan(Asker { peer, request }, cursor, count), ctx.now)

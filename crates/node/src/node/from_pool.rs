@@ -1,11 +1,13 @@
 //! Hands each result from a memory server to the part that asked for it.
 
 use hotshard_format::ids::ServerId;
+use hotshard_format::time::Moment;
 use hotshard_map::{Errand, StampWords, ToCoordinator};
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 
 use super::Node;
+use crate::channel::missed_time::Witness;
 use crate::channel::pool::word_at;
 use crate::purpose::{Purpose, Reader};
 
@@ -87,6 +89,11 @@ impl Node {
             Purpose::Proof(number) => {
                 let passes = result.is_some_and(|word| ctx.pool.passes_fence(word));
                 ctx.proofs.answered(server, number, passes);
+            }
+            Purpose::Clock(asked) => {
+                if let Some(word) = result {
+                    self.clock_heard(Witness::Server(server), Moment(word_at(word)), asked);
+                }
             }
             Purpose::Heartbeat => drop(result.map(|word| ctx.pool.passes_fence(word))),
             Purpose::Segment(at, Reader::Write(id, slot)) => {

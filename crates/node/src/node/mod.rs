@@ -103,6 +103,7 @@ impl Node {
     #[inline]
     fn set_time(&mut self, now: Now) {
         (self.ctx.now, self.ctx.own_wall) = (now.moment.max(self.ctx.now), now.wall);
+        self.wall_clocks.follow_own(now);
         let (wall, from) = self.wall_clocks.read(now);
         let passed = self.ctx.map.additions.passed.time;
         (self.ctx.wall.0, self.ctx.expiry_from) = (wall.0.max(passed), from);
@@ -245,6 +246,7 @@ impl Node {
         ctx.peers.watch(ctx.now);
         ctx.sharer.age(ctx.now, steward.copy_budget());
         self.life.sweeper.poll(ctx);
+        ctx.missed.watch(&mut ctx.pool, &ctx.map, ctx.now);
         if ctx.is_member() {
             ctx.report_damage();
         }
@@ -254,9 +256,10 @@ impl Node {
 
     fn terms(&self) -> Terms {
         let withheld =
-            self.life.steward.has_overdue_write(self.ctx.now) && upheld(Rule::WithholdLease);
+            self.life.steward.has_overdue_write(self.ctx.shown()) && upheld(Rule::WithholdLease);
         Terms {
             now: self.ctx.now,
+            missed: self.ctx.missed.total(),
             wall: self.ctx.own_wall,
             lease: if withheld { Moment::default() } else { self.ctx.lease },
             period: self.ctx.scheduler.own_period(self.ctx.now),

@@ -1,11 +1,14 @@
 //! Gets [proofs](crate::proof) for the requests that are held, and passes on those that have one.
 
+use hotshard_format::ids::MapVersion;
 use hotshard_format::peer::Message;
+use hotshard_format::time::Moment;
 
 use super::Node;
 use crate::Io;
+use crate::channel::missed_time::Witness;
 use crate::channel::pool::Unreadable;
-use crate::proof::Held;
+use crate::proof::{Held, HeldWrite};
 
 impl Node {
     pub(super) fn release_proven(&mut self) {
@@ -16,16 +19,23 @@ impl Node {
                 Held::Scan(asker, cursor, count) => steward.scan(ctx, asker, cursor, count),
                 Held::Survey(asker, shards) => steward.survey(ctx, asker, shards),
                 Held::Vouch(peer, number) => {
-                    ctx.peers.send(peer, &Message::Vouched(number, Some(ctx.shards_changed)));
+                    // No reader has that version, so what it found in a table does not count.
+                    let doubted = ctx.missed.was_frozen_lately(ctx.now);
+                    let changed = if doubted { MapVersion(u64::MAX) } else { ctx.shards_changed };
+                    let word = ctx.may_answer().then_some(changed);
+                    ctx.peers.send(peer, &Message::Vouched(number, word));
                 }
-                Held::Reply(asker, result) => asker.reply(ctx, *result),
+                Held::Write(asker, held) => {
+                    let HeldWrite { limit, patience, key, write } = *held;
+                    steward.write(ctx, asker, (limit, patience), &key, write);
+                }
             }
         }
         while !(ctx.may_answer() && steward.has_shards())
             && let Some(held) = ctx.proofs.next()
         {
             match held {
-                Held::Lookup(asker, _) | Held::Scan(asker, ..) | Held::Reply(asker, _) => {
+                Held::Lookup(asker, _) | Held::Scan(asker, ..) | Held::Write(asker, _) => {
                     asker.turn_away(ctx, Unreadable::ForNow);
                 }
                 Held::Vouch(peer, number) => ctx.peers.send(peer, &Message::Vouched(number, None)),
@@ -34,10 +44,23 @@ impl Node {
         }
     }
 
+    /// A lease that was counted on a clock that stood still may have ended, so it is asked for anew.
+    pub(super) fn clock_heard(&mut self, witness: Witness, clock: Moment, asked: Moment) {
+        let ctx = &mut self.ctx;
+        let before = ctx.missed.total();
+        if ctx.missed.heard(witness, clock, [asked, ctx.now]) && ctx.is_member() {
+            let missed = ctx.missed.total() - before;
+            tracing::warn!(?missed, "this host's clock stood still");
+            self.wall_clocks.stood_still(missed, ctx.now);
+            ctx.lease = Moment::default();
+            self.coordinators.restart_lease(ctx.now);
+        }
+    }
+
     /// Lookups wait for what this sends, so it leaves at once.
     pub(super) fn seek_proof(&mut self, io: &mut impl Io) {
         let (ctx, steward) = (&mut self.ctx, &self.life.steward);
-        if ctx.proofs.probe(&mut ctx.pool, |pool| steward.witnesses(pool)) {
+        if ctx.proofs.probe(&mut ctx.pool, ctx.now, |pool| steward.witnesses(pool)) {
             ctx.pool.send_all(ctx.now, &mut ctx.counters, io);
         }
         if ctx.proofs.appeal_due() <= ctx.now {

@@ -51,11 +51,11 @@ pub fn ask(
         lookups.asked(part).expect("the key is open").steward = steward;
         return true;
     }
-    let shard = &ctx.map.shards[of.shard().index()];
+    let (shard, shown) = (&ctx.map.shards[of.shard().index()], ctx.shown());
     let primary = shard.tables.replicas.first().filter(|_| {
         !shard.placement.owned
             && ctx.map.has_checks(of.shard())
-            && (ctx.peers.allows_direct_read(shard.placement.steward, ctx.now)
+            && (ctx.peers.allows_direct_read(shard.placement.steward, shown)
                 || !upheld(Rule::DirectLease))
     });
     let Some(primary) = primary else { return ask_steward(ctx, shared, lookups, request) };
@@ -63,6 +63,7 @@ pub fn ask(
         offset: primary.offset + u64::from(bucket) * BUCKET_BYTES,
         length: BUCKET_BYTES as u32,
     });
+    ctx.missed.guard(&mut ctx.pool, primary.server, ctx.now);
     if !ctx.pool.send(primary.server, &reads, Purpose::Direct(request, shard.epoch)) {
         return false;
     }
@@ -182,7 +183,8 @@ impl Origin {
         let counts = same && ctx.holds_lease() || !upheld(Rule::DirectReadCheck);
         let Some(buckets) = buckets.filter(|_| counts) else { return self.retry(ctx, request) };
         let size = shard.tables.buckets;
-        if !Bounds::new(&ctx.map, size).are_plain(buckets, buckets_of(of.tag(), size)) {
+        let is_plain = Bounds::new(&ctx.map, size).are_plain(buckets, buckets_of(of.tag(), size));
+        if !is_plain || ctx.missed.was_frozen_lately(ctx.now) {
             return self.leave_to_steward(ctx, request);
         }
         let slots = Cell::all_in(buckets).map(Cell::unchecked);

@@ -64,6 +64,7 @@ impl Writing {
         }
         let steward = ctx.shard(self.fingerprint(&ctx.map.settings).shard()).placement.steward;
         let Some(end) = ctx.peers.least_clock(steward, deadline) else { return Ok(false) };
+        let end = if steward == ctx.me { end + ctx.missed.total() } else { end };
         let Some(session) = ctx.peers.responsive(steward, ctx.now) else { return Ok(false) };
         if session.is_swamped(ctx.now) {
             return if self.write.payload() >= Job::LARGE_WRITE {

@@ -10,7 +10,6 @@ use crate::channel::pool::Unreadable;
 use crate::channel::session::Peer;
 use crate::context::Context;
 use crate::large_replies::large_bytes;
-use crate::proof::Held;
 
 /// Whom to reply to.
 #[derive(Clone, Copy, Debug)]
@@ -34,12 +33,7 @@ impl Asker {
 
     /// Whether it may be given a large reply, besides those of so many bytes that are being made.
     pub(super) fn has_room_for_reply(self, ctx: &mut Context, made: usize) -> bool {
-        ctx.large_replies.has_room(&mut ctx.peers, self.peer, made + ctx.proofs.reply_bytes)
-    }
-
-    /// For a result that no commit stands behind.
-    pub(super) fn reply_with_proof(self, ctx: &mut Context, result: Result<Outcome, Error>) {
-        ctx.proofs.hold(Held::Reply(self, Box::new(result)), ctx.now);
+        ctx.large_replies.has_room(&mut ctx.peers, self.peer, made)
     }
 
     pub fn turn_away(self, ctx: &mut Context, why: Unreadable) {

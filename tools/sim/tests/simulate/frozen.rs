@@ -33,17 +33,20 @@ pub fn frozen_owner(seed: u64) -> Plan {
     plan
 }
 
-/// It wakes up alone with a server whose table has gone stale, and which has not been fenced.
+/// It wakes up alone with a server whose table has gone stale, and which has not been fenced. That
+/// stops with it, so its clock tells it nothing.
 pub fn frozen_direct_reader(seed: u64) -> Plan {
     let (guest, s) = (Host::Node(3), seed as usize % 3);
     let outside = Hosts::ALL.without(Hosts::only(guest)).without(Hosts::only(Host::Server(s)));
     let mut plan = frozen(seed, Policy::Pooled, &[Who::Host(guest)], outside, LONG);
     plan.setup.guest = true;
-    plan.scenes.push(at(500, server(s), &[(0, Who::Subject, cut(outside, Way::Both, LONG + 200))]));
+    let acts = [cut(outside, Way::Both, LONG + 200), Fault::Freeze(LONG * MILLI)];
+    plan.scenes.push(at(500, server(s), &acts.map(|fault| (0, Who::Subject, fault))));
     plan
 }
 
 /// It stops once it has proposed a move, and wakes up alone with two servers that nobody can fence.
+/// Those stop with it, so their clocks tell it nothing.
 pub fn frozen_giver(seed: u64) -> Plan {
     let policy = [Policy::Static, Policy::Pooled][seed as usize % 2];
     let mut plan = frozen(seed, policy, &[], Hosts(0), LONG);
@@ -53,10 +56,52 @@ pub fn frozen_giver(seed: u64) -> Plan {
     let outside = island.iter().fold(Hosts::ALL, |all, host| all.without(Hosts::only(*host)));
     let (sent, giver) = (500 * MICRO, Who::Host(island[0]));
     let apart = island.map(|host| (sent, Who::Host(host), cut(outside, Way::Both, LONG + 300)));
-    let acts = [&apart[..], &[(sent, giver, Fault::Freeze(LONG * MILLI))]].concat();
+    let stopped = island.map(|host| (sent, Who::Host(host), Fault::Freeze(LONG * MILLI)));
+    let acts = [apart, stopped].concat();
     let moved = Fault::Reshape { moved: Some(true), owned: Some(policy == Policy::Static) };
     plan.scenes = vec![on(499, Cue::ProposeReshape, &acts), at(500, giver, &[(0, giver, moved)])];
     plan
+}
+
+/// A steward stops for longer than the writes to it last, and the coordinators are paused, so it is not
+/// evicted. The writes are late on their way to it, or on their way from it to the pool.
+pub fn frozen_past_limits(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    plan.setup.policy = [Policy::Static, Policy::Pooled][seed as usize % 2];
+    (plan.load.keys, plan.load.rate, plan.load.span) = (6, 1500, 1500 * MILLI);
+    (plan.load.write_percent, plan.load.hurried_percent) = (20, 100);
+    let (stop, late) = (700 * MILLI, [0, 2, 20][seed as usize / 2 % 3] * MILLI);
+    let (others, way) =
+        [(Hosts::NODES, Way::In), (Hosts::only(Host::Server(0)), Way::Out)][seed as usize / 6 % 2];
+    let mut acts = vec![
+        (0, Who::Subject, Fault::Hold { others, way, span: MILLI + stop + late }),
+        (MILLI, Who::Subject, Fault::Freeze(stop)),
+    ];
+    acts.extend(Hosts::COORDINATORS.iter().map(|host| (0, Who::Host(host), Fault::Pause(stop))));
+    plan.scenes = vec![at(300, Who::Owner, &acts)];
+    plan
+}
+
+/// It wakes to its own callers' writes, of which some change nothing, and then to late writes of the
+/// same keys. All that is before the pool can answer.
+pub fn frozen_before_own_writes(seed: u64) -> Plan {
+    let mut plan = frozen_past_limits(12 * seed + 2);
+    (plan.load.keys, plan.load.filled_percent) = (200, 0);
+    (plan.load.write_percent, plan.load.delete_percent) = (70, 60);
+    let hold =
+        Fault::Hold { others: Hosts::ALL.without(Hosts::NODES), way: Way::In, span: 710 * MILLI };
+    plan.scenes[0].acts.push((0, Who::Subject, hold));
+    plan
+}
+
+#[test]
+fn no_late_write_follows_one_that_came_after_it_ended() {
+    assert_reaches(&["UNKNOWN"], 12, frozen_before_own_writes);
+}
+
+#[test]
+fn a_write_that_ends_while_its_steward_is_frozen_is_final() {
+    assert_reaches(&["UNKNOWN"], 36, frozen_past_limits);
 }
 
 #[test]
@@ -75,6 +120,25 @@ fn nor_does_one_that_reaches_the_pool_or_the_coordinators() {
         let unreachable = [Hosts::COORDINATORS, Hosts::SERVERS, Hosts(0)][seed as usize % 3];
         frozen(seed, Policy::Static, &[Who::Owner], unreachable, LONG)
     });
+}
+
+/// It wakes up with the whole pool, so nobody has fenced it, and its last grants show an earlier time.
+pub fn frozen_past_expiry(seed: u64) -> Plan {
+    let (node, stop) = (Host::Node(0), Fault::Freeze(LONG * MILLI));
+    let mut plan = frozen(seed, Policy::Static, &[], Hosts(0), LONG);
+    (plan.setup.shards, plan.load.keys, plan.load.expiring_percent) = (4, 40, 100);
+    plan.load.write_percent = 20;
+    let outside = Hosts::ALL.without(Hosts::SERVERS).without(Hosts::only(node));
+    let apart = cut(outside, Way::Both, LONG + 300);
+    let island = Hosts::SERVERS.iter().take(plan.setup.servers).chain([node]);
+    let acts = island.map(|host| (0, Who::Host(host), apart)).chain([(0, Who::Subject, stop)]);
+    plan.scenes = vec![at(500, Who::Host(node), &Vec::from_iter(acts))];
+    plan
+}
+
+#[test]
+fn frozen_nodes_serve_no_expired_key() {
+    assert_reaches(&["expirations"], 6, frozen_past_expiry);
 }
 
 /// A short freeze ends before the sharer is evicted.

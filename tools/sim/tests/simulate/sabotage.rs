@@ -5,7 +5,10 @@ use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
 use crate::clocks::ahead_with_no_room;
-use crate::frozen::{frozen_direct_reader, frozen_giver, frozen_owner, lost_invalidation};
+use crate::frozen::{
+    frozen_before_own_writes, frozen_direct_reader, frozen_giver, frozen_owner, frozen_past_expiry,
+    frozen_past_limits, lost_invalidation,
+};
 use crate::ids::{
     busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
 };
@@ -86,6 +89,11 @@ fn late_appends(policy: Policy) -> impl Fn(u64) -> Plan + Sync {
     move |seed| hurried(seed, policy, Who::Subject, hold)
 }
 
+/// The lease of a pooled shard's steward runs out, while its peers go on asking for pair leases.
+fn steward_without_grants(seed: u64) -> Plan {
+    hurried(seed, Policy::Pooled, Who::Subject, cut(Hosts::COORDINATORS, Way::Both, 900))
+}
+
 /// An origin hears that it is evicted while its writes are still on their way.
 fn evicted_with_writes_out(seed: u64) -> Plan {
     let mut plan =
@@ -101,11 +109,16 @@ fn reads_of_outgrown_tables(seed: u64) -> Plan {
     let mut plan = plan(seed);
     (plan.setup.policy, plan.setup.guest) = (Policy::Pooled, true);
     (plan.setup.shards, plan.setup.first_buckets) = (8, 1);
-    (plan.load.keys, plan.load.filled_percent, plan.load.rate) = (1000, 10, 1000);
+    (plan.load.keys, plan.load.filled_percent, plan.load.rate) = (1000, 5, 5000);
     let guest = Who::Host(Host::Node(plan.setup.nodes - 1));
     let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::Out, span: 200 * MILLI };
     plan.scenes = (0..7).map(|nth| at(100 + 250 * nth, guest, &[(0, guest, hold)])).collect();
     plan
+}
+
+#[test]
+fn missed_time_for_expiry() {
+    assert_caught(Rule::MissedTime, frozen_past_expiry);
 }
 
 macro_rules! rules {
@@ -154,8 +167,11 @@ rules! {
     catch_up_with_tails: CatchUpWithTails, themed(Theme::Away);
     hold_after_catch_up: HoldAfterCatchUp, themed(Theme::Away);
     write_limit: WriteLimit, late_writes;
+    missed_time: MissedTime, frozen_past_limits;
+    proof_for_writes: ProofForWrites, frozen_before_own_writes;
     await_overdue: AwaitOverdue, late_appends(Policy::Static);
     direct_lease: DirectLease, late_appends(Policy::Pooled);
+    pair_lease_cap: PairLeaseCap, steward_without_grants;
     withhold_lease: WithholdLease, late_appends(Policy::Pooled);
     unknown_at_deadline: UnknownAtDeadline, evicted_with_writes_out;
     delete_keeps_ids: DeleteKeepsIds, busy_counters;

@@ -62,6 +62,8 @@ struct Kept {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Terms {
     pub now: Moment,
+    /// What the clock that is shown is ahead of `now`.
+    pub missed: Duration,
     pub wall: UnixMillis,
     /// The end of the node's own lease, or zero if it gives no pair leases.
     pub lease: Moment,
@@ -295,7 +297,8 @@ impl Session {
     }
 
     fn head(&mut self, terms: Terms, mut flags: u8) -> Head {
-        if self.leases.reads_directly(terms.now) {
+        let shown = terms.now + terms.missed;
+        if self.leases.reads_directly(shown) {
             flags |= Head::WANTS_LEASE;
         }
         if std::mem::take(&mut self.path.got_one) {
@@ -304,7 +307,7 @@ impl Session {
         Head {
             number: 0.into(),
             confirmed: self.received.into(),
-            clock: terms.now.0.into(),
+            clock: shown.0.into(),
             wall: terms.wall.0.into(),
             lease_until: self.leases.give(terms.now, terms.lease).0.into(),
             period: (terms.period.as_micros() as u16).into(),

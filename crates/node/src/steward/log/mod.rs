@@ -323,7 +323,8 @@ impl Log {
     /// Whether reads wait for a change that cannot be committed, since only one server is usable, and a
     /// recovery would find all that it needs to decide it.
     pub fn is_stranded(&self, ctx: &Context) -> bool {
-        let is_overdue = |closed: &Closed| ctx.now >= closed.limit.min(closed.at + REQUEST_LIMIT);
+        let is_overdue =
+            |closed: &Closed| ctx.shown() >= closed.limit || ctx.now >= closed.at + REQUEST_LIMIT;
         ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() < 2
             && self.closed.iter().any(|it| !it.queues.is_empty() && is_overdue(it))
             && self.segments.are_readable(ctx)

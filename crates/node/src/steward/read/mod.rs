@@ -82,8 +82,8 @@ impl Reads {
             return asker.turn_away(ctx, Unreadable::ForNow);
         };
         // The origin may have said "unknown" by now, and this lookup would then be the last word.
-        if ctx.now >= log.overdue_at()
-            && queues.logged_mut(of).is_some_and(|logged| ctx.now >= logged.limit)
+        if ctx.shown() >= log.overdue_at()
+            && queues.logged_mut(of).is_some_and(|logged| ctx.shown() >= logged.limit)
             && upheld(Rule::AwaitOverdue)
         {
             return asker.turn_away(ctx, Unreadable::ForNow);

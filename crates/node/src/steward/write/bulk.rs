@@ -46,7 +46,7 @@ impl BulkQueue {
     pub fn push(&mut self, ctx: &mut Context, of: Fingerprint, queued: Queued, millis: u16) {
         ctx.counters.writes_yielded += 1;
         (self.arrivals, self.bytes) = (self.arrivals + 1, self.bytes + bytes(&queued));
-        let most = (queued.limit - ctx.now).saturating_sub(KEPT_TIME) / 2;
+        let most = (queued.limit - ctx.shown()).saturating_sub(KEPT_TIME) / 2;
         let until = ctx.now + most.min(Duration::from_millis(millis.into()));
         self.waiting.insert((until, self.arrivals), (of, queued));
     }

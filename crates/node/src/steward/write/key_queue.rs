@@ -405,7 +405,7 @@ impl KeyQueues {
         for &id in self.ready.iter().chain(self.awaiting_pass.iter().map(|(id, _)| id)) {
             let queue = self.active.get_mut(id).expect("a queue ends only when it runs");
             let before = queue.bytes;
-            queue.refuse_due(ctx, ctx.now + HOPELESS.1);
+            queue.refuse_due(ctx, ctx.shown() + HOPELESS.1);
             self.bytes -= (before - queue.bytes) as usize;
         }
     }
@@ -447,7 +447,7 @@ impl KeyQueues {
         while let Some(wait) = self.awaiting_log.pop_front_if(|first| now - first.since > PATIENCE)
         {
             // A log that stands still waits for a server to be given up, and will then catch up.
-            let due = if wait.committed < committed { Moment::NEVER } else { now };
+            let due = if wait.committed < committed { Moment::NEVER } else { ctx.shown() };
             self.run(wait.id, now, |queue| {
                 queue.refuse_due(ctx, due);
                 Some(Wait::Retry)

@@ -162,7 +162,7 @@ fn take_steps(
     (id, queue): (QueueId, &mut KeyQueue),
     fresh: Fresh<'_>,
 ) -> Option<Wait> {
-    queue.refuse_due(ctx, ctx.now);
+    queue.refuse_due(ctx, ctx.shown());
     while let Some(task) = queue.task() {
         if ctx.turn.is_spent() {
             return Some(Wait::Turn);

@@ -15,6 +15,22 @@ const TERMS: Terms = Terms {
     turn: Turn::UNTIMED,
 };
 
+#[test]
+fn an_expiry_that_only_the_map_has_passed_is_refused_and_not_lost() {
+    let (wall, from) = (NotAhead(UnixMillis(9000)), NotBehind(UnixMillis(1000)));
+    let outcome = |expiry| {
+        let (mut state, value, condition) = (State::default(), "v".into(), Condition::Always);
+        let put = Write::Put { value, condition, expiry, return_old: false };
+        let result = state.apply(Write::Atomic(vec![put]), Terms { wall, from, ..TERMS });
+        result.map(|_| state.content().map(|content| content.expires))
+    };
+    assert_eq!(outcome(Expiry::At(UnixMillis(5000))), Err(Error::TryAgain));
+    assert_eq!(outcome(Expiry::AfterMillis(500)), Err(Error::TryAgain));
+    assert_eq!(outcome(Expiry::AfterMillis(9000)), Ok(Some(Some(UnixMillis(10_000)))));
+    assert_eq!(outcome(Expiry::At(UnixMillis(900))), Ok(None));
+    assert_eq!(outcome(Expiry::Never), Ok(Some(None)));
+}
+
 fn holding(value: &str, expires: Option<u64>) -> State<'_> {
     Content { kind: Kind::String, value: value.as_bytes(), expires: expires.map(UnixMillis) }.into()
 }

@@ -108,7 +108,7 @@ impl WriteStep<'_> {
                 return Err(Pause::Stalled);
             }
             for (asker, result) in replies {
-                asker.reply_with_proof(self.ctx, result);
+                asker.reply(self.ctx, result);
             }
             return Ok(());
         };

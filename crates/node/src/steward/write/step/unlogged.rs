@@ -67,7 +67,7 @@ impl WriteStep<'_> {
                 "what is not logged changes nothing"
             );
             self.ctx.turn.pay(state.work + large_bytes(&result));
-            queued.asker.reply_with_proof(self.ctx, result);
+            queued.asker.reply(self.ctx, result);
         }
         Err(Pause::Stalled)
     }

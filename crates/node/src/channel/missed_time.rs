@@ -1,0 +1,157 @@
+//! Finds out how much time this node's boot clock has missed, as it does while a virtual machine is frozen.
+//!
+//! A write's limit is a moment on its steward's clock, so that clock must not stand still. The memory
+//! servers and the coordinators show their own boot clocks with every [proof](crate::proof). When one of
+//! those has run further than ours, the difference is added to the clock that limits are set and judged by.
+//! That clock thus keeps up with the fastest of them, and is within the same bounds of drift.
+//!
+//! Deadlines stay on the boot clock. One that came early would end a write before its limit.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hotshard_format::ids::ServerId;
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::{Moment, PAIR_LEASE, REQUEST_LIMIT};
+use hotshard_map::Map;
+use hotshard_wire::region;
+use hotshard_wire::verb::Verb;
+
+use crate::channel::pool::Pool;
+use crate::pace::Every;
+use crate::purpose::Purpose;
+
+/// Less than this is left to add up. Readings that are on their way during a step are of little use.
+const LEAST_STEP: Duration = Duration::from_millis(5);
+/// How often each server's clock is read at least.
+const WATCH: Duration = Duration::from_millis(70);
+/// Drift alone adds up to less than this between two readings.
+const FREEZE: Duration = PAIR_LEASE.checked_div(2).unwrap();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Witness {
+    Server(ServerId),
+    Coordinator(u64),
+}
+
+#[derive(Default)]
+pub struct MissedTime {
+    total: Duration,
+    /// For each witness, the most that the mended clock is known to have been ahead of its own, in nanoseconds.
+    leads: BTreeMap<Witness, i128>,
+    /// On the boot clock: the last step, and the end of all requests that began before the last freeze was noticed.
+    stepped: Moment,
+    doubted_until: Moment,
+    watching: Every,
+    /// The servers whose clocks were read for the direct reads of this moment.
+    guarded: (Moment, Vec<ServerId>),
+}
+
+impl MissedTime {
+    pub fn total(&self) -> Duration {
+        self.total
+    }
+
+    /// Whether a pair lease may have been given or used on the word of a clock that had stood still.
+    #[inline]
+    pub fn was_frozen_lately(&self, now: Moment) -> bool {
+        now < self.doubted_until
+    }
+
+    /// Takes in a clock that was read between two of our moments. Says whether it shows a freeze.
+    pub fn heard(&mut self, witness: Witness, clock: Moment, [asked, now]: [Moment; 2]) -> bool {
+        // A memory server of an older release shows no clock.
+        if clock == Moment::default() || !upheld(Rule::MissedTime) {
+            return false;
+        }
+        let lead_at = |moment: Moment| i128::from((moment + self.total).0) - i128::from(clock.0);
+        let (least, most) = (lead_at(asked), lead_at(now));
+        let lead = self.leads.entry(witness).or_insert(i128::MIN);
+        let missed = Duration::from_nanos(lead.saturating_sub(most).try_into().unwrap_or(0));
+        if asked > self.stepped {
+            *lead = least.max(*lead);
+        }
+        if missed >= LEAST_STEP {
+            (self.total, self.stepped) = (self.total + missed, now);
+        }
+        if missed >= FREEZE {
+            self.doubted_until = now + REQUEST_LIMIT;
+        }
+        missed >= FREEZE
+    }
+
+    /// Reads a server's clock ahead of a direct read, which rests on a pair lease.
+    #[inline]
+    pub fn guard(&mut self, pool: &mut Pool<Purpose>, server: ServerId, now: Moment) {
+        let (at, servers) = &mut self.guarded;
+        if std::mem::replace(at, now) != now {
+            servers.clear();
+        }
+        if !servers.contains(&server) && read_clock(pool, server, now) {
+            servers.push(server);
+        }
+    }
+
+    /// Reads each server's clock from time to time, so that a proof has a recent reading to compare with.
+    pub fn watch(&mut self, pool: &mut Pool<Purpose>, map: &Map, now: Moment) {
+        if !self.watching.due(now, WATCH) {
+            return;
+        }
+        self.leads
+            .retain(|it, _| !matches!(it, Witness::Server(id) if !map.servers.contains_key(id)));
+        for &id in map.servers.keys() {
+            // The link then needs no heartbeat of its own.
+            let fence = [pool.fence_read()];
+            let _ = read_clock(pool, id, now) && pool.send(id, &fence, Purpose::Heartbeat);
+        }
+    }
+}
+
+/// Its result comes before those of later verbs.
+#[must_use]
+pub fn read_clock(pool: &mut Pool<Purpose>, server: ServerId, now: Moment) -> bool {
+    pool.send(server, &[Verb::Read { offset: region::CLOCK, length: 8 }], Purpose::Clock(now))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Moment {
+        Moment(millis * 1_000_000)
+    }
+
+    const FIRST: Witness = Witness::Server(ServerId(1));
+    const SECOND: Witness = Witness::Coordinator(1);
+
+    #[test]
+    fn a_freeze_counts_once_however_many_show_it() {
+        let mut missed = MissedTime::default();
+        assert!(!missed.heard(FIRST, at(50_000), [at(100), at(101)]));
+        assert!(!missed.heard(SECOND, at(7), [at(100), at(101)]));
+        assert!(missed.heard(FIRST, at(52_050), [at(150), at(151)]));
+        // This one was read before the freeze, and comes after it.
+        assert!(!missed.heard(SECOND, at(47), [at(140), at(152)]));
+        assert!(!missed.heard(SECOND, at(2_067), [at(160), at(161)]));
+        assert_eq!(missed.total(), Duration::from_millis(1999));
+        assert!(missed.was_frozen_lately(at(1900)) && !missed.was_frozen_lately(at(2000)));
+    }
+
+    #[test]
+    fn a_slow_reply_neither_shows_a_freeze_nor_hides_one() {
+        let mut missed = MissedTime::default();
+        missed.heard(FIRST, at(100), [at(100), at(100)]);
+        assert!(!missed.heard(FIRST, at(3000), [at(200), at(3000)]));
+        assert!(missed.heard(FIRST, at(3500), [at(3000), at(3000)]));
+        assert_eq!(missed.total(), Duration::from_millis(500));
+    }
+
+    #[test]
+    fn a_witness_that_is_frozen_or_restarts_adds_nothing() {
+        let mut missed = MissedTime::default();
+        for (clock, own) in [(9000, 100), (9010, 2000), (5, 3000), (105, 3100)] {
+            missed.heard(SECOND, at(clock), [at(own), at(own)]);
+        }
+        assert_eq!(missed.total(), Duration::ZERO);
+    }
+}
