@@ -27,7 +27,7 @@ of its segment's batches, so a hole at the end of a segment is known to hold onl
 
 ## The test
 
-`damage_to_the_last_batch_of_a_log_at_rest_makes_no_recovery_wait` in `tools/sim/tests/simulate/damaged_logs.rs`.
+`damage_to_the_last_batch_of_a_log_at_rest_holds_up_no_other_key` in `crates/cli/tests/operations/damage.rs`. Two simulator scripts were tried first, and dropped because they passed without the fix.
 
 ## What it costs, and what it does not cover
 

@@ -52,7 +52,7 @@ when a second read finds nothing to change.
 
 - `tables.rs` in `crates/cli/tests/operations` flips each of the 128 bits, in used and unused slots, in either table, owned and pooled. It also covers the only table within reach, and a slot that is ruined in both.
 - `tables.rs` in `tools/sim/tests/simulate` covers moves, replays, stale tables and the upgrade. `hotshard-sim --damage-tables` adds flips to any seed.
-- `upgrade.rs` flips bits in a running pool of each release.
+- `upgrade.rs` flips bits in a running pool of each release. It fails if the steward believes an unchecked primary table without comparing it.
 - Unit tests in `cell.rs` try every pattern of one and three bits and every change of a byte.
 
 ## What it costs, and what it does not cover

@@ -38,7 +38,7 @@ The walk put each page that it had read into the index. That loaded new shards a
 ## Tests
 
 - `zeros_in_either_table_change_no_answer_and_are_mended` in `crates/cli/tests/operations/tables.rs` zeroes a page, whole slots, halves of slots and then a whole table, on either server, owned and pooled.
-- `zeros_in_one_table_give_no_error_through_moves_and_replays` in the simulator. `--damage-tables` now zeroes runs of slots too.
+- `zeros_or_noise_in_one_table_give_no_error_through_moves_and_replays` in the simulator. `--damage-tables` now zeroes runs of slots too.
 
 ## What it costs, and what it does not cover
 

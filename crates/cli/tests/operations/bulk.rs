@@ -1,4 +1,6 @@
-//! Bulk writes beside live requests.
+//! Bulk work beside live requests.
+
+mod expiry;
 
 use std::thread;
 

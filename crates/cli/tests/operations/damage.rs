@@ -147,6 +147,28 @@ fn a_record_with_no_good_replica_is_lost_until_that_is_accepted() {
 }
 
 #[test]
+fn damage_to_the_last_batch_of_a_log_at_rest_holds_up_no_other_key() {
+    let mut local = Local::with(|spec| {
+        crate::tables::one_shard(spec);
+        spec.memory = MEMORY;
+    });
+    let content = local.fill(100);
+    let () = local.redis(0).set("large", "far too long to correct ".repeat(1000)).unwrap();
+    // The log notes within 20 ms that it has come to rest.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(damage(&local, 0, "far too long"));
+    (0..2).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
+    local.cluster.kill(Role::MemoryServer, 1).unwrap();
+    local.cluster.restart(Role::Node, 0).unwrap();
+    let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
+    eventually("the other keys are served", || {
+        let keys = Vec::from_iter(content.keys());
+        let read = client.get_connection().and_then(|mut it| it.mget::<_, Vec<Vec<u8>>>(keys));
+        read.is_ok_and(|values| values.iter().eq(content.values()))
+    });
+}
+
+#[test]
 fn a_server_that_is_down_with_the_only_good_replica_is_waited_for_or_given_up() {
     for is_ruined in [false, true] {
         let mut local = Local::with(|spec| spec.memory = MEMORY);

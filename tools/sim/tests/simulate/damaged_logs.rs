@@ -68,21 +68,6 @@ fn zeros_over_the_last_batch_do_not_pass_for_the_end_of_the_log() {
     });
 }
 
-/// Nothing has been written for a while, so the tables have every batch.
-#[test]
-fn damage_to_the_last_batch_of_a_log_at_rest_makes_no_recovery_wait() {
-    for seed in 0..8 {
-        let harms = [Harm::Zero(Which::Last, 512), mangle(3), mangle(4), mangle(5)];
-        let mut plan = good_replica_is_away(seed, harms[seed as usize % 4]);
-        plan.load.write_percent = 0;
-        plan.scenes = vec![at(500, Who::Owner, &plan.scenes[0].acts)];
-        let Report { failure, tally } = run(&plan, false);
-        assert_eq!(failure, None, "seed {seed}");
-        let paths = ["logs damaged", "tails with a server down"];
-        assert!(paths.iter().all(|path| tally.counts.contains_key(path)), "seed {seed} waited");
-    }
-}
-
 #[test]
 fn one_flipped_bit_does_not_make_a_recovery_wait_for_a_server() {
     for seed in 0..18 {

@@ -67,6 +67,8 @@ pub struct ShardState {
     pub renewal: Renewal,
     /// A record may have an expiry time and no timer.
     pub lacks_timers: bool,
+    /// The reaper has been over all of it since it came here.
+    pub was_walked: bool,
 }
 
 #[derive(Default)]
@@ -125,6 +127,7 @@ impl ShardState {
             exposed: 0,
             in_upkeep: 0,
             lacks_timers: true,
+            was_walked: false,
             load: ShardLoad { shard: id, ..ShardLoad::default() },
         }
     }

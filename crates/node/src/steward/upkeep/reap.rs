@@ -44,6 +44,8 @@ pub struct Reaper {
     firing: Pace,
     checking: Pace,
     walking: Option<(ShardId, Walk)>,
+    /// That shard has come from another node, so none of its older keys has a timer.
+    is_first_walk: bool,
     fetching: usize,
     queue: Vec<ShardId>,
     /// The tags of expiring records in the last pages.
@@ -83,7 +85,13 @@ impl Reaper {
         self.written.count(std::mem::take(&mut timers.written), ctx.now);
         let speed = spare.unwrap_or(SPEEDS.1).max(SPEEDS.0).max(2 * self.written.per_second());
         // Writes are refused until the walk has ended, if the time that has passed is wrong.
-        let least = if ctx.wall.0 > ctx.expiry_from.0 { speed } else { LEAST_CHECKS };
+        let least = if ctx.wall.0 > ctx.expiry_from.0 {
+            speed
+        } else if self.is_first_walk {
+            spare.unwrap_or(SPEEDS.1).max(LEAST_CHECKS)
+        } else {
+            LEAST_CHECKS
+        };
         let checks = (CHECKS_FOR_EXPIRY * self.expired.per_second()).clamp(least, 2 * speed);
         self.speeds = [speed, checks];
     }
@@ -140,6 +148,7 @@ impl Reaper {
         };
         // A walk that misses a page sets this again.
         shard.lacks_timers &= begun;
+        self.is_first_walk = !shard.was_walked;
         self.walking = Some((id, walk));
         if let Some(tag) = self.found.pop_if(|_| shard.in_upkeep < CHECKS_AT_ONCE) {
             queues.ask_upkeep(shard, tag);
@@ -157,7 +166,9 @@ impl Reaper {
             Next::Page(page) => self.visit(shard, page),
             Next::Fetching(_) => self.fetching += 1,
             Next::Blocked => (shard.lacks_timers, self.walking) = (true, None),
-            Next::End => self.walking = None,
+            Next::End => {
+                (shard.was_walked, self.walking) = (shard.was_walked || !shard.lacks_timers, None)
+            }
         }
         Some(())
     }
