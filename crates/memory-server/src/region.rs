@@ -71,9 +71,11 @@ impl Region {
         Ok(Self { bytes: map.map_err(|error| Error::NoMemory { bytes, error })?, places: vec![] })
     }
 
-    /// Asks for huge pages, and with `prefault` takes all the memory now.
+    /// With `prefault`, takes all the memory now, in huge pages. Without it those are declined: the
+    /// first touch of one can stop the server's thread for milliseconds, and first writes touch many.
     pub(crate) fn tune(&mut self, prefault: bool) -> Result<(), Error> {
-        if let Err(error) = self.bytes.advise(Advice::HugePage) {
+        let advice = if prefault { Advice::HugePage } else { Advice::NoHugePage };
+        if let Err(error) = self.bytes.advise(advice) {
             tracing::warn!(%error, "no huge pages; random reads will be slower");
         }
         if prefault { self.take_memory() } else { Ok(()) }

@@ -1,7 +1,20 @@
 //! Why a node cannot serve.
 
-use hotshard_format::ids::{SegmentId, ShardId};
+use std::time::Duration;
+
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ShardId};
+use hotshard_format::time::Moment;
 use hotshard_map::Map;
+use rustc_hash::FxHashSet;
+
+use crate::context::Context;
+use crate::pace::Every;
+
+/// A failover may stall a shard for this long. Only a longer stall is trouble, or else each failover
+/// would make every node look unhealthy.
+const FAILOVER: Duration = Duration::from_secs(2);
+/// How often the stewards are looked over.
+const LOOK: Duration = Duration::from_millis(100);
 
 /// What keeps a node from serving every key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,6 +32,9 @@ pub enum Trouble {
     /// Lost keys answer `DataLoss`. The others are served.
     #[error("the pool has lost data; `hotshard accept-loss` lets the cluster go on without it")]
     DataLost,
+    /// The keys of those shards answer `TryAgain`. The others are served.
+    #[error("some shards have had no steward within reach for over 2 s")]
+    NoSteward,
     #[error("leaving")]
     Leaving,
     /// It has left or failed, and refuses every request.
@@ -65,5 +81,33 @@ impl Loss {
                 segments.chain(shards.iter().copied().map(Row::Shard)).find(is_lost)
             }
         };
+    }
+}
+
+/// Watches whether each shard has a steward that this node can reach.
+#[derive(Default)]
+pub struct Stewards {
+    /// Those that the map named at this version.
+    named: (MapVersion, FxHashSet<Incarnation>),
+    missed_since: Option<Moment>,
+    look: Every,
+}
+
+impl Stewards {
+    pub fn watch(&mut self, ctx: &mut Context) {
+        if !self.look.due(ctx.now, LOOK) {
+            return;
+        }
+        if self.named.0 != ctx.shards_changed {
+            let stewards = ctx.map.shards.iter().map(|shard| shard.placement.steward);
+            self.named = (ctx.shards_changed, stewards.collect());
+        }
+        let is_any_missed =
+            self.named.1.iter().any(|&it| ctx.peers.responsive(it, ctx.now).is_none());
+        self.missed_since = is_any_missed.then(|| self.missed_since.unwrap_or(ctx.now));
+    }
+
+    pub fn are_missed(&self, now: Moment) -> bool {
+        self.missed_since.is_some_and(|since| now - since >= FAILOVER)
     }
 }

@@ -11,14 +11,19 @@ use crate::support::{Running, eventually, hotshard};
 
 const REGION_KIB: u64 = 128 << 10;
 
-fn resident_kib(flags: &[&str]) -> u64 {
+/// One of the files in `/proc` of a server that has started.
+fn started(flags: &[&str], file: &str) -> String {
     let ports = PortRange::reserve(1).unwrap();
     let metrics = SocketAddr::from((Ipv4Addr::LOCALHOST, ports.first()));
     let line =
         format!("memory-server --listen 127.0.0.1:0 --memory {REGION_KIB}KiB --metrics {metrics}");
     let server = Running::start(hotshard(line.split(' ')).args(flags).stderr(Stdio::null()));
     eventually("it has started", || http_get(metrics, "/health").is_ok());
-    let status = fs::read_to_string(format!("/proc/{}/status", server.0.id())).unwrap();
+    fs::read_to_string(format!("/proc/{}/{file}", server.0.id())).unwrap()
+}
+
+fn resident_kib(flags: &[&str]) -> u64 {
+    let status = started(flags, "status");
     let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
     field.trim_end_matches("kB").trim().parse().unwrap()
 }
@@ -28,6 +33,15 @@ fn the_region_is_taken_at_the_start_unless_that_is_turned_off() {
     assert!(resident_kib(&[]) >= REGION_KIB);
     assert!(resident_kib(&["--no-prefault", "--prefault"]) >= REGION_KIB);
     assert!(resident_kib(&["--prefault", "--no-prefault"]) < REGION_KIB);
+}
+
+#[test]
+fn a_region_that_is_taken_as_it_is_used_asks_for_no_huge_pages() {
+    let maps = started(&["--no-prefault"], "smaps");
+    let is_advised = |line: &str| line.starts_with("VmFlags:") && line.contains(" hg");
+    let size = format!(" {REGION_KIB} kB");
+    let mut region = maps.lines().skip_while(|line| !line.ends_with(&size));
+    assert!(!is_advised(region.find(|line| line.starts_with("VmFlags:")).unwrap()));
 }
 
 /// The kernel maps up to all of its memory without complaint, though some of that is never free.

@@ -29,7 +29,7 @@ use crate::pace::Every;
 use crate::recovery::Recoverer;
 use crate::steward::Steward;
 use crate::sweep::Sweeper;
-use crate::trouble::{Loss, Trouble};
+use crate::trouble::{Loss, Stewards, Trouble};
 use crate::wall::WallClocks;
 use crate::{Config, Copies, Io, Job, LinkId, Phase, Status, Ticket};
 
@@ -65,6 +65,7 @@ pub struct Node {
     hot_keys: HotKeys,
     departure: Departure,
     loss: Loss,
+    stewards: Stewards,
     /// A coordinator has been found to belong to another cluster.
     met_other_cluster: bool,
     reporter: Reporter,
@@ -91,6 +92,7 @@ impl Node {
             hot_keys: HotKeys::default(),
             departure: Departure::default(),
             loss: Loss::default(),
+            stewards: Stewards::default(),
             met_other_cluster: false,
             reporter: Reporter::default(),
             tick: Every::default(),
@@ -244,6 +246,7 @@ impl Node {
             ctx.peers.renew(ctx.now);
         }
         ctx.peers.watch(ctx.now);
+        self.stewards.watch(ctx);
         ctx.sharer.age(ctx.now, steward.copy_budget());
         self.life.sweeper.poll(ctx);
         ctx.missed.watch(&mut ctx.pool, &ctx.map, ctx.now);
@@ -344,7 +347,8 @@ impl Node {
             Phase::Draining => Some(Trouble::Leaving),
             Phase::Left => Some(Trouble::Stopped),
             Phase::Serving if reached.count() < 2 => Some(Trouble::NoPool),
-            Phase::Serving => self.loss.exists().then_some(Trouble::DataLost),
+            Phase::Serving if self.loss.exists() => Some(Trouble::DataLost),
+            Phase::Serving => self.stewards.are_missed(ctx.now).then_some(Trouble::NoSteward),
         }
     }
 

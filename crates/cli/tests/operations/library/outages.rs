@@ -21,3 +21,16 @@ fn a_list_of_reads_is_answered_with_one_server_left() {
         true
     });
 }
+
+#[test]
+fn a_node_is_in_trouble_while_a_shard_has_no_steward() {
+    let mut local = Local::with(|spec| spec.nodes = 1);
+    let store = local.embed();
+    local.cluster.kill(Role::Node, 0).unwrap();
+    eventually("the trouble shows", || {
+        store.metrics().health().is_err_and(|why| why.contains("no steward"))
+    });
+    local.cluster.restart(Role::Node, 0).unwrap();
+    eventually("the trouble ends", || store.status().trouble.is_none());
+    eventually("a key is stored", || store.put("key", "1").wait().is_ok());
+}
