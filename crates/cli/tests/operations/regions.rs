@@ -38,10 +38,8 @@ fn the_region_is_taken_at_the_start_unless_that_is_turned_off() {
 #[test]
 fn a_region_that_is_taken_as_it_is_used_asks_for_no_huge_pages() {
     let maps = started(&["--no-prefault"], "smaps");
-    let is_advised = |line: &str| line.starts_with("VmFlags:") && line.contains(" hg");
-    let size = format!(" {REGION_KIB} kB");
-    let mut region = maps.lines().skip_while(|line| !line.ends_with(&size));
-    assert!(!is_advised(region.find(|line| line.starts_with("VmFlags:")).unwrap()));
+    let flags = Vec::from_iter(maps.lines().filter(|line| line.starts_with("VmFlags:")));
+    assert!(!flags.is_empty() && !flags.iter().any(|line| line.contains(" hg")), "{maps}");
 }
 
 /// The kernel maps up to all of its memory without complaint, though some of that is never free.
