@@ -24,6 +24,7 @@ So spends slow down to what the pool can remember, and other writes do not notic
 - At first steps 2 and 3 began together. With 2 million budgets that each got a spend now and then, the pool went `Full` just under the ceiling: the rationing ended, stewards took their spares back,
   and garbage was spread so evenly that no segment was worth cleaning. The ceiling is only bearable without the spares, so they now go earlier.
 - At first the room was a fifth of any pool, up to 2 GiB. That took too much from pools of a few GiB.
+- A fifth of the pool above held 1.4 million ids, at about 38 bytes each with their chunks. That is no more than the 45 s of the case ask for, so small pools now keep a quarter.
 - We looked for a way to do without step 1. In that pool the spares are worth about 700,000 ids, or 14 s of those spends, after which they would have crawled for a minute.
 
 **Tests.** `the_ids_of_spends_never_fill_a_crowded_pool` in `crates/cli/tests/operations/room.rs`, the unit test in `ration.rs`, and
@@ -32,7 +33,7 @@ So spends slow down to what the pool can remember, and other writes do not notic
 Two tests in that last file waited for `Ample` at the end of a shortage, with more data than new keys may now reach. They wait as long for `Ample` or `Crowded`.
 The simulator excuses a refused id at the times at which it excuses `OOM`.
 
-**Cost.** A pool takes fewer keys: 64 MiB and 1% less, or a fifth less if it is tiny. For 3 x 256 MiB the limit fell from 238 to 190 MiB.
+**Cost.** A pool takes fewer keys: 64 MiB and 1% less, or a quarter less if it is tiny. For 3 x 256 MiB the limit fell from 238 to 178 MiB.
 With one open segment, a steward in a packed pool cannot get around a slow server without a commit. The map has two more fields.
 
 **Left.** The timers of step 4 are in the steward's memory, so ids that are in a record when its shard moves stay until its next write or move.
