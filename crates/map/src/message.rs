@@ -14,7 +14,8 @@ pub const PING: Duration = Duration::from_millis(200);
 /// A link that has carried nothing for this long may be cut. It has missed a ping, or four renewals.
 pub const SUSPECT: Duration = PING.saturating_mul(2);
 
-/// From a node. `Renew` and `Reach` go to every coordinator, the rest to those that say they lead.
+/// From a node. `Renew`, `Reach`, `Survey` and `Grown` go to every coordinator, the rest to those that
+/// say they lead.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCoordinator {
     Renew(Renewal),
