@@ -54,7 +54,7 @@ In 24 restarts under a load of writes, with the other coordinator killed before 
 
 ## What it cost, and what is left
 
-- Each commit and vote takes one more round trip, from a follower to the pool. While the pool is out of reach it takes 15 ms or more.
+- Each commit and vote takes one more round trip, from a follower to the pool. While the pool is out of reach it takes 15 ms more by way of a node, and 45 ms more without one.
 - While a coordinator is away and neither the rest nor the nodes reach half of the servers, the map cannot change. Even `remove` then waits until that coordinator is back or replaced.
 - With two servers, the restart needs both.
 - If the two that run both lack the last entry that the third stamped, they wait for it, though the entry may never have been committed.

@@ -36,5 +36,6 @@ It now watches them for 3 s after they have said why they serve no node.
 
 - If a majority's folders are gone for good and the survivor lacks even one stamped entry, the cluster refuses to serve, and the way out is a dump. It used to go on, and that was harmless if the entry was.
 - If the old ones commit in the instant between the newcomers' look and their swap, both sides stop until the survivor is put back.
-- If all the old coordinators run together, cut from the pool with no node to carry their stamps, they can still commit. Copies of all their folders would not see that.
+- If all the old coordinators run together, cut from the pool, their nodes carry their stamps and read the era. Only if no node does so within 45 ms can they commit on one another's word,
+  which copies of all their folders would not see.
 - Removing a server that in fact still runs beside the old majority undoes the guard, as before.

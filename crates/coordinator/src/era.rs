@@ -137,7 +137,9 @@ impl Watch {
 pub fn needs_help(shared: &Shared, now: Moment) -> bool {
     let known = shared.era.known.lock();
     let assured = known.visited.max(shared.roster.assured(now));
-    known.has_pool() && assured.is_none_or(|at| now - at > ASSURANCE / 3)
+    // All the others may confirm it and still have been replaced together, by copies of their folders.
+    let is_blind = known.visited.is_none_or(|at| now - at > PAUSE.0 + PAUSE.1);
+    known.has_pool() && (is_blind || assured.is_none_or(|at| now - at > ASSURANCE / 3))
 }
 
 /// Whether these coordinators could go on without the word of all the others.

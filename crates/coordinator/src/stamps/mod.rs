@@ -32,6 +32,9 @@ pub use visit::visit_all;
 
 /// How often the nodes and the other coordinators are asked, while the pool does not answer.
 const DETOUR: Duration = Duration::from_millis(15);
+/// The pool's head start, which allows for two errands. Unlike the other coordinators' word, a stamp
+/// outlasts the loss of several folders, and shows when all have been replaced.
+const POOL_FIRST: Duration = DETOUR.saturating_mul(3);
 /// Less than a caller waits for the answer.
 const PATIENCE: Duration = Duration::from_millis(400);
 /// The pause after a visit that has failed.
@@ -167,15 +170,15 @@ pub async fn witness(shared: &Shared, stamp: Stamp) -> Result<(), String> {
     let (mut pool_news, mut peer_news) = (stamps.known.subscribe(), roster.changes());
     stamps.want(stamp);
     let settled = async {
-        // The pool comes first, since it also outlasts the loss of several folders.
         while !has_witnesses(shared, stamp, false) {
             pool_news.changed().await.ok();
         }
     };
     let detours = async {
+        let others_count = Instant::now() + POOL_FIRST;
         sleep(DETOUR).await;
         let mut next = Instant::now();
-        while !has_witnesses(shared, stamp, true) {
+        while !has_witnesses(shared, stamp, Instant::now() >= others_count) {
             if Instant::now() >= next {
                 next = Instant::now() + DETOUR;
                 roster.others().iter().for_each(|peer| roster.nudge(peer.id).notify_one());

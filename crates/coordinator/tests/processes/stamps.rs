@@ -2,8 +2,8 @@
 
 use std::thread;
 
-use hotshard_coordinator::admin::Client;
 use hotshard_coordinator::{Phase, Stamp};
+use hotshard_map::ToNode;
 use hotshard_memory_server::Running;
 use hotshard_wire::verb::Verb;
 use hotshard_wire::{Role, region};
@@ -202,17 +202,30 @@ fn newcomers_that_reach_the_pool_late_are_refused_then() {
 fn a_majority_that_runs_on_commits_nothing_once_it_is_replaced() {
     let (mut old, _servers, mut witness) = with_copies(3);
     come_to_rest(&old, &[0, 1, 2]);
-    let mut new = Group::new(3);
+    let (mut new, leader) = (Group::new(3), old.leader());
+    let applied = old.health(leader).applied;
     (0..3).for_each(|id| old.process(id).signal(Signal::STOP));
     (0..3).for_each(|id| copy_folder(&old.folder(id), &new.folder(id)));
     new.start_all();
     (0..3).for_each(|id| old.process(id).signal(Signal::CONT));
-    let applied = || (0..3).map(|id| old.health(id).applied).max();
-    let before = applied();
-    let client = Client::new(old.addresses.clone(), None).with_timeout(A_WHILE);
-    assert!(client.remove_server(&old.cluster.servers[0], true).is_err());
-    assert_eq!(applied(), before);
+    // A new leader would commit an entry.
+    old.kill(leader);
+    thread::sleep(2 * A_WHILE);
+    assert!((0..3).filter(|id| *id != leader).all(|id| old.health(id).applied == applied));
     witness.commit(&new);
+}
+
+#[test]
+fn a_node_is_sent_to_the_pool_though_all_coordinators_confirm_each_other() {
+    let (group, servers, _) = with_copies(3);
+    formed(&group);
+    drop(servers);
+    come_to_rest(&group, &[0, 1, 2]);
+    eventually("it is asked again and again", || {
+        let mut node = Node::join(&group).stay(&group);
+        let messages = (0..150).map_while(|_| node.follow().ok()).flatten();
+        messages.filter(|it| matches!(it, ToNode::ReadEra(_))).nth(5).map(drop)
+    });
 }
 
 #[test]
