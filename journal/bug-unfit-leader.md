@@ -36,6 +36,9 @@ that one's gossip, so `Control` sees no rival there and the two rules cannot pas
 A server counts as missed only if another coordinator reaches it, and only after 2 s. Otherwise each death of a server would move the lead to whoever
 noticed last. The fourth row is apart from the fifth because a count alone ties when each coordinator is cut from a different server.
 
+A second tester broke the first version with a server that had left on SIGTERM and came back. Only the map's addresses were dialled, so nobody missed it. Now all are dialled at which a leader
+would look, and a server counts only if a leader would add it.
+
 An idle disk is not known to hang, so one offer can still fail. Whatever the reason, a coordinator that fails to take the lead is passed over for 250 ms,
 and for twice as long each time. `drain` does not count on a coordinator whose disk hangs.
 
@@ -55,5 +58,5 @@ With the tester's scripts, writes stall for 0.3 s behind the firewall, all three
 - Each coordinator dials each memory server twice a second, and wakes every 10 ms.
 - A roll call's answer also carries the giver's gossip.
 - A grave flaw can move the lead to a coordinator that hears fewer nodes, and the rest are then left out.
-- `hotshard add` still fails if only the leader is cut from the new server.
+- `hotshard add` still fails if only the leader is cut from the new server. If only the leader is cut from a server and it also has the best group, it stays, and that server does not end on SIGTERM until it is removed.
 - The simulator models Raft, and runs none of this.

@@ -38,6 +38,17 @@ impl Roster {
 }
 
 impl State {
+    /// Where a leader looks for memory servers, if its own configuration names these.
+    pub fn sought<'a>(&'a self, configured: &'a [String]) -> impl Iterator<Item = &'a String> {
+        let new = configured.iter().filter(|it| !self.roster.addresses.contains_key(*it));
+        self.roster.watched().chain(new)
+    }
+
+    /// Whether a leader would add this server, unless another cluster has claimed it.
+    pub fn would_add(&self, incarnation: u64, region_bytes: u64) -> bool {
+        self.objection(incarnation, region_bytes).is_none()
+    }
+
     pub(crate) fn server_at(&self, address: &str) -> Option<ServerId> {
         self.map.servers.iter().find(|(_, row)| row.address == address).map(|(id, _)| *id)
     }

@@ -168,7 +168,7 @@ impl Desk {
                 let pool = Pool::of(map, &self.shared.monitor.status());
                 lineup::follow_pool(&self.shared, &pool);
                 self.shared.era.follow(pool);
-                self.shared.fitness.reach.follow(map, &self.configured);
+                self.shared.fitness.reach.follow(self.control.state(), &self.configured);
             }
             message_batch.drain(..).for_each(|(link, message)| self.receive(link, message, now));
         }

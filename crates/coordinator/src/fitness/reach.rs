@@ -1,12 +1,13 @@
 //! Which memory servers this coordinator can dial, as a leader's probes would have to.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use hotshard_control::State;
 use hotshard_format::time::Moment;
 use hotshard_link::Secret;
-use hotshard_map::Map;
 use hotshard_wire::Role;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -26,23 +27,29 @@ pub struct Reach(Mutex<Known>);
 struct Known {
     addresses: BTreeSet<String>,
     in_map: BTreeSet<u64>,
-    reached: BTreeSet<u64>,
+    /// Each that answered the last round, with its size and the cluster that has claimed it.
+    answers: BTreeMap<u64, (u64, u64)>,
+    /// Those of them that the cluster uses or would add.
+    useful: Vec<u64>,
     /// Since when others have reached each server that this coordinator does not.
     missed: BTreeMap<u64, Moment>,
 }
 
 impl Reach {
-    /// `configured` has the addresses at which a cluster that has yet to form looks for servers.
-    pub fn follow(&self, map: &Map, configured: &[String]) {
-        let known = &mut *self.0.lock();
-        let sought = configured.iter().filter(|_| map.shards.is_empty());
-        known.addresses =
-            map.servers.values().map(|it| &it.address).chain(sought).cloned().collect();
+    pub fn follow(&self, state: &State, configured: &[String]) {
+        let (known, map) = (&mut *self.0.lock(), state.map());
+        let in_use = map.servers.values().map(|it| &it.address);
+        known.addresses = in_use.chain(state.sought(configured)).cloned().collect();
         known.in_map = map.servers.values().map(|it| it.incarnation).collect();
+        let useful = known.answers.iter().filter(|(server, (bytes, claim))| {
+            known.in_map.contains(server)
+                || state.would_add(**server, *bytes) && [0, map.settings.cluster].contains(claim)
+        });
+        known.useful = useful.map(|(server, _)| *server).collect();
     }
 
     pub fn reached(&self) -> Vec<u64> {
-        self.0.lock().reached.iter().copied().collect()
+        self.0.lock().useful.clone()
     }
 
     /// Counts the servers that only the others have reached for a while, and those that the map lacks.
@@ -52,7 +59,7 @@ impl Reach {
         now: Moment,
     ) -> (usize, usize) {
         let known = &mut *self.0.lock();
-        let missed = by_others.filter(|server| !known.reached.contains(server));
+        let missed = by_others.filter(|server| !known.answers.contains_key(server));
         known.missed = missed.map(|it| (*it, *known.missed.get(it).unwrap_or(&now))).collect();
         let lasting = || known.missed.iter().filter(|(_, since)| now - **since >= LASTING);
         (lasting().count(), lasting().filter(|(it, _)| !known.in_map.contains(it)).count())
@@ -62,11 +69,15 @@ impl Reach {
     pub(super) async fn measure(&self, secret: Option<&Secret>) {
         loop {
             let addresses = self.0.lock().addresses.clone();
-            let dial = |at| Connection::dial(at, Role::Coordinator, Role::MemoryServer, secret);
-            let dials = join_all(addresses.iter().map(|at| within(DIAL_LIMIT, dial(at))));
+            let dials = join_all(addresses.iter().map(|at| within(DIAL_LIMIT, dial(at, secret))));
             let (answers, ()) = tokio::join!(dials, sleep(ROUND));
-            let answers = answers.into_iter().flatten();
-            self.0.lock().reached = answers.map(|(_, server)| server.incarnation).collect();
+            self.0.lock().answers = answers.into_iter().flatten().collect();
         }
     }
+}
+
+async fn dial(address: &str, secret: Option<&Secret>) -> io::Result<(u64, (u64, u64))> {
+    let (mut connection, server) =
+        Connection::dial(address, Role::Coordinator, Role::MemoryServer, secret).await?;
+    Ok((server.incarnation, (server.region_bytes, connection.claim().await?)))
 }

@@ -10,6 +10,7 @@ use rustix::process::Signal;
 
 use crate::admin::{memory_server, with_servers};
 use crate::group::{A_WHILE, Group, eventually};
+use crate::majority::formed;
 use crate::node::{Link, Node, Witness};
 
 fn another_leads(group: &Group, unfit: usize) {
@@ -46,6 +47,20 @@ fn a_server_that_restarts_is_used_though_the_leader_is_cut_from_it() {
     servers.pop();
     let _restarted = memory_server(&addresses[1]);
     eventually("it is added", || ids().iter().any(|id| !before.contains(id)).then_some(()));
+}
+
+#[test]
+fn a_server_that_starts_late_is_used_though_the_leader_is_cut_from_it() {
+    let (mut group, _servers) = with_servers(3);
+    formed(&group);
+    group.kill_all();
+    group.cluster.servers.push(group.spare_address(2));
+    group.start_all();
+    let late = &group.cluster.servers[2];
+    group.refuse_dials(group.leader(), late);
+    let _late = memory_server(late);
+    let count = || group.client().status().unwrap().status.server_list.len();
+    eventually("it is added", || (count() == 3).then_some(()));
 }
 
 #[test]
