@@ -38,8 +38,13 @@ fn the_region_is_taken_at_the_start_unless_that_is_turned_off() {
 #[test]
 fn a_region_that_is_taken_as_it_is_used_asks_for_no_huge_pages() {
     let maps = started(&["--no-prefault"], "smaps");
-    let flags = Vec::from_iter(maps.lines().filter(|line| line.starts_with("VmFlags:")));
-    assert!(!flags.is_empty() && !flags.iter().any(|line| line.contains(" hg")), "{maps}");
+    // The kernel may merge the region with a small neighbour. The allocator's arena is much larger.
+    let is_region = |line: &&str| {
+        let size = line.strip_prefix("Size:").map(|it| it.trim_end_matches("kB").trim());
+        size.is_some_and(|kib| (REGION_KIB..REGION_KIB / 4 * 5).contains(&kib.parse().unwrap()))
+    };
+    let mut region = maps.lines().skip_while(|line| !is_region(line));
+    assert!(!region.find(|line| line.starts_with("VmFlags:")).unwrap().contains(" hg"));
 }
 
 /// The kernel maps up to all of its memory without complaint, though some of that is never free.
