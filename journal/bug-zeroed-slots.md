@@ -44,5 +44,5 @@ The walk put each page that it had read into the index. That loaded new shards a
 
 - A new cluster writes its whole index once, at about 25 MB of a table a second and steward, so the servers' memory for the tables is resident from the start. Until a bucket is written, lookups in pooled shards go through the steward.
 - A direct read checks all 32 slots, though an unused one takes only a comparison.
-- Until a shard's walk has ended, zeros in the only table within reach still pass for unused slots.
+- Until a shard's walk has ended, zeros in the only table within reach [can still pass for unused slots](bug-zeros-before-the-walk-ends.md).
 - Zeros that begin or end inside one half of a slot are noise to the check, which misses one such pattern in 256.

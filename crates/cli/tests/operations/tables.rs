@@ -143,6 +143,33 @@ fn zeros_in_either_table_change_no_answer_and_are_mended() {
     }
 }
 
+/// The tables are so large that their unused slots are still being written when the damage comes.
+#[test]
+fn zeros_in_a_new_clusters_table_make_no_key_absent_while_the_other_is_away() {
+    const PIECE: u64 = 4 << 20;
+    let local = Local::with(|spec| {
+        one_shard(spec);
+        (spec.expected_keys, spec.memory) = (Some(10_000_000), 1 << 30);
+        spec.add_flags(Role::Coordinator, ["--policy", "pooled"]);
+    });
+    let content = local.fill(50);
+    local.cluster.signal(Role::MemoryServer, 1, Signal::STOP).unwrap();
+    eventually("it is down", || local.cluster.status().unwrap()["memory_servers"] == 1);
+    let bytes = u64::from(hotshard_control::Config::buckets_for(10_000_000, 1)) * BUCKET_BYTES;
+    for at in (0..bytes).step_by(PIECE as usize) {
+        let zeros = vec![0; PIECE.min(bytes - at) as usize];
+        run(&local, 0, &[Verb::Write { offset: FIRST_EXTENT + at, bytes: &zeros }]);
+    }
+    let keys = Vec::from_iter(content.keys());
+    let answers: redis::RedisResult<Vec<Option<Vec<u8>>>> = local.redis(0).mget(&keys);
+    assert!(answers.iter().flatten().all(Option::is_some), "a key is absent");
+    local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap();
+    eventually("the keys are served", || {
+        let values = local.redis(0).mget::<_, Vec<Vec<u8>>>(&keys);
+        values.is_ok_and(|values| values.iter().eq(content.values()))
+    });
+}
+
 /// Noise passes a check once in 256 times. Here each wrong slot does, fits, and looks the newer one.
 #[test]
 fn noise_that_passes_its_check_loses_to_the_other_table() {

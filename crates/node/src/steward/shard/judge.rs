@@ -41,6 +41,8 @@ pub struct Case<'a> {
     pub cells: &'a [Cell],
     /// For each, whether its table has worse than a flipped bit in this bucket.
     pub tainted: &'a [bool],
+    /// The position is known to have been written, so zeros there are damage.
+    pub is_written: bool,
     /// The shard has no other table, not even a stale one.
     pub are_all: bool,
     /// Two flipped bits may be searched for now.
@@ -111,7 +113,7 @@ impl Witnesses {
         let lost = || Slot::lost_in(bucket, buckets).after(cells[0].unchecked());
         let slot = match newest(likely()) {
             Some(slot) => Some(slot).filter(|slot| !is_rivalled(slot)),
-            None if !ctx.map.is_written(shard) && cells.iter().any(|cell| cell.is_blank()) => {
+            None if !case.is_written && cells.iter().any(|cell| cell.is_blank()) => {
                 Some(Slot::UNUSED)
             }
             None if has_checks => self.search(ctx, case)?,
@@ -239,6 +241,7 @@ mod tests {
             buckets: 1,
             cells,
             tainted: &[false; 2],
+            is_written: false,
             are_all,
             may_search: true,
         }

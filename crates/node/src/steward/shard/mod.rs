@@ -1,6 +1,7 @@
 //! What a steward keeps for one of its shards.
 
 pub mod fetch;
+mod filled;
 mod growth;
 pub mod index;
 mod judge;
@@ -21,6 +22,7 @@ use hotshard_format::slot::Slot;
 use hotshard_map::{Mark, Shard, ShardLoad};
 use rustc_hash::FxHashSet;
 
+use self::filled::Filled;
 use self::index::Index;
 use self::judge::Witnesses;
 use self::rebuild::Rebuild;
@@ -65,6 +67,7 @@ pub struct ShardState {
     pub cleaning: Cleaning,
     pub witnesses: Witnesses,
     pub renewal: Renewal,
+    filled: Option<Filled>,
     /// A record may have an expiry time and no timer.
     pub lacks_timers: bool,
     /// The reaper has been over all of it since it came here.
@@ -124,6 +127,7 @@ impl ShardState {
             cleaning: Cleaning::default(),
             witnesses: Witnesses::default(),
             renewal: Renewal::default(),
+            filled: (row.epoch == Epoch(1)).then(|| Filled::new(row.tables.buckets)),
             exposed: 0,
             in_upkeep: 0,
             lacks_timers: true,
@@ -213,6 +217,7 @@ impl ShardState {
         self.exposed -= u32::from(logged.exposed);
         if logged.old.is_empty() {
             self.unpublished.reserved.remove(&logged.position);
+            self.filled.iter_mut().for_each(|filled| filled.note(logged.position));
         }
         if let Some(rebuild) = &mut self.rebuild {
             rebuild.mirror(logged.position, logged.old, logged.new);

@@ -108,18 +108,21 @@ impl<'a> Reconciling<'a> {
     }
 
     fn slot(&mut self, position: u32, cells: &[Cell], tainted: &[bool]) -> Option<Slot> {
+        let filled = self.shard.filled.as_ref();
+        let is_written = self.is_written
+            || filled.is_some_and(|it| it.is_written(position, self.shard.index.buckets()));
         let ShardState { id: shard, ref mut index, ref mut witnesses, .. } = *self.shard;
         let (bucket, buckets) = (position / BUCKET_SLOTS as u32, index.buckets());
         let slot = if index.has_bucket(bucket) {
             index.slots(bucket).nth(position as usize % BUCKET_SLOTS)?
-        } else if !self.is_written && cells.iter().all(|&cell| cell == Cell::default()) {
+        } else if !is_written && cells.iter().all(|&cell| cell == Cell::default()) {
             Slot::UNUSED
         } else {
             let are_all = cells.len() == self.ctx.shard(shard).tables.all_replicas().count();
             let may_search = self.unsettled < SEARCHES;
             witnesses.judge(
                 self.ctx,
-                Case { shard, bucket, buckets, cells, tainted, are_all, may_search },
+                Case { shard, bucket, buckets, cells, tainted, is_written, are_all, may_search },
             )?
         };
         index.note_loss(position, slot);

@@ -61,6 +61,7 @@ impl Renewer {
 
     pub fn review(&mut self, ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues) {
         let (id, epoch, has_lost) = (shard.id, shard.epoch, shard.index.has_lost_slots());
+        shard.filled.take_if(|_| !ctx.map.is_marked(Mark::Unwritten(id)));
         if !ctx.map.is_marked(Mark::LostSlots(id)) {
             (shard.renewal.forfeits, shard.renewal.may_delete) = (false, false);
             if has_lost {
