@@ -25,3 +25,4 @@ Tables that are well filled are a small part of the data, and deletes both free 
 
 **Left.** This is no proof that deletes always go on. Entries are still kept while a table is stale, so a table that can neither shrink nor find room would end as before.
 That takes one that is well filled and a large part of a server, against the advice on sizing, or one of 1 GiB.
+We tried to get there with one and with two shards on 3 x 128 MiB, and the tables were repaired each time.

@@ -17,6 +17,9 @@ Date: 2027-01-07
 
 So spends slow down to what the pool can remember, and other writes do not notice.
 
+A tester of the coordinators' fixes found that random overwrites of the same length could also turn that pool `Full`. A load ended a little over the ceiling, and no segment paid once the garbage was spread evenly.
+A load now ends well under it, and that case held in the one run that we made.
+
 **What we tried and dropped.**
 
 - To refuse all new ids at the ceiling would stop spends until the oldest were forgotten, which can be most of a minute. Hence the pace.
