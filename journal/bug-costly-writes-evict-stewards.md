@@ -32,6 +32,16 @@ that there was covered hashes alone, and only within one step. Nothing bounded t
 
 Afterwards all 6,000 writes of the first case are answered, and the transaction takes 50 ms. Of the 6,000 large replies, 1,809 came and the rest were `TryAgain`, with 71 MiB in the steward. Another read waited 14 ms.
 
+## The first table was too slow
+
+It was an `IndexMap` with 64 bytes for each field, made at a group's first write and cloned for each list. A tester of the fix used a hash of 200,000 fields. One `HINCRBY` took 63 ms where 0.2.0 took 3.8, nodes with a third of a core
+were still evicted, and a transaction of 1.2 MB of such fields overran its 100 ms every time. The table is now the encoded hash itself, with new fields appended, one offset for each field, and an index of
+offsets that is made only at the fourth search.
+A group also ends once its turn has lasted 100 ms.
+
+In three runs each, the tester's cases then had no eviction, and that transaction applied 15 times of 15. On a crowded machine the `HINCRBY` took 20 ms from end to end, against 12.5 ms in 0.2.0.
+With a quarter of a core, four connections that sent transactions of 200,000 fields without a pause got `TRYAGAIN` for 42 of 45. The limit on a list is in wall time, since the lease is.
+
 ## What was weighed and left
 
 - Charging floats against the old count of work would have ended the evictions by refusing transactions that are [within the limits](bug-hidden-limits-of-transactions.md).
@@ -47,5 +57,5 @@ The simulator passed 1,500 seeds with every new bound shrunk to a few hundred or
 
 ## The cost
 
-A lone write to a hash now makes a table, which takes several times as long as one pass did, and 64 bytes for each field while it runs. The clock is read once for each 4 KiB of work. The powers of five take
-half a megabyte. Large replies flow at about 8 MiB for each retry, 15 ms apart. Speed was not measured.
+A group of writes to a hash keeps a copy of it, and about ten bytes for each field. The clock is read once for each 4 KiB of work. The powers of five take
+half a megabyte. Large replies flow at about 8 MiB for each retry, 15 ms apart. Throughput was not measured.

@@ -24,6 +24,9 @@ Two groups of 11 copies of one test then ran side by side, each on two cores. Wi
 
 A region that is taken as it is used now declines huge pages. [Earlier work](memory-server.md) had kept them, since filling a region costs the same either way. That does not hold for sparse writes.
 
+The experiment had turned huge pages off for whole processes, and the allocator asks for some of its own, which showed only when a first version of the test failed on its arena. So it was run again with the fix alone:
+0 of 270 runs failed, beside 0 of 217 with no huge pages at all.
+
 `regions::a_region_that_is_taken_as_it_is_used_asks_for_no_huge_pages` in `crates/cli/tests/operations` checks the advice. A machine that is short enough of CPU time can still fail those tests.
 
 ## The cost

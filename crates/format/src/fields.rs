@@ -67,11 +67,11 @@ impl<'a> Fields<'a> {
         self.0
     }
 
-    /// What one field adds to that length.
+    /// The oldest field's name and value, and the fields after it.
+    #[doc(hidden)]
     #[inline]
-    pub fn length_of(name: &[u8], value: &[u8]) -> usize {
-        let encoded = |part: &[u8]| 1 + part.len().max(1).ilog2() as usize / 7 + part.len();
-        encoded(name) + encoded(value)
+    pub fn split_first(mut self) -> Option<(&'a [u8], &'a [u8], Self)> {
+        Some((take_part(&mut self.0)?, take_part(&mut self.0)?, self))
     }
 
     /// These fields with the `given` ones set, and the number of those that are new. Unless

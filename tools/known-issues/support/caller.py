@@ -24,15 +24,3 @@ class Caller:
         line = rig.need(self.lines.get(timeout=seconds).strip(), "the program ended early")
         print("  " + line)
         return {name: int(value) for name, value in re.findall(r"(\w+)=(\d+)", line)}
-
-    def go(self) -> "Caller":
-        print(file=self.child.stdin, flush=True)
-        return self
-
-
-def heat(node: rig.Process, keys: list[str]) -> None:
-    """Reads the keys through another node until their stewards have surely cached them."""
-    client = node.redis()
-    for key in keys:
-        for _ in range(300):
-            client.get(key)

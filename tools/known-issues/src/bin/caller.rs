@@ -11,7 +11,6 @@ const LONG: Duration = Duration::from_secs(2);
 fn main() {
     match std::env::args().nth(1).expect("a subcommand").as_str() {
         "short-writes" => short_writes(),
-        "trouble" => trouble(),
         other => panic!("no subcommand {other}"),
     }
     std::process::exit(0);
@@ -31,14 +30,6 @@ fn number(name: &str) -> usize {
 
 fn ms(millis: usize) -> Duration {
     Duration::from_millis(millis as u64)
-}
-
-/// Prints a line, and waits for the script's `go`.
-fn step(line: &str) {
-    println!("{line}");
-    if std::io::stdin().read_line(&mut String::new()).unwrap() == 0 {
-        std::process::exit(2);
-    }
 }
 
 /// Joins as a bidder without shards, so that the cluster's own nodes are the stewards.
@@ -63,13 +54,6 @@ fn until(what: &str, mut holds: impl FnMut() -> bool) {
 
 fn names(prefix: &str, count: usize) -> Vec<String> {
     (0..count).map(|index| format!("{prefix}:{index}")).collect()
-}
-
-/// Stores `count` values, one at a time.
-fn fill(store: &Store, prefix: &str, count: usize, bytes: usize) -> Vec<String> {
-    let keys = names(prefix, count);
-    keys.iter().for_each(|key| until("a put", || store.put(key, vec![7; bytes]).wait().is_ok()));
-    keys
 }
 
 fn late(found: &Lookups) -> usize {
@@ -147,24 +131,4 @@ fn short_writes() {
         }
     }
     println!("{} rejoins={}", ends.line(), rejoins(&store));
-}
-
-fn trouble() {
-    let store = join();
-    let keys = fill(&store, "user", 200, 8);
-    step("stored=1");
-    let (mut blank, mut untroubled) = (0, 0);
-    for _ in 0..10 {
-        if late(&store.get_many(&keys, ms(500)).wait().unwrap()) == keys.len() {
-            blank += 1;
-            untroubled += store.status().trouble.is_none() as u32;
-        }
-    }
-    let endpoint = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let (port, status) = (endpoint.local_addr().unwrap().port(), store.status());
-    let _endpoint = store.metrics().serve(endpoint).unwrap();
-    step(&format!(
-        "blank={blank} untroubled={untroubled} port={port} ({:?}, {:?})",
-        status.phase, status.trouble
-    ));
 }

@@ -104,6 +104,10 @@ fn the_longest_lists_are_applied() {
     surely(&store, "hash", &largest_hash());
     let fields = longest(&|nth| Write::IncrementField { name: nth.to_string().into(), by: 1 });
     assert!(last("hash", &fields) >= 1);
+    let short = |from: u32| (from..from + 5000).map(|nth| (nth.to_le_bytes()[..3].to_vec(), []));
+    let fill =
+        |nth: u32| Write::SetFields { fields: short(nth % 40 * 5000).collect(), replace: true };
+    assert_eq!(last("short fields", &Write::Atomic((0..50).map(fill).collect())), 0);
     let with_ids = |round: usize| {
         let id = |nth| WriteId::new(format!("{round}:{nth}")).unwrap();
         longest(&|nth| Write::IncrementOnce { by: 1, id: id(nth), expiry: Expiry::Never })

@@ -5,8 +5,9 @@ use hotshard_format::record::Kind;
 use hotshard_format::time::NotBehind;
 use hotshard_format::write::{Error, Expiry, Outcome, Outline, parse_counter};
 
-use super::value::{Table, Value};
-use super::{State, TABLE_WORK, Terms, fits};
+use super::table::Table;
+use super::value::Value;
+use super::{State, TABLE_WORK, Terms};
 
 impl State<'_> {
     /// The key's fields, of which an absent key has none.
@@ -14,15 +15,15 @@ impl State<'_> {
         self.check_kind(Kind::Hash)?;
         if !matches!(self.value, Some(Value::Table(_))) {
             let stored = self.value.take();
-            self.hold(Fields::new(stored.as_ref().map_or(&[], Value::bytes)));
+            self.hold(Table::of_stored(Fields::new(stored.as_ref().map_or(&[], Value::bytes))));
         }
         let Some(Value::Table(table)) = &mut self.value else { unreachable!("it was just made") };
         Ok(table)
     }
 
-    fn hold(&mut self, fields: Fields<'_>) {
-        self.work += TABLE_WORK * fields.as_bytes().len();
-        let table = Value::Table(Box::new(fields.into()));
+    fn hold(&mut self, table: Table) {
+        self.work += TABLE_WORK * table.length();
+        let table = Value::Table(Box::new(table));
         (self.value, self.float, self.kind) = (Some(table), None, Kind::Hash);
     }
 
@@ -42,7 +43,9 @@ impl State<'_> {
 
     pub(super) fn put_hash(&mut self, fields: &FieldsBuf, expiry: Expiry, from: NotBehind) -> bool {
         self.expires = self.resolve(expiry, from);
-        self.hold(fields.fields());
+        let mut table = Table::default();
+        table.set(fields.fields(), true, usize::MAX);
+        self.hold(table);
         true
     }
 
@@ -54,17 +57,9 @@ impl State<'_> {
         out: &mut Outcome,
     ) -> Result<bool, Error> {
         self.work += TABLE_WORK * given.fields().as_bytes().len();
-        let (table, given) = (self.table()?, Table::from(given.fields()));
-        let taken = Vec::from_iter(given.iter().filter(|it| replace || table.get(it.0).is_none()));
-        if taken.is_empty() {
-            return Ok(false);
-        }
-        fits(table.length_with(taken.iter().copied()), terms)?;
-        for (name, value) in taken {
-            out.number += i64::from(table.get(name).is_none());
-            table.set(name, value);
-        }
-        Ok(true)
+        let added = self.table()?.set(given.fields(), replace, terms.longest_value());
+        out.number = added.ok_or(Error::ValueTooLong)? as i64;
+        Ok(out.number > 0 || replace && !given.fields().is_empty())
     }
 
     pub(super) fn delete_fields(
@@ -88,9 +83,10 @@ impl State<'_> {
         let before = table.get(name).map_or(Some(0), parse_counter);
         out.number =
             before.ok_or(Error::FieldNotAnInteger)?.checked_add(by).ok_or(Error::Overflow)?;
-        let sum = out.number.to_string();
-        fits(table.length_with([(name, sum.as_bytes())].into_iter()), terms)?;
-        table.set(name, sum.as_bytes());
-        Ok(true)
+        let field = FieldsBuf::from_iter([(name, out.number.to_string())]);
+        table
+            .set(field.fields(), true, terms.longest_value())
+            .map(|_| true)
+            .ok_or(Error::ValueTooLong)
     }
 }

@@ -2,6 +2,7 @@
 
 mod float;
 mod hash;
+mod table;
 #[cfg(test)]
 mod tests;
 mod value;
@@ -20,7 +21,7 @@ use crate::steward::write::ids::Recent;
 use crate::turn::Turn;
 
 /// Making or copying a table takes about as long as copying this many bytes for each of its own.
-const TABLE_WORK: usize = 16;
+const TABLE_WORK: usize = 8;
 /// The most that a counter and the lengths of a field add to a hash.
 const FIELD_FRAMING: usize = 24;
 /// A value may reach this length however crowded the pool is, so that a budget can be set to any sum.
@@ -239,7 +240,7 @@ impl<'a> State<'a> {
             Write::IncrementFloat(by) => {
                 let sum = float::sum(self.float()?, float::parse(&by)?)?;
                 out.old = Some(sum.clone().into());
-                fits(sum.len(), terms)?;
+                (sum.len() <= terms.longest_value()).then_some(()).ok_or(Error::ValueTooLong)?;
                 self.replace(sum.into())
             }
             Write::Expire { expiry, guard } => self.set_expiry(expiry, guard, from),
@@ -377,9 +378,11 @@ impl<'a> State<'a> {
     }
 }
 
-/// Whether a value that the steward has built is within the limit.
-fn fits(length: usize, terms: Terms) -> Result<(), Error> {
-    (length <= terms.room.min(MAX_VALUE)).then_some(()).ok_or(Error::ValueTooLong)
+impl Terms {
+    /// The limit on a value that the steward builds.
+    fn longest_value(self) -> usize {
+        self.room.min(MAX_VALUE)
+    }
 }
 
 fn allows(guard: ExpiryGuard, old: Option<UnixMillis>, new: Option<UnixMillis>) -> bool {

@@ -147,7 +147,7 @@ fn a_hash_cannot_outgrow_a_value() {
     let (mut state, half) = (State::default(), "x".repeat(MAX_VALUE / 2));
     state.apply(set(&[("a", &half)], true), TERMS).unwrap();
     assert_eq!(state.apply(set(&[("b", &half)], true), TERMS), Err(Error::ValueTooLong));
-    assert_eq!(state.table().unwrap().iter().count(), 1);
+    assert_eq!(state.table().unwrap().count(), 1);
 }
 
 #[test]
@@ -205,6 +205,16 @@ fn the_longest_list_goes_through_the_largest_hash_once() {
 }
 
 #[test]
+fn the_last_of_many_fields_keep_their_order_as_the_others_go() {
+    let all = |range: std::ops::Range<u32>| FieldsBuf::names(range.map(|nth| nth.to_string()));
+    let stored = all(0..100_000).into_bytes();
+    let mut state = State::from(Content { kind: Kind::Hash, value: &stored, expires: None });
+    assert_eq!(state.apply(Write::DeleteFields(all(1..99_999)), TERMS).unwrap().number, 99_998);
+    state.apply(set(&[("7", "a"), ("0", "b")], true), TERMS).unwrap();
+    assert_eq!(shown(&state), r#"{"0": "b", "99999": "", "7": "a"}"#);
+}
+
+#[test]
 fn a_float_is_read_anew_whenever_the_value_changes() {
     let add = |by: &str| Write::IncrementFloat(by.into());
     let mut state = holding("x", None);
@@ -230,7 +240,8 @@ proptest! {
     /// The twin goes through the whole encoded hash for each write.
     #[test]
     fn a_table_keeps_the_fields_that_a_list_would(
-        steps in vec((0..6, vec((vec(0u8..3, 0..3), vec(any::<u8>(), 0..200)), 0..8)), 1..20),
+        steps in vec((0..6, vec((vec(0u8..4, 0..5), vec(any::<u8>(), 0..200)), 0..60)), 1..20),
+        room in 0..12_000usize,
     ) {
         let (mut state, mut twin) = (State::default(), FieldsBuf::new());
         for (action, pairs) in steps {
@@ -245,7 +256,13 @@ proptest! {
                 }
                 _ => (Write::SetFields { fields, replace: action > 3 }, before.with(named, action > 3).0),
             };
-            let outcome = state.apply(write, TERMS).unwrap();
+            let result = state.apply(write, Terms { room, ..TERMS });
+            let sets = action > 2 && (after != twin || action > 3 && !named.is_empty());
+            if sets && after.fields().as_bytes().len() > room {
+                assert_eq!(result, Err(Error::ValueTooLong));
+                continue;
+            }
+            let outcome = result.unwrap();
             match action {
                 1 => assert_eq!(outcome.old, Some(before.select(named, true).into_bytes())),
                 2 => {}

@@ -156,6 +156,7 @@ impl WriteStep<'_> {
         let (mut share, queued) = (self.ctx.turn.fresh(), self.queue.writes().len());
         while bytes < self.most_replies()
             && !share.is_spent()
+            && !(self.ctx.turn.is_overrun() && self.queue.writes().len() < queued)
             && let Some(next) = self.queue.writes().front().filter(may_begin)
         {
             let passage = group.gate.pass(self.ctx, &next.write, &mut group.state.ids, self.ids);
