@@ -95,15 +95,22 @@ impl World {
         let calm = REDIALS + self.dice.between(0, SECOND / 2);
         self.run_for(calm)?;
         self.trace(format_args!("PHASE links are cut: {cuts:?}"));
-        let (evictions, span) = (self.evictions(), SETTLING + WATCH + PATIENT);
-        for &(host, others) in &cuts.0 {
-            self.inflict(host, Fault::Cut { others, way: Way::Out, span });
-        }
-        self.run_for(SETTLING)?;
-        let (settled_at, settled) = (self.now(), self.arrangement());
-        let Some(serving) = self.watch(&settled)? else {
+        let (evictions, mut settled) = (self.evictions(), self.settle_under(cuts)?);
+        let (serving, settled_at) = loop {
+            let settled_at = self.now();
+            if let Some(serving) = self.watch(&settled)? {
+                break (serving, settled_at);
+            }
+            // Once repair has emptied a server that was given up, the data is within reach of more
+            // nodes, and a second server may be given up for their sake. That has to settle too.
+            let changed = self.arrangement();
+            let earlier = std::mem::replace(&mut settled, self.settle_under(cuts)?);
+            let (before, after) = (earlier.2.iter().count(), settled.2.iter().count());
+            if before == self.setup.servers || after >= before {
+                self.fail(Check::Progress, format!("{earlier:?} changed to {changed:?}"));
+                return self.run_for(0);
+            }
             self.tally.add("second servers given up", 1);
-            return self.run_for(self.faults.healed_at.saturating_sub(self.now()));
         };
         let group = self.check_group(serving, settled_at);
         self.tally.add("nodes left out", (self.setup.nodes - group.iter().count()) as u64);
@@ -116,6 +123,16 @@ impl World {
             self.fail(Check::Progress, "a node was evicted because links healed".into());
         }
         self.run_for(0)
+    }
+
+    /// Cuts the links for long enough to settle and be watched, and waits for the first.
+    fn settle_under(&mut self, cuts: &Cuts) -> Result<(u64, Option<usize>, Hosts), Failure> {
+        let span = SETTLING + WATCH + PATIENT;
+        for &(host, others) in &cuts.0 {
+            self.inflict(host, Fault::Cut { others, way: Way::Out, span });
+        }
+        self.run_for(SETTLING)?;
+        Ok(self.arrangement())
     }
 
     pub(crate) fn hand_over_lead(&mut self, from: usize, successors: &[u64]) {
@@ -149,10 +166,8 @@ impl World {
         (self.evictions(), self.raft.leader, up)
     }
 
-    /// Asks for every key through one node after another. Returns the nodes that served throughout.
-    ///
-    /// Once repair has emptied a server that was given up, the data is within reach of more nodes, and
-    /// a second server may be given up for their sake. That ends the watch, with `None`.
+    /// Asks for every key through one node after another. Returns the nodes that served throughout,
+    /// or `None` as soon as the arrangement changes.
     fn watch(&mut self, settled: &(u64, Option<usize>, Hosts)) -> Result<Option<Hosts>, Failure> {
         let mut serving = Hosts::NODES;
         for step in 0..(WATCH + PATIENT) / STEP {
@@ -165,14 +180,7 @@ impl World {
             }
             // The last step ends just before the links heal.
             self.run_for(STEP - 1)?;
-            let now = self.arrangement();
-            if now != *settled {
-                self.run_for(SETTLING.min(self.faults.healed_at - self.now()))?;
-                let (before, after) =
-                    (settled.2.iter().count(), self.arrangement().2.iter().count());
-                if before == self.setup.servers || after >= before {
-                    self.fail(Check::Progress, format!("{settled:?} changed to {now:?}"));
-                }
+            if self.arrangement() != *settled {
                 return Ok(None);
             }
         }

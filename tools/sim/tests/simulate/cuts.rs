@@ -102,6 +102,12 @@ fn any_cuts_are_ridden_out() {
     }
 }
 
+/// Nine of ten nodes are cut from two of twelve servers.
+#[test]
+fn a_cluster_that_evicts_most_of_its_nodes_settles_in_time() {
+    assert_passes(1, |_| Plan::random(88501));
+}
+
 /// Memory is used again only once its server has been swept for the last eviction. The stewards are
 /// restarted first, so the oldest member is the guest, which no cut gets evicted.
 #[test]
