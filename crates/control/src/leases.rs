@@ -49,7 +49,7 @@ pub(crate) struct Leases {
     /// Members that fell silent together do not all come back in the same instant.
     stragglers_until: Awake,
     /// The recent renewals on each link, from members or not.
-    callers: BTreeMap<LinkId, Awake>,
+    callers: BTreeMap<LinkId, (Option<Incarnation>, Awake)>,
     /// Each other coordinator's newest gossip.
     opinions: BTreeMap<u64, (Awake, Gossip)>,
     said: Option<(Awake, Gossip)>,
@@ -107,7 +107,7 @@ impl Leases {
         let worked = awake.less(renewal.unanswered);
         // A tool that only asks for the time claims to have every version.
         if renewal.have < MapVersion(u64::MAX) {
-            self.callers.insert(link, worked);
+            self.callers.insert(link, (renewal.member, worked));
         }
         if self.deaf(awake) {
             // The fault may have been on this side, so the others get time to come back too.
@@ -152,7 +152,7 @@ impl Leases {
         standing: Standing,
         out: &mut Vec<Output>,
     ) {
-        self.callers.retain(|_, worked| awake - *worked < SUSPECT);
+        self.callers.retain(|_, (_, worked)| awake - *worked < SUSPECT);
         if self.most_are_silent(awake) {
             self.stragglers_until = awake + RECENT;
         }
@@ -233,9 +233,11 @@ impl Leases {
         self.caught_up && self.renewed_within(id, SUSPECT, awake)
     }
 
-    /// How many nodes renew here, those that have yet to join included.
+    /// How many nodes renew here, those that have yet to join included. A link that heals may deliver
+    /// a member's old renewals beside those on its new link.
     pub fn callers(&self) -> usize {
-        self.callers.len()
+        let callers = self.callers.iter().map(|(link, (member, _))| member.ok_or(*link));
+        BTreeSet::from_iter(callers).len()
     }
 
     /// The members that so many coordinators have stopped hearing that they can hold no lease.

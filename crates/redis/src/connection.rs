@@ -306,8 +306,12 @@ impl Connection {
         }
     }
 
+    /// Long replies leave while there are commands to take, or those would wait for their room.
     fn holds_replies(&self) -> bool {
-        self.waiting.holds_replies() && !self.session.ending && !self.exhausted
+        (self.is_idle() || self.replies.held() < LEAST_SHARE)
+            && self.waiting.holds_replies()
+            && !self.session.ending
+            && !self.exhausted
     }
 
     pub fn can_write(&self) -> bool {

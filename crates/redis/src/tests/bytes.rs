@@ -80,14 +80,19 @@ fn writes_that_return_values_count_too() {
 #[test]
 fn writes_that_return_more_than_expected_run_no_faster_than_their_client_reads() {
     let rig = with_large_values(MAX_VALUE);
-    let mut clients = [(); 8].map(|()| rig.client());
-    let reads: String = (0..KEYS).map(|n| format!("MULTI\nGET large{n}\nEXEC\n")).collect();
-    clients.iter_mut().for_each(|client| _ = client.send(&reads));
-    rig.until(|rig| {
+    let mut client = rig.client();
+    let keys = (0..3 * KEYS).map(|n| n % KEYS);
+    client.send(keys.clone().map(|n| format!("MULTI\nGET large{n}\nEXEC\n")).collect::<String>());
+    rig.until(|rig| rig.server.stats().buffered_bytes as usize > MAX_UNREAD / 2);
+    for _ in 0..50 {
         let stats = rig.server.stats();
-        assert!(stats.buffered_bytes as usize <= MAX_HELD + MAX_REPLY, "{stats:?}");
-        stats.buffered_bytes as usize > MAX_HELD / 2
-    });
+        assert!(stats.buffered_bytes as usize <= MAX_UNREAD + 4 * MAX_VALUE, "{stats:?}");
+        thread::sleep(std::time::Duration::from_millis(10));
+    }
+    for n in keys {
+        let reply = client.replies(3).pop().unwrap();
+        assert!(code(&reply) == "TRYAGAIN" || is_value(&reply[1..], n));
+    }
 }
 
 #[test]

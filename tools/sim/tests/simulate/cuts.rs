@@ -108,6 +108,12 @@ fn a_cluster_that_evicts_most_of_its_nodes_settles_in_time() {
     assert_passes(1, |_| Plan::random(88501));
 }
 
+/// A follower gets a node's old renewals on a link that heals, and its new ones on another.
+#[test]
+fn a_node_that_is_heard_on_two_links_does_not_move_the_lead() {
+    assert_passes(1, |_| Plan::random(6357));
+}
+
 /// Memory is used again only once its server has been swept for the last eviction. The stewards are
 /// restarted first, so the oldest member is the guest, which no cut gets evicted.
 #[test]
