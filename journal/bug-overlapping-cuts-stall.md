@@ -28,3 +28,6 @@ not sending a write again unless it has time for a second recovery.
 ## The cost
 
 A node that is left out stops answering its own callers up to 500 ms sooner.
+
+The quicker eviction also brought forward a step that the simulator allows, the giving up of a second server after repair. In one test it came 1.99 s after the cut, so the
+simulator took it for the settled state, and the eviction that belongs to it for a failure. The simulator now knows that step from 1.5 s on, and then watches the group that follows.

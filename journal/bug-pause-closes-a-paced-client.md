@@ -17,6 +17,8 @@ from new. A client that sends again as soon as it gets replies is never silent.
 
 Such a connection's replies wait until it has been silent. A client that waits for them falls silent by itself, gets its `TRYAGAIN`s, and goes on.
 
+The first version held all replies. A tester then had a pipeline with 160 MB of replies closed, since they took the room that its last commands needed. So only short replies wait while there are commands to take.
+
 ## The test
 
 `a_client_that_sends_more_only_when_it_has_its_replies_outlasts_a_long_pause`, and the scenario `sharer`, which CI now runs.

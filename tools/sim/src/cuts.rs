@@ -12,6 +12,8 @@ use crate::world::World;
 
 /// The time that the cluster has to settle, and for how long it is then watched.
 const SETTLING: Nanos = 2 * SECOND;
+/// The servers that the cuts alone give up are down by this time.
+const VERDICT: Nanos = 1500 * MILLI;
 const WATCH: Nanos = 3 * SECOND;
 /// The time after a heal in which links are dialled again.
 const REDIALS: Nanos = 2 * SECOND;
@@ -101,16 +103,12 @@ impl World {
             if let Some(serving) = self.watch(&settled)? {
                 break (serving, settled_at);
             }
-            // Once repair has emptied a server that was given up, the data is within reach of more
-            // nodes, and a second server may be given up for their sake. That has to settle too.
             let changed = self.arrangement();
             let earlier = std::mem::replace(&mut settled, self.settle_under(cuts)?);
-            let (before, after) = (earlier.2.iter().count(), settled.2.iter().count());
-            if before == self.setup.servers || after >= before {
+            if !self.gave_up_another(earlier.2, settled.2) {
                 self.fail(Check::Progress, format!("{earlier:?} changed to {changed:?}"));
                 return self.run_for(0);
             }
-            self.tally.add("second servers given up", 1);
         };
         let group = self.check_group(serving, settled_at);
         self.tally.add("nodes left out", (self.setup.nodes - group.iter().count()) as u64);
@@ -131,8 +129,22 @@ impl World {
         for &(host, others) in &cuts.0 {
             self.inflict(host, Fault::Cut { others, way: Way::Out, span });
         }
-        self.run_for(SETTLING)?;
-        Ok(self.arrangement())
+        self.run_for(VERDICT)?;
+        let before = self.arrangement().2;
+        self.run_for(SETTLING - VERDICT)?;
+        let settled = self.arrangement();
+        if self.gave_up_another(before, settled.2) { self.settle_under(cuts) } else { Ok(settled) }
+    }
+
+    /// Once repair has emptied a server that was given up, the data is within reach of more nodes, and
+    /// a second server may be given up for their sake. That has to settle too.
+    fn gave_up_another(&mut self, before: Hosts, after: Hosts) -> bool {
+        let (before, after) = (before.iter().count(), after.iter().count());
+        let did = before < self.setup.servers && after < before;
+        if did {
+            self.tally.add("second servers given up", 1);
+        }
+        did
     }
 
     pub(crate) fn hand_over_lead(&mut self, from: usize, successors: &[u64]) {
