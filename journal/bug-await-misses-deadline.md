@@ -20,11 +20,16 @@ Copies had already moved to the node's thread, where they now [pay into its turn
 
 Afterwards the batches took 10 ms, the get and the put 1.9 s, and the batch of copies 5 ms.
 
+## A grace that was too short
+
+A pipeline first gave the node only a tenth of a batch's time, 1 ms for an auction. A tester of the Redis port showed what that did beside a stalled shard, where every batch runs to its deadline. If the node was then in
+an ordinary busy turn, `HS.MGET` lost its healthy keys too: 42 and 21 replies of 100 had no key, against 13 and 3 before. The grace is now at least 30 ms, three turns' worth. `.wait()` and `.await` still end at the deadline itself.
+
 ## The test
 
 `every_kind_of_call_ends_while_the_nodes_thread_is_stuck` in `crates/client/tests`.
 
 ## The cost
 
-A pipeline, and so the Redis port, keeps a copy of each batch's keys and an ordered entry for each job. If the node is more than a tenth of a short deadline late, a pipeline's batch comes back with no new answers,
+A pipeline, and so the Redis port, keeps a copy of each batch's keys and an ordered entry for each job. If the node is more than 30 ms late, or for `.await` late at all, a batch comes back with no new answers,
 where it used to come late with some. There is one more thread.

@@ -13,8 +13,9 @@ use slab::Slab;
 
 use crate::jobs::Kind;
 
-/// The least and the most time that the node gets after a deadline, for handing the result back.
-const GRACE: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(100));
+/// The least and the most time that the node gets after a deadline, for handing the result back. The
+/// least outlasts a busy turn, since a batch that is given up loses the answers that the node has for it.
+const GRACE: (Duration, Duration) = (Duration::from_millis(30), Duration::from_millis(100));
 /// An idle pipeline keeps memory for at most this many jobs.
 const KEPT_PLACES: usize = 4096;
 

@@ -122,9 +122,11 @@ fn every_kind_of_call_ends_while_the_nodes_thread_is_stuck() {
     let mut results = Vec::new();
     assert!(pipeline.arm());
     pipeline.submit(7, Job::Write { key: vec![], write: Write::Increment(1) }, SHORT);
+    let submitted = Instant::now();
     pipeline.submit(8, lookups(2), SHORT);
     pipeline.flush();
     woken.recv_timeout(LONG).unwrap();
+    assert!(submitted.elapsed() >= 2 * SHORT, "a node in a busy turn would lose its answers");
     while results.len() < 2 {
         if pipeline.arm() {
             woken.recv_timeout(LONG).unwrap();
