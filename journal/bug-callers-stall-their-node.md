@@ -28,7 +28,7 @@ Afterwards a small read waited 16 ms in both cases, and nobody was evicted.
 
 ## The tests
 
-`library::bursts::a_burst_of_reads_of_one_large_value_does_not_stall_its_node` in `crates/cli/tests/operations`, and `a_caller_that_stands_still_inside_the_library_does_not_stop_the_node` in `crates/client/tests`.
+`a_burst_of_reads_of_one_large_value_does_not_stall_its_node` in `crates/cli/tests/bursts.rs`, and `a_caller_that_stands_still_inside_the_library_does_not_stop_the_node` in `crates/client/tests`.
 
 The loom tests run on the piles. Without a lock the queue has too many orders to try them all: three tests had not ended after four minutes. They now allow three preemptions. One of them required that the
 engine is never woken in vain. It can be now, by a request that it took before its caller had counted it, so the test requires that it is woken if enough requests wait, and never if too few were made.

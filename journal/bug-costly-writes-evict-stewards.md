@@ -50,8 +50,11 @@ With a quarter of a core, four connections that sent transactions of 200,000 fie
 
 ## The tests
 
-`library::bursts::no_burst_of_writes_gets_a_steward_evicted` in `crates/cli/tests/operations` holds the worst inputs that were found. In `crates/node`, `a_table_keeps_the_fields_that_a_list_would`,
+`no_burst_of_writes_gets_a_steward_evicted` in `crates/cli/tests/bursts.rs` holds the worst inputs that were found. In `crates/node`, `a_table_keeps_the_fields_that_a_list_would`,
 `a_decimal_is_read_as_the_library_reads_it` and `a_tie_is_rounded_to_even` compare the new code with slow twins, and `work_that_declares_nothing_still_ends_a_turn` covers the clock.
+
+The bursts were first among the other tests of operations. In a run of all those on a loaded machine, the embedded nodes of seven tests were evicted again and again while the bursts ran, and no other node was.
+They share one process, which the bursts make large while other tests fork it. So the bursts now have a process of their own, with the same loads and limits.
 
 The simulator passed 1,500 seeds with every new bound shrunk to a few hundred or thousand bytes, so that steps are put off all the time. With the real bounds its small records seldom reach them.
 

@@ -12,5 +12,5 @@ and then takes their place. With 10,000 ids that is 290 KB, a fourteenth of the 
 Reading the code showed a third. `HLEN`, `STRLEN`, `HEXISTS`, `HSTRLEN`, `HKEYS` and `HVALS` in a transaction fetched whole values, which counted against what it may return. Two `HLEN`s of a large hash
 were too much. They now have a step that returns only what they show, and `a_transaction_is_charged_only_for_what_it_shows_of_large_values` tests it.
 
-The other tests are `library::bursts::the_longest_lists_are_applied` in `crates/cli/tests/operations`, which also repeats such lists, and `the_longest_list_goes_through_the_largest_hash_once` in `crates/node`.
+The other tests are `the_longest_lists_are_applied` in `crates/cli/tests/bursts.rs`, which also repeats such lists, and `the_longest_list_goes_through_the_largest_hash_once` in `crates/node`.
 A test that expected a long list on a hash to be refused now expects that of a list that overruns its time. The links between nodes have one more kind of step.

@@ -1,7 +1,6 @@
 //! What a bidder does through the library, while the cluster around it changes.
 
 mod batches;
-mod bursts;
 mod hashes;
 mod ids;
 mod lists;

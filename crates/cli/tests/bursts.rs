@@ -1,5 +1,13 @@
 //! The costliest requests within the limits, many at once. None may keep a node from its lease.
+//!
+//! They map and unmap gigabytes, which stalls every thread of a process that also forks, and with them
+//! every node that is embedded in it. So they have a process of their own, and run one at a time.
 
+#[expect(dead_code, reason = "these tests use a small part of it")]
+#[path = "operations/support.rs"]
+mod support;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use hotshard_client::{
@@ -9,6 +17,11 @@ use hotshard_client::{
 use redis::Value;
 
 use crate::support::{Local, eventually};
+
+fn alone() -> MutexGuard<'static, ()> {
+    static ALONE: Mutex<()> = Mutex::new(());
+    ALONE.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 fn surely(store: &Store, key: &str, write: &Write) -> Outcome {
     let mut result = Err(Error::TryAgain);
@@ -51,7 +64,7 @@ fn assert_harmless<T>(
 
 #[test]
 fn no_burst_of_writes_gets_a_steward_evicted() {
-    let local = Local::start();
+    let (_alone, local) = (alone(), Local::start());
     let store = local.embed();
     let add = |by: &str| Write::IncrementFloat(by.into());
     let list = |step: Write, steps| Write::Atomic(vec![step; steps]);
@@ -78,7 +91,7 @@ fn no_burst_of_writes_gets_a_steward_evicted() {
 
 #[test]
 fn a_burst_of_reads_of_one_large_value_does_not_stall_its_node() {
-    let local = Local::start();
+    let (_alone, local) = (alone(), Local::start());
     let store = local.embed();
     surely(&store, "large", &put(vec![7; MAX_VALUE], Condition::Always, false));
     let has_copy = || {
@@ -96,7 +109,7 @@ fn a_burst_of_reads_of_one_large_value_does_not_stall_its_node() {
 
 #[test]
 fn the_longest_lists_are_applied() {
-    let local = Local::start();
+    let (_alone, local) = (alone(), Local::start());
     let store = local.embed();
     let longest = |step: &dyn Fn(usize) -> Write| Write::Atomic((0..MAX_STEPS).map(step).collect());
     let last =
@@ -120,7 +133,7 @@ fn the_longest_lists_are_applied() {
 
 #[test]
 fn a_transaction_is_charged_only_for_what_it_shows_of_large_values() {
-    let local = Local::start();
+    let (_alone, local) = (alone(), Local::start());
     let (store, large) = (local.embed(), "x".repeat(MAX_VALUE / 3));
     let hash = |fields: [(&str, &str); 2]| Write::SetFields {
         fields: FieldsBuf::from_iter(fields),
