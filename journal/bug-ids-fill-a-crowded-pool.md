@@ -41,3 +41,6 @@ With one open segment, a steward in a packed pool cannot get around a slow serve
 
 **Left.** The timers of step 4 are in the steward's memory, so ids that are in a record when its shard moves stay until its next write or move.
 `room_after_loss_bytes` still counts up to the ceiling, so a pool that just fits is `Crowded` once the server is removed.
+
+**The room was then halved, to 32 MiB and 1%.** With 64 MiB, two older tests of capacity failed: the scenario `full-pool` got 179 MiB into its pool where it requires 192, and 3 x 512 MiB took 5,180 values of 100 KB where a test needs 5,368.
+Those limits stayed. The figures above are for 64 MiB.

@@ -154,7 +154,7 @@ impl Control {
             leading: self.leader.is_some(),
             cluster: self.shared.state.map.settings.cluster,
             wall: now.wall,
-            clock: now.moment,
+            clock: Moment::default() + (now.moment - self.shared.leases.started),
         }
     }
 

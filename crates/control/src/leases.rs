@@ -41,7 +41,7 @@ struct Holder {
 pub(crate) struct Leases {
     id: u64,
     voters: u8,
-    started: Moment,
+    pub started: Moment,
     pub caught_up: bool,
     holders: BTreeMap<Incarnation, Holder>,
     /// The last renewal from anyone.

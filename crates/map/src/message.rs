@@ -113,7 +113,8 @@ pub struct Grant {
     pub leading: bool,
     pub cluster: u64,
     pub wall: UnixMillis,
-    /// Its boot clock, read after the renewal came.
+    /// For how long this process has run by its boot clock, read after the renewal came. The boot
+    /// clock itself could leap ahead when the coordinator moves to another host.
     pub clock: Moment,
 }
 

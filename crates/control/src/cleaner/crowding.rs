@@ -13,9 +13,9 @@ use crate::leader::View;
 /// A crowded pool takes new keys again below this share of its limit, so that it does not turn with
 /// every survey.
 const RELIEF: f64 = 0.98;
-/// New keys leave room for more ids than there are: so many bytes, which 25,000 spends a second fill,
+/// New keys leave room for more ids than there are: so many bytes, which 12,000 spends a second fill,
 /// and this share of the ceiling. In a small pool it is no more than the second share.
-const ID_BYTES: f64 = (64 << 20) as f64;
+const ID_BYTES: f64 = (32 << 20) as f64;
 const ID_SHARES: (f64, f64) = (0.01, 0.25);
 /// A pool is packed once this share of that room is taken. At the ceiling it would be too late, since
 /// cleaning hardly pays there while stewards have all their spares.

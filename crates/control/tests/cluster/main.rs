@@ -3,6 +3,7 @@
 mod cleaning;
 mod elections;
 mod failures;
+mod grants;
 mod left_out;
 mod model;
 mod names;

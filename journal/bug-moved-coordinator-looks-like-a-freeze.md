@@ -1,0 +1,31 @@
+# A coordinator that moved to another host looked like a freeze
+
+Date: 2027-01-07
+
+Found by a tester of the fix for frozen nodes.
+
+## How it showed
+
+Two of three coordinators had wall clocks an hour ahead, which the nodes bore. One was restarted on a host that had been up for a day longer. Every node logged that its clock had stood still for a day,
+and 1,000 of 1,000 keys with 30 minutes to live were deleted.
+
+## The cause
+
+Nodes had just begun to compare their boot clocks with the coordinators', to notice a freeze. They know a coordinator by its id, which a replacement takes over, so they compared two hosts' clocks.
+A freeze lets the coordinators' wall clocks overrule the node's.
+
+## The fix
+
+A grant shows for how long its process has run. A new process therefore always shows less than the one before, which nodes already take for nothing.
+
+## What lost
+
+Forgetting a coordinator's clock with its link would have hidden real freezes, after which links are dialled anew.
+
+## The test
+
+`a_coordinator_that_moves_to_a_host_that_has_been_up_for_longer_shows_no_leap`.
+
+## The cost
+
+None.
