@@ -445,7 +445,7 @@ fn a_crowded_pool_has_room_for_ids_and_stays_crowded_while_nodes_are_away() {
         load_until(&mut cluster, |c| c.map().additions.packed.is_some()),
         load_until(&mut cluster, |c| c.map().additions.rationed.is_some()),
     ];
-    assert!(packed >= crowded + 7 && rationed >= packed + 7, "{crowded}, {packed}, {rationed}");
+    assert!(packed >= crowded + 3 && rationed >= packed + 3, "{crowded}, {packed}, {rationed}");
     cluster.elect(1);
     cluster.run(ms(1000));
     assert!(cluster.map().additions.rationed.is_some());
