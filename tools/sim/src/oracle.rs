@@ -2,7 +2,7 @@
 
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::time::LEASE;
-use hotshard_map::{Delta, Extents, MemberState};
+use hotshard_map::{Change, Delta, Extents, MemberState};
 use hotshard_node::{Node, Phase};
 
 use crate::dice::Nanos;
@@ -44,8 +44,13 @@ impl World {
         self.litter(delta);
         self.tally_tails(delta);
         self.tally_changes(delta);
+        let any_down = delta.changes.iter().any(
+            |change| matches!(change, Change::Server(id, Some(row)) if !row.up && self.survives(*id)),
+        );
+        self.tally.add("live servers marked down", any_down.into());
         let (space, now) = (self.map().globals.space, self.now());
         self.faults.excuses.space_is(space, now);
+        self.tally.add("maps with no room", (!space.has_room()).into());
         self.judge_losses();
         self.follow_drains();
     }

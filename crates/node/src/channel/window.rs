@@ -38,10 +38,15 @@ impl<const MILLIS: u64> Window<MILLIS> {
         self.in_flight
     }
 
+    #[inline]
+    pub fn size(&self, least: usize) -> usize {
+        self.carried.max(least)
+    }
+
     /// Whether what is in flight fills the window `times` over. `least` is its smallest size.
     #[inline]
     pub fn is_full(&self, least: usize, times: usize) -> bool {
-        self.in_flight >= self.carried.max(least) * times
+        self.in_flight >= self.size(least) * times
     }
 
     /// Whether what is in flight is `least` or more, and fills a quarter of the window.

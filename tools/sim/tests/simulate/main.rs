@@ -5,6 +5,7 @@ mod cuts;
 mod damaged_logs;
 mod frozen;
 mod ids;
+mod links;
 mod regressions;
 mod sabotage;
 mod script;

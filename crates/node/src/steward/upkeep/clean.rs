@@ -103,6 +103,12 @@ impl Cleaner {
             self.begin(ctx, shards.ids.len());
         }
         let Some(round) = self.round else { return };
+        // While puts wait for space, what they wait for is the cleaner.
+        if ctx.map.globals.space.has_room()
+            && (queues.awaits_log() || ctx.pool.is_congested(ctx.now))
+        {
+            self.effort.share.give_way(ctx.now);
+        }
         let period = REVIEW.max(Duration::from_micros(2) * shards.ids.len() as u32);
         if self.review.due(ctx.now, period) {
             self.review_shards(ctx, shards, log, round);
@@ -122,11 +128,11 @@ impl Cleaner {
         queues: &mut KeyQueues,
     ) -> Option<()> {
         if let Some(&(of, bytes)) = self.found.front() {
-            if log.is_backed_up() || !self.effort.has_room() || !self.effort.is_due(ctx) {
+            if log.is_backed_up() || !self.effort.has_room(ctx.now) || !self.effort.is_due(ctx) {
                 return None;
             }
             self.found.pop_front();
-            self.effort.record(bytes);
+            self.effort.record(bytes, ctx.now);
             if let Some(shard) = shards.get_mut(of.shard()) {
                 queues.ask_upkeep(shard, of.tag());
                 shard.cleaning.relocates = true;
@@ -186,7 +192,7 @@ impl Cleaner {
     ) {
         let repeat = self.repeat.due(ctx.now, REPEAT);
         let spared = self.forget_spared(ctx);
-        let (mut left, mut under_way) = (Pages::default(), 0);
+        let (mut left, mut under_way, mut relocating) = (Pages::default(), 0, 0);
         let in_tables = log.in_tables();
         self.queue.clear();
         self.unfinished = false;
@@ -195,6 +201,11 @@ impl Cleaner {
                 shard.cleaning = Cleaning { round, ..Cleaning::default() };
             }
             under_way += u64::from(shard.in_upkeep);
+            if shard.cleaning.relocates
+                && matches!(shard.cleaning.stage, Stage::Unwalked | Stage::Relocating)
+            {
+                relocating += shard.in_upkeep as usize;
+            }
             if shard.cleaning.stage == Stage::Unwalked {
                 let unasked = shard.cleaning.walk.pages_left(shard);
                 let away = unasked.min(shard.index.absent_pages());
@@ -225,6 +236,7 @@ impl Cleaner {
                 _ => self.unfinished = true,
             }
         });
+        self.effort.share.keep(relocating, ctx.now);
         self.effort.review(ctx, left, under_way);
         // A survey is long, so it is sent in few parts. The last goes before the last clean shard is
         // reported, so that the round cannot end without it.

@@ -1,7 +1,8 @@
 //! Spreads a cleaning round's work over time, at the speed that the free space calls for.
 //!
 //! Work is counted in the nanoseconds that it takes at the *gentle* pace, which costs a few hundredths
-//! of the thread. The cleaner goes some multiple of that pace.
+//! of the thread. The cleaner goes some multiple of that pace. It goes slower if its [`Share`] of the
+//! links is used up.
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use crate::pace::Pace;
 use crate::steward::shard::index::PAGE_BYTES;
 use crate::steward::shard::load::bulk_rate;
 use crate::steward::spare::BUSY;
+use crate::steward::upkeep::share::Share;
 
 /// The gentle pace: 20,000 pages in memory, 50,000 tiny records or 32 MiB a second.
 const PAGE: u64 = 50_000;
@@ -27,6 +29,8 @@ const REPAIR_TIME: Duration = Duration::from_secs(180);
 /// When repair gives way, its multiple falls by this factor in each such span. Otherwise it doubles in
 /// a second.
 const GIVE_WAY: (f64, Duration) = (0.8, Duration::from_millis(20));
+/// The multiple that always counts as needed, so that a round goes on past relocations that are stuck.
+const CRAWL: f64 = 1.0 / 64.0;
 /// This is more than the thread can do, and only bounds the work of one pool round.
 const MOST: f64 = 64.0;
 /// The work that may be under way: 30,000 usual records, or 32 MiB. It bounds memory, and is enough
@@ -72,6 +76,9 @@ pub struct Effort {
     pace: Pace,
     /// Work a second.
     speed: u64,
+    /// The part of that which the free space calls for, and its pace.
+    needed: (u64, Pace),
+    pub share: Share,
     /// What is left of the window.
     room: u64,
     /// In this round: the pages, the work that they were, and the same for the records.
@@ -116,6 +123,7 @@ impl Effort {
         let goes_on = backlog > 0 && self.backlog > 0;
         self.first_backlog = if goes_on { self.first_backlog.max(backlog) } else { backlog };
         self.backlog = backlog;
+        self.share = Share::default();
         if !goes_on {
             self.repair_pace = REPAIRING;
         }
@@ -136,6 +144,9 @@ impl Effort {
             (Aim::Forfeit, _) | (_, false) => SHORTAGE,
         };
         self.speed = (needed.clamp(least, MOST) * 1e9) as u64;
+        let is_awaited = self.aim == Aim::Forfeit || !ctx.map.globals.space.has_room();
+        self.needed.0 =
+            if is_awaited { self.speed } else { (needed.clamp(CRAWL, MOST) * 1e9) as u64 };
         self.room = WINDOW.saturating_sub(under_way * (self.moving / self.records.max(1)));
     }
 
@@ -176,8 +187,9 @@ impl Effort {
         due
     }
 
-    pub fn has_room(&self) -> bool {
-        self.room > 0
+    /// Whether another relocation may be under way. If not, the next review may make room.
+    pub fn has_room(&self, now: Moment) -> bool {
+        self.room > 0 && self.share.has_room(self.needed.1.free_at() <= now, now)
     }
 
     pub fn page(&mut self, ctx: &Context, fetched: bool) {
@@ -186,8 +198,12 @@ impl Effort {
         self.pace.spend(self.since, work, self.speed);
     }
 
-    pub fn record(&mut self, bytes: u32) {
+    pub fn record(&mut self, bytes: u32, now: Moment) {
         let work = RECORD + BYTE * u64::from(bytes);
+        if self.needed.1.free_at() <= now {
+            self.needed.1.spend(self.since, work, self.needed.0);
+        }
+        self.share.begin(bytes, now);
         (self.records, self.moving) = (self.records + 1, self.moving + work);
         self.bytes += u64::from(bytes);
         self.room = self.room.saturating_sub(work);
@@ -229,7 +245,7 @@ mod tests {
             effort.follow(&ctx, 1);
             effort.review(&ctx, Pages::default(), 0);
             while effort.is_due(&mut ctx) {
-                effort.record(400);
+                effort.record(400, ctx.now);
             }
             costs(&mut ctx, effort.records - before);
             moved.push(400 * (effort.records - before));

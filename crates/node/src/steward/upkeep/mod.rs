@@ -4,4 +4,5 @@ pub mod clean;
 mod effort;
 pub mod passed;
 pub mod reap;
+mod share;
 pub mod timers;
