@@ -21,3 +21,4 @@ Nodes that are added to a crowded pool have the same effect, and no count can fo
 `a_crowded_pool_has_room_for_ids_and_stays_crowded_while_nodes_are_away` in `crates/control/tests/cluster/cleaning.rs`.
 
 **Cost.** A cluster that shrinks for good does not get that room back, which is up to five segments for each former steward and two for each other node.
+That proved too much, and [the count now falls again](bug-departed-nodes-keep-room.md).

@@ -12,6 +12,7 @@ use hotshard_map::Recovery;
 use crate::State;
 use crate::clock::Awake;
 use crate::leases::Leases;
+use crate::tenure::Tenure;
 
 /// The least part of a wait that a new leader watches for itself. What it waits for may only have
 /// lacked a leader, or may show in reports and probes, which the log does not have.
@@ -63,6 +64,7 @@ pub(crate) struct Ages {
     pub drain: Aged<Option<u64>>,
     /// The unexpected process at each address that has one.
     pub sightings: BTreeMap<String, Aged<u64>>,
+    pub tenure: Tenure,
 }
 
 impl Ages {
@@ -72,6 +74,7 @@ impl Ages {
         let pending = state.round.as_ref().map(|round| round.pending.len());
         self.round.follow(state.map.globals.round.zip(pending), now);
         self.drain.follow(state.left_to_drain(), now);
+        self.tenure.follow(state, now);
         let sightings = &state.additions.sightings;
         self.sightings.retain(|address, aged| sightings.get(address) == Some(&aged.value));
         for (address, &value) in sightings {

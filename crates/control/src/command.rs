@@ -9,6 +9,7 @@ use hotshard_map::{Applicant, Proposal, Settings, Space};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
+use crate::pool::Crew;
 
 /// One entry of the replicated log. It is harmless when it is applied late or twice.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,4 +143,6 @@ pub(crate) enum Step {
     Pack(bool),
     /// Says whether new ids are [rationed](hotshard_map::Additions::rationed).
     Ration(bool),
+    /// Gives up the room of nodes that have been gone for long.
+    KeepRoomFor(Crew),
 }

@@ -17,6 +17,7 @@ mod planner;
 mod pool;
 mod state;
 mod status;
+mod tenure;
 mod uptime;
 
 pub use command::Command;

@@ -157,6 +157,7 @@ impl Cleaner {
         }
         steps.extend(self.balance.favour(view));
         steps.extend(self.call_off_drain(view));
+        steps.extend(view.ages.tenure.lapse(view));
         steps.extend(self.packing(view));
         let (from, to) = (view.map.globals.space, self.space(supply, view, servers));
         if from != to {

@@ -38,7 +38,7 @@ impl Supply {
     }
 }
 
-/// The most nodes with an index budget that the cluster has had at once, for which the pool keeps room.
+/// The nodes with an index budget for which the pool keeps room: the most that it has had of late.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Crew {
     pub members: u64,

@@ -2,27 +2,38 @@
 
 use std::collections::BTreeSet;
 
-use hotshard_map::Change;
+use hotshard_format::ids::Incarnation;
+use hotshard_map::{Change, Member};
 
 use super::State;
 use crate::pool::Crew;
 
 impl State {
-    /// Nodes that are away will be back, and need their room again. So it is never given to data.
+    /// Nodes that are away may be back, and need their room again. Only [`crate::tenure`] gives it up.
     pub(super) fn note_crew(&mut self) {
         let Crew { members, stewards } = self.additions.crew;
-        let able = || self.map.members.iter().filter(|(_, row)| row.applicant.index_budget > 0);
-        let has_grown = able().count() as u64 > members || self.holdings.len() as u64 > stewards;
+        let has_grown =
+            self.able().count() as u64 > members || self.holdings.len() as u64 > stewards;
         if !has_grown || self.is_of_older_release() {
             return;
         }
+        let now = self.present_crew();
+        self.additions.crew =
+            Crew { members: members.max(now.members), stewards: stewards.max(now.stewards) };
+    }
+
+    pub(crate) fn present_crew(&self) -> Crew {
         // A node that restarts is a member twice for a moment.
         let nodes = |only_stewards: bool| {
-            let all = able().filter(|(id, _)| !only_stewards || self.holdings.contains_key(id));
+            let all =
+                self.able().filter(|(id, _)| !only_stewards || self.holdings.contains_key(id));
             BTreeSet::from_iter(all.map(|(_, row)| &row.applicant.address)).len() as u64
         };
-        self.additions.crew =
-            Crew { members: members.max(nodes(false)), stewards: stewards.max(nodes(true)) };
+        Crew { members: nodes(false), stewards: nodes(true) }
+    }
+
+    fn able(&self) -> impl Iterator<Item = (&Incarnation, &Member)> {
+        self.map.members.iter().filter(|(_, row)| row.applicant.index_budget > 0)
     }
 
     pub(super) fn ration(&mut self, is_rationed: bool) {

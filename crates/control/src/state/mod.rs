@@ -211,6 +211,7 @@ impl State {
             Step::Count(ended) => self.count(ended),
             Step::Pack(is_packed) => self.pack(is_packed),
             Step::Ration(is_rationed) => self.ration(is_rationed),
+            Step::KeepRoomFor(crew) => self.additions.crew = crew,
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {

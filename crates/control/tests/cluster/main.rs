@@ -10,3 +10,4 @@ mod names;
 mod operators;
 mod placement;
 mod relapses;
+mod shrinking;
