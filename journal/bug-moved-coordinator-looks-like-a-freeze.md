@@ -22,6 +22,10 @@ A grant shows for how long its process has run. A new process therefore always s
 
 Forgetting a coordinator's clock with its link would have hidden real freezes, after which links are dialled anew.
 
+The same tester found that drift did it too. A memory server whose clock ran 8% fast was paused for 15 s, came back 1.2 s ahead, and keys expired that much early.
+Only what exceeds the allowed drift since a witness was last heard now counts against the wall clock. Leases and the limits of writes still go by all of it.
+Its test is `what_a_fast_clock_gains_while_it_is_not_heard_is_no_freeze_of_the_wall_clock`.
+
 ## The test
 
 `a_coordinator_that_moves_to_a_host_that_has_been_up_for_longer_shows_no_leap`.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, PAIR_LEASE, REQUEST_LIMIT};
+use hotshard_format::time::{Moment, PAIR_LEASE, REQUEST_LIMIT, plus_drift};
 use hotshard_map::Map;
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
@@ -37,8 +37,11 @@ pub enum Witness {
 #[derive(Default)]
 pub struct MissedTime {
     total: Duration,
-    /// For each witness, the most that the mended clock is known to have been ahead of its own, in nanoseconds.
-    leads: BTreeMap<Witness, i128>,
+    /// The part of that which drift cannot explain.
+    frozen: Duration,
+    /// For each witness, the most that the mended clock is known to have been ahead of its own, in
+    /// nanoseconds, and when its last reading was asked for.
+    leads: BTreeMap<Witness, (i128, Moment)>,
     /// On the boot clock: the last step, and the end of all requests that began before the last freeze was noticed.
     stepped: Moment,
     doubted_until: Moment,
@@ -50,6 +53,10 @@ pub struct MissedTime {
 impl MissedTime {
     pub fn total(&self) -> Duration {
         self.total
+    }
+
+    pub fn frozen(&self) -> Duration {
+        self.frozen
     }
 
     /// Whether a pair lease may have been given or used on the word of a clock that had stood still.
@@ -66,13 +73,17 @@ impl MissedTime {
         }
         let lead_at = |moment: Moment| i128::from((moment + self.total).0) - i128::from(clock.0);
         let (least, most) = (lead_at(asked), lead_at(now));
-        let lead = self.leads.entry(witness).or_insert(i128::MIN);
+        let (lead, last) = self.leads.entry(witness).or_insert((i128::MIN, asked));
+        let unheard = now - std::mem::replace(last, asked);
         let missed = Duration::from_nanos(lead.saturating_sub(most).try_into().unwrap_or(0));
         if asked > self.stepped {
             *lead = least.max(*lead);
         }
         if missed >= LEAST_STEP {
             (self.total, self.stepped) = (self.total + missed, now);
+        }
+        if missed >= FREEZE + (plus_drift(unheard) - unheard) {
+            self.frozen += missed;
         }
         if missed >= FREEZE {
             self.doubted_until = now + REQUEST_LIMIT;
@@ -144,6 +155,19 @@ mod tests {
         assert!(!missed.heard(FIRST, at(3000), [at(200), at(3000)]));
         assert!(missed.heard(FIRST, at(3500), [at(3000), at(3000)]));
         assert_eq!(missed.total(), Duration::from_millis(500));
+    }
+
+    #[test]
+    fn what_a_fast_clock_gains_while_it_is_not_heard_is_no_freeze_of_the_wall_clock() {
+        let mut missed = MissedTime::default();
+        missed.heard(FIRST, at(100), [at(100), at(100)]);
+        missed.heard(FIRST, at(16_300), [at(15_100), at(15_100)]);
+        assert_eq!(
+            (missed.total(), missed.frozen()),
+            (Duration::from_millis(1200), Duration::ZERO)
+        );
+        missed.heard(FIRST, at(17_370), [at(15_170), at(15_170)]);
+        assert_eq!(missed.frozen(), Duration::from_secs(1));
     }
 
     #[test]

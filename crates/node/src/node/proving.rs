@@ -47,10 +47,10 @@ impl Node {
     /// A lease that was counted on a clock that stood still may have ended, so it is asked for anew.
     pub(super) fn clock_heard(&mut self, witness: Witness, clock: Moment, asked: Moment) {
         let ctx = &mut self.ctx;
-        let before = ctx.missed.total();
+        let before = ctx.missed.frozen();
         if ctx.missed.heard(witness, clock, [asked, ctx.now]) && ctx.is_member() {
-            let missed = ctx.missed.total() - before;
-            tracing::warn!(?missed, "this host's clock stood still");
+            let missed = ctx.missed.frozen() - before;
+            tracing::warn!(?missed, "this host's clock may have stood still");
             self.wall_clocks.stood_still(missed, ctx.now);
             ctx.lease = Moment::default();
             self.coordinators.restart_lease(ctx.now);
