@@ -27,6 +27,10 @@ For the third, it adds the time that it missed to its wall clock when it judges 
 
 Our first version added the missed time whether or not the wall clock had run on. Coordinators that were ahead could then have made a right clock expire keys early.
 
+It also added the missed time only once the node's clock was outside the coordinators' bounds. A node that had just rejoined had no newer grants than those from before the freeze, so it read other nodes'
+records and judged them by its old time. The simulator's script showed that in 7 of its first 100 seeds, but its test ran only 6; a change of timing brought it to the first. Until it has newer grants,
+a node now goes by the mended time, and the test runs 60 seeds. A first attempt let the newest grant hold that time back, and had no effect, since all grants were old.
+
 ## The tests
 
 `a_wall_clock_that_was_frozen_holds_no_expiry_back` in `wall.rs`, and `frozen_nodes_serve_no_expired_key` in the simulator.

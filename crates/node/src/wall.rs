@@ -101,6 +101,14 @@ impl WallClocks {
     #[inline]
     pub fn read(&self, now: Now) -> (NotAhead, NotBehind) {
         let Now { moment, wall } = now;
+        // Bounds from before a freeze are as far behind as this clock. Without newer grants the node has
+        // no lease, so it ends no key's life, and only asks the steward about one that seems to have expired.
+        if let Some((at, missed)) = self.frozen
+            && self.bounds.is_none_or(|[floor, _]| floor.asked < at)
+        {
+            let mended = UnixMillis(wall.0 + missed.as_millis() as u64);
+            return (NotAhead(mended), NotBehind(mended));
+        }
         let theirs = match &self.bounds {
             Some([floor, _]) if wall < floor.least(moment) => floor,
             Some([_, ceiling]) if wall > ceiling.most(moment) => ceiling,

@@ -48,12 +48,14 @@ impl Node {
     pub(super) fn clock_heard(&mut self, witness: Witness, clock: Moment, asked: Moment) {
         let ctx = &mut self.ctx;
         let before = ctx.missed.frozen();
-        if ctx.missed.heard(witness, clock, [asked, ctx.now]) && ctx.is_member() {
+        if ctx.missed.heard(witness, clock, [asked, ctx.now]) {
             let missed = ctx.missed.frozen() - before;
             tracing::warn!(?missed, "this host's clock may have stood still");
             self.wall_clocks.stood_still(missed, ctx.now);
             ctx.lease = Moment::default();
-            self.coordinators.restart_lease(ctx.now);
+            if ctx.is_member() {
+                self.coordinators.restart_lease(ctx.now);
+            }
         }
     }
 

@@ -138,7 +138,7 @@ pub fn frozen_past_expiry(seed: u64) -> Plan {
 
 #[test]
 fn frozen_nodes_serve_no_expired_key() {
-    assert_reaches(&["expirations"], 6, frozen_past_expiry);
+    assert_reaches(&["expirations"], 60, frozen_past_expiry);
 }
 
 /// A short freeze ends before the sharer is evicted.

@@ -247,6 +247,7 @@ impl Steward {
         walk.left = walk.left.max((keys.len() as f64 - 1.0) / walk.found.max(1) as f64);
         walk.left -= self.pacer.speed(walk.left).clamp(least, fastest) * STEP.as_secs_f64();
         let later = (walk.left * walk.found as f64) as usize;
+        keys.retain(|key| *key < world.records.homes.len());
         while let Some(&key) = keys[later.min(keys.len())..].last() {
             let home = world.records.homes[key].and_then(|(id, _)| map.segment(id));
             if let Some(home) = home.filter(|row| row.state == SegmentState::Victim) {
