@@ -27,9 +27,8 @@ For the third, it adds the time that it missed to its wall clock when it judges 
 
 Our first version added the missed time whether or not the wall clock had run on. Coordinators that were ahead could then have made a right clock expire keys early.
 
-It also added the missed time only once the node's clock was outside the coordinators' bounds. A node that had just rejoined had no newer grants than those from before the freeze, so it read other nodes'
-records and judged them by its old time. The simulator's script showed that in 7 of its first 100 seeds, but its test ran only 6; a change of timing brought it to the first. Until it has newer grants,
-a node now goes by the mended time, and the test runs 60 seeds. A first attempt let the newest grant hold that time back, and had no effect, since all grants were old.
+It also kept the grants from before the freeze. A node that had just rejoined had no newer ones, and needs no lease to read other nodes' records, so it judged those by the old time. The simulator's script showed that in 7 of its first 100 seeds, but its test ran only 6; a change of timing brought it to the first. A node now drops those grants,
+and goes by its own mended clock until it has new ones. The test runs 60 seeds. Two attempts only mended a wall clock that had stood still, and had no effect: in those seeds it had been set right.
 
 ## The tests
 

@@ -51,6 +51,8 @@ pub struct WallClocks {
     peers: BTreeMap<Incarnation, Reading>,
     /// When a freeze was last noticed, and how much this host's wall clock has missed in freezes.
     frozen: Option<(Moment, Duration)>,
+    /// Grants that were asked for before this are of no use.
+    thawed: Moment,
     /// This host's clocks as last read, and when the wall clock last leapt ahead of the other.
     own: Option<Now>,
     leapt: Option<Moment>,
@@ -60,7 +62,10 @@ pub struct WallClocks {
 
 impl WallClocks {
     pub fn granted(&mut self, grant: &Grant, now: Moment) {
-        let Some(asked) = grant.lease_from.filter(|asked| *asked <= now) else { return };
+        let Some(asked) = grant.lease_from.filter(|asked| (self.thawed..=now).contains(asked))
+        else {
+            return;
+        };
         self.readings.insert(grant.coordinator, Reading { wall: grant.wall, asked, arrived: now });
         let mut all = Vec::from_iter(self.readings.values().copied());
         let last_of_majority = usize::from(grant.voters / 2);
@@ -71,7 +76,9 @@ impl WallClocks {
     }
 
     /// Takes note that the boot clock has missed this much. So has the wall clock, unless it has leapt.
+    /// What the coordinators showed before is as far behind.
     pub fn stood_still(&mut self, missed: Duration, now: Moment) {
+        (self.readings, self.bounds, self.thawed) = (BTreeMap::new(), None, now);
         if self.leapt.is_none_or(|at| now - at > LONGEST_DELAY) {
             self.frozen = Some((now, missed + self.frozen.unwrap_or_default().1));
         }
@@ -101,11 +108,9 @@ impl WallClocks {
     #[inline]
     pub fn read(&self, now: Now) -> (NotAhead, NotBehind) {
         let Now { moment, wall } = now;
-        // Bounds from before a freeze are as far behind as this clock. Without newer grants the node has
-        // no lease, so it ends no key's life, and only asks the steward about one that seems to have expired.
-        if let Some((at, missed)) = self.frozen
-            && self.bounds.is_none_or(|[floor, _]| floor.asked < at)
-        {
+        // Without grants since a freeze the node has no lease, so it ends no key's life. It only asks the
+        // steward about one that seems to have expired.
+        if let (Some((_, missed)), None) = (self.frozen, self.bounds) {
             let mended = UnixMillis(wall.0 + missed.as_millis() as u64);
             return (NotAhead(mended), NotBehind(mended));
         }
