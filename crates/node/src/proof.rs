@@ -23,7 +23,7 @@ use crate::channel::missed_time::read_clock;
 use crate::channel::pool::Pool;
 use crate::channel::session::Peer;
 use crate::purpose::Purpose;
-use crate::steward::Asker;
+use crate::steward::{Asker, Fetch};
 
 /// How long the pool may take before the coordinators are asked too.
 const PATIENCE: Duration = Duration::from_millis(2);
@@ -38,6 +38,8 @@ pub enum Held {
     Survey(Asker, Range<u32>),
     Vouch(Peer, u64),
     Write(Asker, Box<HeldWrite>),
+    /// Buckets that look damaged, as a successor's slots would too.
+    Fetch(Box<Fetch>),
 }
 
 pub struct HeldWrite {
@@ -74,6 +76,11 @@ impl Proofs {
         self.held.push_back((now, request));
     }
 
+    /// The number of the next request that is held.
+    pub fn next_number(&self) -> u64 {
+        self.first + self.held.len() as u64
+    }
+
     pub fn is_empty(&self) -> bool {
         self.held.is_empty()
     }
@@ -106,7 +113,7 @@ impl Proofs {
         }
         let Some(unanswered) = witnesses(pool) else { return false };
         self.probes += 1;
-        let (number, end) = (self.probes, self.first + self.held.len() as u64);
+        let (number, end) = (self.probes, self.next_number());
         let read = [pool.fence_read()];
         let sent = (unanswered.iter())
             .all(|&id| read_clock(pool, id, now) && pool.send(id, &read, Purpose::Proof(number)));

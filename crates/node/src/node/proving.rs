@@ -25,6 +25,7 @@ impl Node {
                     let word = ctx.may_answer().then_some(changed);
                     ctx.peers.send(peer, &Message::Vouched(number, word));
                 }
+                Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, true),
                 Held::Write(asker, held) => {
                     let HeldWrite { limit, patience, key, write } = *held;
                     steward.write(ctx, asker, (limit, patience), &key, write);
@@ -39,6 +40,7 @@ impl Node {
                     asker.turn_away(ctx, Unreadable::ForNow);
                 }
                 Held::Vouch(peer, number) => ctx.peers.send(peer, &Message::Vouched(number, None)),
+                Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, false),
                 Held::Survey(..) => {}
             }
         }

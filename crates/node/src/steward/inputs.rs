@@ -15,7 +15,8 @@ use hotshard_map::Advice;
 
 use super::read::scan;
 use super::shard::fetch::{Fetch, Fetched};
-use super::shard::{STRIDE, rebuild};
+use super::shard::{STRIDE, ShardState, rebuild};
+use super::write::key_queue::KeyQueues;
 use super::write::work::Fresh;
 use super::{Asker, QueueId, Steward, Swap, Waiter};
 use crate::advance::Advance;
@@ -161,9 +162,27 @@ impl Steward {
 
     /// Takes in buckets of a table, and resumes whoever waited for them.
     pub fn fetched(&mut self, ctx: &mut Context, fetch: Fetch, answer: (ServerId, Option<&[u8]>)) {
+        self.go_on_with(ctx, fetch, |ctx, shard, queues, fetch| {
+            shard.fetched(ctx, queues, fetch, answer)
+        });
+    }
+
+    /// The same for buckets that were held back for a proof.
+    pub fn fetch_released(&mut self, ctx: &mut Context, fetch: Fetch, is_proven: bool) {
+        self.go_on_with(ctx, fetch, |ctx, shard, queues, fetch| {
+            Some(shard.fetch_released(ctx, queues, fetch, is_proven))
+        });
+    }
+
+    fn go_on_with(
+        &mut self,
+        ctx: &mut Context,
+        fetch: Fetch,
+        step: impl FnOnce(&mut Context, &mut ShardState, &mut KeyQueues, Fetch) -> Option<Fetched>,
+    ) {
         let Fetch { of, page, waiter, .. } = fetch;
         let fetched = match self.shards.get_mut(of.shard()) {
-            Some(shard) => shard.fetched(ctx, &mut self.writes.queues, fetch, answer),
+            Some(shard) => step(ctx, shard, &mut self.writes.queues, fetch),
             None => Some(Fetched::Failed),
         };
         let Some(fetched) = fetched else { return };

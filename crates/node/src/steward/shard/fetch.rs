@@ -3,13 +3,17 @@
 //! The primary table is believed where its cells pass their checks. If one fails, or the table is of
 //! an older pool format, the other table is read too, and the two are [reconciled](super::reconcile).
 //!
+//! To an evicted steward, its successor's slots look like damage. So nothing is reconciled before a
+//! [proof](crate::proof) from after the reads.
+//!
 //! What is read is current if it comes from a table of this epoch: write-backs travel on the same
 //! link, and a bucket leaves memory only after its write-backs are answered.
 
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use hotshard_format::ids::{Epoch, ServerId};
+use hotshard_format::cell::Cell;
+use hotshard_format::ids::{Epoch, MapVersion, ServerId};
 use hotshard_format::slot::buckets_of;
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 use hotshard_map::Extent;
@@ -20,6 +24,7 @@ use super::reconcile::Reconciling;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
 use crate::damage::Bounds;
+use crate::proof::Held;
 use crate::purpose::Purpose;
 use crate::steward::Waiter;
 use crate::steward::write::key_queue::KeyQueues;
@@ -33,6 +38,23 @@ pub struct Fetch {
     pub waiter: Waiter,
     /// Set while the second table is read.
     first: Option<Box<Opinion>>,
+    /// The number of the proof that it waits for.
+    proof: Option<u64>,
+}
+
+/// What the tables held, while it is not known that they were still this steward's.
+pub struct Unproven {
+    born: MapVersion,
+    runs: ArrayVec<Range<u32>, 2>,
+    opinions: Vec<(Extent, Vec<u8>)>,
+    /// A bit for each of the buckets that has been in memory since the reads.
+    were_here: u64,
+}
+
+/// A bit for each bucket of the `runs` that `is_meant`.
+fn bits(runs: &[Range<u32>], is_meant: impl Fn(u32) -> bool) -> u64 {
+    let meant = runs.iter().cloned().flatten().enumerate().filter(|&(_, number)| is_meant(number));
+    meant.fold(0, |all, (at, _)| all | 1 << at)
 }
 
 /// What the primary table held.
@@ -62,7 +84,10 @@ impl ShardState {
         of: Fingerprint,
         waiter: Waiter,
     ) -> Result<(), Unreadable> {
-        self.fetch(ctx, Fetch { of, epoch: self.epoch, page: None, waiter, first: None })
+        self.fetch(
+            ctx,
+            Fetch { of, epoch: self.epoch, page: None, waiter, first: None, proof: None },
+        )
     }
 
     pub fn fetch_page(
@@ -72,7 +97,10 @@ impl ShardState {
         waiter: Waiter,
     ) -> Result<(), Unreadable> {
         let of = Fingerprint::new(self.id, 0);
-        self.fetch(ctx, Fetch { of, epoch: self.epoch, page: Some(page), waiter, first: None })
+        self.fetch(
+            ctx,
+            Fetch { of, epoch: self.epoch, page: Some(page), waiter, first: None, proof: None },
+        )
     }
 
     fn fetch(&self, ctx: &mut Context, fetch: Fetch) -> Result<(), Unreadable> {
@@ -110,10 +138,14 @@ impl ShardState {
             Some(bytes) => self.take_in(ctx, queues, fetch, server, bytes)?,
             None => Fetched::Failed,
         };
+        Some(self.ended(fetched))
+    }
+
+    fn ended(&mut self, fetched: Fetched) -> Fetched {
         if fetched == Fetched::Failed {
             self.loading.cursor = 0;
         }
-        Some(fetched)
+        fetched
     }
 
     fn take_in(
@@ -136,8 +168,8 @@ impl ShardState {
             self.install(&fetch, bytes);
             return Some(Fetched::Installed { flaws: 0 });
         }
-        let here = numbers().enumerate().filter(|&(_, number)| self.index.has_bucket(number));
-        let here = here.fold(0, |all, (at, _)| all | 1 << at);
+        let runs = self.runs(&fetch);
+        let here = bits(&runs, |number| self.index.has_bucket(number));
         let opinions = match (&first, tables.get(1)) {
             // Without the lease, a successor may be writing. And a bucket that has left memory since
             // the first read may have had changes which that did not see.
@@ -152,7 +184,62 @@ impl ShardState {
             (None, Some(_)) if needs_both => return Some(Fetched::Failed),
             (None, _) => vec![(tables[0], bytes)],
         };
-        Some(self.reconcile(ctx, queues, &fetch, &opinions))
+        if self.are_only_unwritten(ctx, &runs, &opinions) {
+            return Some(self.reconcile(ctx, queues, &fetch, &opinions));
+        }
+        let opinions = opinions.into_iter().map(|(table, bytes)| (table, bytes.to_vec())).collect();
+        let (number, born) = (ctx.proofs.next_number(), self.born);
+        self.unproven.insert(number, Unproven { born, runs, opinions, were_here: here });
+        ctx.proofs.hold(Held::Fetch(Box::new(Fetch { proof: Some(number), ..fetch })), ctx.now);
+        None
+    }
+
+    /// Whether the buckets are plain but for cells that were never written, and differ only by
+    /// write-backs. That is so in every new table, and leaves nothing to be judged by the map.
+    fn are_only_unwritten(
+        &self,
+        ctx: &Context,
+        runs: &[Range<u32>],
+        opinions: &[(Extent, &[u8])],
+    ) -> bool {
+        let bounds = Bounds::new(&ctx.map, self.index.buckets());
+        let is_written = ctx.map.is_written(self.id);
+        ctx.map.has_checks(self.id)
+            && opinions.iter().all(|(_, bytes)| {
+                let [own, first] =
+                    [bytes, &opinions[0].1].map(|it| it.chunks(BUCKET_BYTES as usize));
+                own.zip(first).zip(runs.iter().cloned().flatten()).all(|((own, first), number)| {
+                    let is_fine = |cell: Cell| {
+                        !is_written && cell == Cell::default()
+                            || bounds.are_plain(cell.as_bytes(), [number])
+                    };
+                    (own == first || self.index.has_bucket(number))
+                        && Cell::all_in(own).all(is_fine)
+                })
+            })
+    }
+
+    /// Ends a fetch that has waited for a proof.
+    pub fn fetch_released(
+        &mut self,
+        ctx: &mut Context,
+        queues: &mut KeyQueues,
+        fetch: Fetch,
+        is_proven: bool,
+    ) -> Fetched {
+        let read = fetch.proof.and_then(|number| self.unproven.remove(&number));
+        let is_current = |read: &Unproven| {
+            let tables = &ctx.shard(self.id).tables.replicas;
+            (self.epoch, self.born) == (fetch.epoch, read.born)
+                && read.opinions.iter().enumerate().all(|(at, it)| tables.get(at) == Some(&it.0))
+                && read.were_here & !bits(&read.runs, |number| self.index.has_bucket(number)) == 0
+        };
+        let read = read.filter(|read| is_proven && ctx.holds_lease() && is_current(read));
+        let fetched = read.map_or(Fetched::Failed, |read| {
+            let opinions = read.opinions.iter().map(|(table, bytes)| (*table, &bytes[..]));
+            self.reconcile(ctx, queues, &fetch, &Vec::from_iter(opinions))
+        });
+        self.ended(fetched)
     }
 
     /// Installs what the tables' `opinions` come to, unless that cannot be told yet.
@@ -178,11 +265,47 @@ impl ShardState {
     }
 
     fn install(&mut self, fetch: &Fetch, bytes: &[u8]) {
+        let runs = self.runs(fetch);
+        for read in self.unproven.values_mut() {
+            read.were_here |=
+                bits(&read.runs, |number| runs.iter().any(|run| run.contains(&number)));
+        }
         if let Some(page) = fetch.page {
             return self.index.install_page(page, bytes);
         }
-        for (run, bytes) in self.runs(fetch).into_iter().zip(bytes.chunks(BUCKET_BYTES as usize)) {
+        for (run, bytes) in runs.into_iter().zip(bytes.chunks(BUCKET_BYTES as usize)) {
             self.index.install_bucket(run.start, bytes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::{SegmentId, ShardId};
+    use hotshard_format::slot::{BUCKET_SLOTS, Slot};
+    use hotshard_format::time::Moment;
+
+    use super::super::judge::tests::with_tables;
+    use super::*;
+
+    #[test]
+    fn a_slot_in_an_unknown_segment_is_called_lost_only_after_a_proof() {
+        for is_proven in [false, true] {
+            let server = ServerId(1);
+            let mut ctx = with_tables([Extent { server, offset: 0 }]);
+            ctx.lease = Moment::NEVER;
+            let mut shard = ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
+            let heirs = Slot::in_batch(7, 0, 24, false).placed(SegmentId(5), 0).after(Slot::UNUSED);
+            let bytes = Cell::of(heirs).as_bytes().repeat(BUCKET_SLOTS);
+            let (of, epoch, waiter) = (Fingerprint::new(shard.id, 0), shard.epoch, Waiter::Load);
+            let fetch = Fetch { of, epoch, page: Some(0), waiter, first: None, proof: None };
+            shard.fetched(&mut ctx, &mut KeyQueues::default(), fetch, (server, Some(&bytes)));
+            assert!(ctx.counters.damaged_slots == 0 && !shard.index.has_bucket(0));
+
+            let Some(Held::Fetch(fetch)) = ctx.proofs.next() else { panic!("nothing is held") };
+            shard.fetch_released(&mut ctx, &mut KeyQueues::default(), *fetch, is_proven);
+            assert_eq!(ctx.counters.damaged_slots > 0, is_proven);
+            assert_eq!(shard.index.has_bucket(0), is_proven);
         }
     }
 }

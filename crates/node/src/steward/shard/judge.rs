@@ -32,6 +32,9 @@ const REMEMBERED: usize = 1 << 14;
 /// than a stale table's, which would then take no more changes. So such a correction waits for that table.
 const FAR_VERSION: u64 = 1 << 33;
 
+/// A table that is behind lacks far fewer changes of a slot than this, and noise all but never comes so close.
+const NEAR_VERSIONS: u64 = 1 << 20;
+
 /// One position, with its cell in each table that was read.
 #[derive(Clone, Copy)]
 pub struct Case<'a> {
@@ -80,7 +83,13 @@ impl Witnesses {
         }
         let likely = self.borne_out(ctx, case, sound.iter().map(|it| it.0))?;
         if let Some(slot) = newest(likely.into_iter()) {
-            return Some(slot);
+            // A change whose record is lost still came later, and the value before it is no answer.
+            let follows = |later: &Slot| {
+                has_checks
+                    && later.is_after(slot)
+                    && later.version().abs_diff(slot.version()) < NEAR_VERSIONS
+            };
+            return Some(sound.iter().map(|it| it.0).find(follows).unwrap_or(slot));
         }
         // No record vouches for a version. Of two old slots that differ, the one that looks newer is
         // the one that writers have passed over.
@@ -224,7 +233,7 @@ fn is_slot_of(ctx: &Context, (shard, slot): (ShardId, Slot), record: Record<'_>)
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use hotshard_map::{Change, Mark, Placement, Shard, Tables};
 
     use super::*;
@@ -270,10 +279,10 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_correction_to_a_far_version_waits_for_the_other_table() {
+    /// A context with one shard of one bucket.
+    pub fn with_tables<const N: usize>(replicas: [Extent; N]) -> Context {
         let mut ctx = Context::new(Config::for_tests());
-        let (born, replicas) = (Default::default(), []);
+        let born = Default::default();
         let (placement, tables) = (
             Placement { steward: Default::default(), owned: true },
             Tables::new(born, 1, replicas),
@@ -281,6 +290,23 @@ mod tests {
         let (epoch, draft, direct_until, retabled, handed_over) = Default::default();
         let row = Shard { placement, epoch, tables, draft, direct_until, retabled, handed_over };
         ctx.map.change(Change::Shard(ShardId(0), row));
+        ctx
+    }
+
+    #[test]
+    fn a_later_slot_whose_record_is_lost_does_not_yield_to_the_one_before() {
+        let mut ctx = with_tables([]);
+        ctx.map.segments.push(None);
+        let old = Slot::UNUSED.after(Slot::UNUSED);
+        let new = Slot::in_batch(7, 0, 24, false).after(old);
+        for cells in [[old, new], [new, old]].map(|slots| slots.map(Cell::of)) {
+            assert_eq!(Witnesses::default().judge(&mut ctx, case(&cells, true)), Some(new));
+        }
+    }
+
+    #[test]
+    fn a_correction_to_a_far_version_waits_for_the_other_table() {
+        let mut ctx = with_tables([]);
         for (version, are_all, is_taken) in
             [(5, false, true), (1 << 34, false, false), (1 << 34, true, true)]
         {

@@ -20,7 +20,7 @@ use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_map::{Mark, Shard, ShardLoad};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::filled::Filled;
 use self::index::Index;
@@ -66,6 +66,8 @@ pub struct ShardState {
     fill: Fill,
     pub cleaning: Cleaning,
     pub witnesses: Witnesses,
+    /// The fetches that wait for a proof, by its number.
+    unproven: FxHashMap<u64, fetch::Unproven>,
     pub renewal: Renewal,
     filled: Option<Filled>,
     /// A record may have an expiry time and no timer.
@@ -126,6 +128,7 @@ impl ShardState {
             histories: Histories::default(),
             cleaning: Cleaning::default(),
             witnesses: Witnesses::default(),
+            unproven: FxHashMap::default(),
             renewal: Renewal::default(),
             filled: (row.epoch == Epoch(1)).then(|| Filled::new(row.tables.buckets)),
             exposed: 0,
