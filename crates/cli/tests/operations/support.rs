@@ -1,5 +1,8 @@
 //! Runs the command, and reads and writes through the Redis port.
 
+#[path = "turns.rs"]
+mod turns;
+
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::fs::File;
@@ -102,6 +105,7 @@ impl Local {
     }
 
     pub fn with(change: impl FnOnce(&mut Spec)) -> Self {
+        turns::take();
         let dir = tempfile::tempdir().unwrap();
         let mut spec = Spec { shards: 64, memory: 512 << 20, ..Spec::new(PROGRAM, dir.path()) };
         // Many tests run at once, and each stores little.

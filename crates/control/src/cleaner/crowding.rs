@@ -16,7 +16,7 @@ const RELIEF: f64 = 0.98;
 /// New keys leave room for more ids than there are: so many bytes, which 12,000 spends a second fill,
 /// and this share of the ceiling. In a small pool it is no more than the second share.
 const ID_BYTES: f64 = (32 << 20) as f64;
-const ID_SHARES: (f64, f64) = (0.01, 0.25);
+const ID_SHARES: (f64, f64) = (0.01, 0.125);
 /// A pool is packed once this share of that room is taken. At the ceiling it would be too late, since
 /// cleaning hardly pays there while stewards have all their spares.
 const PACKED: f64 = 0.5;
