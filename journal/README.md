@@ -138,6 +138,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-damaged-batch-frees-a-segment](bug-damaged-batch-frees-a-segment.md) | 2027-01-07 | A damaged first batch got a live segment freed. |
 | [bug-damaged-record-aborts-recoverers](bug-damaged-record-aborts-recoverers.md) | 2027-01-07 | A damaged record in a tail aborted every recoverer. |
 | [bug-deletes-use-up-the-pool](bug-deletes-use-up-the-pool.md) | 2027-01-07 | Deletes used up a pool whose tables could not be repaired. |
+| [bug-departed-nodes-keep-room](bug-departed-nodes-keep-room.md) | 2027-01-07 | Nodes that had left for good kept the pool crowded. |
 | [bug-drain-says-empty](bug-drain-says-empty.md) | 2027-01-07 | `drain` called a server empty that had only restarted. |
 | [bug-dump-across-loss](bug-dump-across-loss.md) | 2027-01-07 | A dump that spanned an accepted loss succeeded. |
 | [bug-dump-evicts-stewards](bug-dump-evicts-stewards.md) | 2027-01-07 | A dump got healthy stewards evicted. |
@@ -153,6 +154,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-far-coordinators](bug-far-coordinators.md) | 2027-01-07 | With 80 ms between coordinators, a failover took 3 to 5 s. |
 | [bug-first-writes-refused](bug-first-writes-refused.md) | 2027-01-07 | On a loaded machine, a node's first writes were sometimes refused. |
 | [bug-flag-does-not-override](bug-flag-does-not-override.md) | 2027-01-07 | Some typed flags did not override the settings file. |
+| [bug-folder-brought-back-is-overwritten](bug-folder-brought-back-is-overwritten.md) | 2027-01-07 | A folder that is brought back after a refused takeover is overwritten (open). |
 | [bug-folder-readable-by-all](bug-folder-readable-by-all.md) | 2027-01-07 | A coordinator's folder could be read by every user. |
 | [bug-frozen-in-a-move](bug-frozen-in-a-move.md) | 2027-01-07 | A steward frozen during a move answered stale reads. |
 | [bug-frozen-node-stale-reads](bug-frozen-node-stale-reads.md) | 2027-01-07 | A node that was frozen with its clocks answered stale reads. |
@@ -201,11 +203,13 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-removed-server-never-stops](bug-removed-server-never-stops.md) | 2027-01-07 | A server that was removed while away never stopped. |
 | [bug-repeat-after-loss](bug-repeat-after-loss.md) | 2027-01-07 | A repeat was charged again after its id was lost. |
 | [bug-replace-not-agreed](bug-replace-not-agreed.md) | 2027-01-07 | Each coordinator kept its own idea of a replacement. |
+| [bug-replace-serves-stale-map](bug-replace-serves-stale-map.md) | 2027-01-07 | `replace` serves a map that the stamps show to be stale (open). |
 | [bug-replaced-majority-returns](bug-replaced-majority-returns.md) | 2027-01-07 | Two replaced coordinators came back and led a second cluster. |
 | [bug-restart-with-one-down](bug-restart-with-one-down.md) | 2027-01-07 | Of three coordinators, one was down and one restarted, and the store stopped. |
 | [bug-retries-wedged-the-log](bug-retries-wedged-the-log.md) | 2027-01-07 | Retried appends used up the segments for good. |
 | [bug-room-after-loss](bug-room-after-loss.md) | 2027-01-07 | Status and drain promised room that was not there. |
 | [bug-ruined-record-was-tryagain](bug-ruined-record-was-tryagain.md) | 2027-01-07 | A record with no good replica was TRYAGAIN for ever, and nothing was said to be lost. |
+| [bug-same-address-two-majorities](bug-same-address-two-majorities.md) | 2027-01-07 | Two leaders, when a replacement has its predecessor's address (open). |
 | [bug-scan-misses-seen-key](bug-scan-misses-seen-key.md) | 2027-01-07 | A scan missed a key that a `GET` had returned. |
 | [bug-seats-run-out](bug-seats-run-out.md) | 2027-01-07 | After 512 joins with no steward, no node could join again. |
 | [bug-second-loss-after-restore](bug-second-loss-after-restore.md) | 2027-01-07 | A second loss soon after a restore restored nothing. |
@@ -222,6 +226,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-survivor-forgets-lost-ids](bug-survivor-forgets-lost-ids.md) | 2027-01-07 | A budget that survived a loss forgot that its ids had not. |
 | [bug-tables-took-the-reserve](bug-tables-took-the-reserve.md) | 2027-01-07 | Repair of tables took the room that deletes need. |
 | [bug-takeover-with-a-stale-log](bug-takeover-with-a-stale-log.md) | 2027-01-07 | Newcomers took the pool over with a log that the old majority had left behind. |
+| [bug-thawed-steward-ruins-slots](bug-thawed-steward-ruins-slots.md) | 2027-01-07 | A thawed steward called its heir's slots lost. |
 | [bug-two-addresses](bug-two-addresses.md) | 2027-01-07 | A server with two addresses stayed down after one restart. |
 | [bug-two-coordinators-drained](bug-two-coordinators-drained.md) | 2027-01-07 | Two of three coordinators were both called safe to stop. |
 | [bug-two-flips-stop-puts](bug-two-flips-stop-puts.md) | 2027-01-07 | Two flipped bits and a dead server stopped all puts (open for worse damage). |

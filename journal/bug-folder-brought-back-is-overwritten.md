@@ -19,3 +19,7 @@ Count an account with a pending takeover only for what it inherited, and keep it
 ## The test
 
 `tools/known-issues/cases/folder_brought_back_is_overwritten.py` is expected to fail.
+
+## Since then
+
+A draft keeps the returning folder out of Raft while the others hold a fork that is not confirmed. It was not tested enough to use.

@@ -33,3 +33,5 @@ Seed 88501, which once settled 2.1 s after its cut, passes and is now a test. Wh
 ## The cost
 
 None.
+
+A reader of that change noted that the simulator's excuse for a second server, which now begins at 1.5 s, does not check that repair had emptied the first, and probes no key while it waits.

@@ -43,4 +43,4 @@ With one open segment, a steward in a packed pool cannot get around a slow serve
 `room_after_loss_bytes` still counts up to the ceiling, so a pool that just fits is `Crowded` once the server is removed.
 
 **The room was then halved, to 32 MiB and 1%.** With 64 MiB, two older tests of capacity failed: the scenario `full-pool` got 179 MiB into its pool where it requires 192, and 3 x 512 MiB took 5,180 values of 100 KB where a test needs 5,368.
-A tiny pool keeps an eighth and not a quarter, since 2 x 256 MiB took 91 values of 1 MiB where a test needs 100. Those limits stayed. The figures above are for 64 MiB.
+A tiny pool keeps an eighth and not a quarter, since 2 x 256 MiB took 91 values of 1 MiB where a test needs 100. Those limits stayed, and the two new tests of the room for ids had theirs halved with it. The figures above are for 64 MiB.

@@ -19,3 +19,7 @@ Compare with the stamps whenever there is a newcomer and no other coordinator is
 ## The test
 
 `tools/known-issues/cases/replace_serves_stale_map.py` is expected to fail.
+
+## Since then
+
+A draft has each coordinator check its log against the stamps when there is a newcomer and all are still asking. It was never run.

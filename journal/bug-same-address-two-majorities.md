@@ -19,3 +19,7 @@ Ask for proof that does not depend on the address, such as the same boot and the
 ## The test
 
 `tools/known-issues/cases/same_address_two_majorities.py` is expected to fail.
+
+## Since then
+
+Treating every restart that relies on the pool as a takeover was drafted and dropped: only a newcomer ends a takeover, and making it one adds over 3 s to each such restart. What is needed is a proof that the earlier run is dead which does not depend on its address. Failing that, only a run with its own folder should rely on the pool.

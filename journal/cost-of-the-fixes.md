@@ -2,9 +2,12 @@
 
 Date: 2027-01-07
 
-The fixes since 0.2.0 were measured together, at commit `ab4d038`. [Performance](../docs/performance.md#the-present-version) has the runs and their method.
+The fixes since 0.2.0 were measured together, first at commit `ab4d038`. [Performance](../docs/performance.md#the-present-version) has the method, and the runs of the later commit.
 
 The median lookup takes twice as long: about 5 ms against 2.4 ms at 1M lookups a second. With 40 bidders, 0.2.0 passed all three runs at 3M. Now two of three pass at 2M, and none at 3M.
 
 No run separates the fixes. We take most of the cost to be the [proof of membership](bug-frozen-node-stale-reads.md), which adds a round trip to every lookup, also to one that a copy answers.
 We kept it, because without it a frozen node gives wrong answers about money.
+
+At `d75bdb6`, writes wait for a proof too, turns have a budget, and each append has a footer. The median lookup at 1M went from 5.0 to 5.3 ms, and its p99 from 8.0 to 8.5. The p99 at 2M went from 9.7 to 11.2 ms,
+so only 1M still passes. The p99 of updates at 1M is 16.3 ms, against 8.9 for 0.2.0. Again no run separates the fixes.
