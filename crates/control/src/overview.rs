@@ -198,6 +198,10 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
     }));
     let counts = [
         (status.shards_recovering.into(), "shards are being recovered"),
+        (
+            view.map.unwritten_shards().count() as u64,
+            "shards take no writes until their first tables are set up",
+        ),
         (status.under_replicated, "segments and tables are short of a replica"),
         (status.unreadable, "segments and tables have no replica that can be read"),
         (status.lost, "segments and tables are lost; `hotshard accept-loss` goes on without them"),

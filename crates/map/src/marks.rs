@@ -19,6 +19,7 @@ pub enum Mark {
     /// The server is down, and its replica of a damaged record or slot may be the only good one.
     Needed(ServerId, Place),
     /// The shard's first tables are fresh memory, and its steward has yet to write their unused slots.
+    /// It takes no write until then.
     Unwritten(ShardId),
 }
 
@@ -45,6 +46,12 @@ impl Map {
     #[inline]
     pub fn is_written(&self, shard: ShardId) -> bool {
         self.has_checks(shard) && !self.is_marked(Mark::Unwritten(shard))
+    }
+
+    #[inline]
+    pub fn unwritten_shards(&self) -> impl Iterator<Item = ShardId> {
+        let from = self.additions.marks.range(Mark::Unwritten(ShardId(0))..);
+        from.map_while(|mark| if let Mark::Unwritten(id) = *mark { Some(id) } else { None })
     }
 
     pub fn shards_with_lost_slots(&self) -> impl Iterator<Item = ShardId> {

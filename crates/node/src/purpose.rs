@@ -9,7 +9,7 @@ use hotshard_format::time::Moment;
 use crate::advance::Advance;
 use crate::channel::pool::Token;
 use crate::log_reader::Reply;
-use crate::steward::{Fetch, QueueId, Swap, Waiter};
+use crate::steward::{Fetch, FreshRun, QueueId, Swap, Waiter};
 
 /// Each purpose comes back exactly once: with the result, or with none if the link broke.
 #[derive(Debug, Default)]
@@ -31,6 +31,8 @@ pub enum Purpose {
     Direct(RequestId, Epoch),
     /// Buckets for the steward's index.
     Buckets(Fetch),
+    /// Unused slots for one of a new cluster's tables.
+    FreshRun(FreshRun),
     /// One replica of the record that a doubtful slot points at.
     Witness(ShardId, Slot, Address),
     /// One replica of a batch. The result is the fence word, read after the write.

@@ -74,10 +74,25 @@ pub fn flip_every_bit(local: &Local, server: usize, cells: &[u128], used: &[usiz
 fn restart_nodes(local: &mut Local) {
     (0..2).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
     (0..2).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
-    eventually("the shard has a steward", || {
-        local.cluster.status().is_ok_and(|it| it["evictions"] == 2 && it["shards_recovering"] == 0)
-    });
+    await_heir(local, 2);
     eventually("both nodes answer", || (0..2).all(|node| answers(local, node)));
+}
+
+fn await_heir(local: &Local, evictions: u64) {
+    eventually("the shard has a steward", || {
+        let status = local.cluster.status();
+        status.is_ok_and(|it| it["evictions"] == evictions && it["shards_recovering"] == 0)
+    });
+}
+
+/// The number of the node that has the only shard.
+fn steward(local: &Local) -> usize {
+    let status = local.json("status");
+    let has_it =
+        |node: &&serde_json::Value| node["shards_owned"] == 1 || node["shards_pooled"] == 1;
+    let steward = status["node_list"].as_array().unwrap().iter().find(has_it).unwrap();
+    let address = |node| local.cluster.process(Role::Node, node).address.to_string();
+    (0..2).find(|&node| steward["address"] == address(node)).unwrap()
 }
 
 fn answers(local: &Local, node: usize) -> bool {
@@ -143,31 +158,38 @@ fn zeros_in_either_table_change_no_answer_and_are_mended() {
     }
 }
 
-/// The tables are so large that their unused slots are still being written when the damage comes.
+/// The tables are so large that writing their unused slots takes a while.
 #[test]
 fn zeros_in_a_new_clusters_table_make_no_key_absent_while_the_other_is_away() {
     const PIECE: u64 = 4 << 20;
-    let local = Local::with(|spec| {
-        one_shard(spec);
-        (spec.expected_keys, spec.memory) = (Some(10_000_000), 1 << 30);
-        spec.add_flags(Role::Coordinator, ["--policy", "pooled"]);
-    });
-    let content = local.fill(50);
-    local.cluster.signal(Role::MemoryServer, 1, Signal::STOP).unwrap();
-    eventually("it is down", || local.cluster.status().unwrap()["memory_servers"] == 1);
-    let bytes = u64::from(hotshard_control::Config::buckets_for(10_000_000, 1)) * BUCKET_BYTES;
-    for at in (0..bytes).step_by(PIECE as usize) {
-        let zeros = vec![0; PIECE.min(bytes - at) as usize];
-        run(&local, 0, &[Verb::Write { offset: FIRST_EXTENT + at, bytes: &zeros }]);
+    for steward_dies in [false, true] {
+        let mut local = Local::with(|spec| {
+            one_shard(spec);
+            (spec.expected_keys, spec.memory) = (Some(10_000_000), 1 << 30);
+            spec.add_flags(Role::Coordinator, ["--policy", "pooled"]);
+        });
+        let (content, steward) = (local.fill(50), steward(&local));
+        local.cluster.signal(Role::MemoryServer, 1, Signal::STOP).unwrap();
+        eventually("it is down", || local.cluster.status().unwrap()["memory_servers"] == 1);
+        if steward_dies {
+            local.cluster.kill(Role::Node, steward).unwrap();
+            await_heir(&local, 1);
+        }
+        let bytes = u64::from(hotshard_control::Config::buckets_for(10_000_000, 1)) * BUCKET_BYTES;
+        for at in (0..bytes).step_by(PIECE as usize) {
+            let zeros = vec![0; PIECE.min(bytes - at) as usize];
+            run(&local, 0, &[Verb::Write { offset: FIRST_EXTENT + at, bytes: &zeros }]);
+        }
+        let keys = Vec::from_iter(content.keys());
+        let answers: redis::RedisResult<Vec<Option<Vec<u8>>>> =
+            local.redis(1 - steward).mget(&keys);
+        assert!(answers.iter().flatten().all(Option::is_some), "a key is absent");
+        local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap();
+        eventually("the keys are served", || {
+            let values = local.redis(1 - steward).mget::<_, Vec<Vec<u8>>>(&keys);
+            values.is_ok_and(|values| values.iter().eq(content.values()))
+        });
     }
-    let keys = Vec::from_iter(content.keys());
-    let answers: redis::RedisResult<Vec<Option<Vec<u8>>>> = local.redis(0).mget(&keys);
-    assert!(answers.iter().flatten().all(Option::is_some), "a key is absent");
-    local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap();
-    eventually("the keys are served", || {
-        let values = local.redis(0).mget::<_, Vec<Vec<u8>>>(&keys);
-        values.is_ok_and(|values| values.iter().eq(content.values()))
-    });
 }
 
 /// Noise passes a check once in 256 times. Here each wrong slot does, fits, and looks the newer one.
@@ -240,14 +262,7 @@ fn a_flipped_bit_is_put_right_in_the_only_table_within_reach() {
     let (cells, used) = table_at_rest(&local, content.len());
     flip_every_bit(&local, 0, &cells, &used);
     // The shard goes to the other node by a hand-over, which needs no second server.
-    let is_steward = |node: &&serde_json::Value| node["shards_owned"] == 1;
-    let status = local.json("status");
-    let steward = status["node_list"].as_array().unwrap().iter().find(is_steward).unwrap();
-    let steward = (0..2)
-        .find(|&node| {
-            steward["address"] == local.cluster.process(Role::Node, node).address.to_string()
-        })
-        .unwrap();
+    let steward = steward(&local);
     local.cluster.kill(Role::MemoryServer, 1).unwrap();
     eventually("it is down", || local.cluster.status().unwrap()["memory_servers"] == 1);
     local.cluster.signal(Role::Node, steward, Signal::TERM).unwrap();

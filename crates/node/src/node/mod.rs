@@ -46,7 +46,7 @@ struct Life {
     told_settled: MapVersion,
     told_grown: i64,
     reports: bool,
-    /// The cluster has formed, and the first links to its pool are open.
+    /// The cluster has formed and takes writes, and the first links to its pool are open.
     has_met_pool: bool,
 }
 
@@ -253,8 +253,10 @@ impl Node {
         if ctx.is_member() {
             ctx.report_damage();
         }
-        self.life.has_met_pool |=
-            ctx.is_member() && !ctx.map.shards.is_empty() && ctx.pool.is_usable(ctx.now);
+        self.life.has_met_pool |= ctx.is_member()
+            && !ctx.map.shards.is_empty()
+            && ctx.map.unwritten_shards().next().is_none()
+            && ctx.pool.is_usable(ctx.now);
     }
 
     fn terms(&self) -> Terms {

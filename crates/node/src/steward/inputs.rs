@@ -18,7 +18,7 @@ use super::shard::fetch::{Fetch, Fetched};
 use super::shard::{STRIDE, ShardState, rebuild};
 use super::write::key_queue::KeyQueues;
 use super::write::work::Fresh;
-use super::{Asker, QueueId, Steward, Swap, Waiter};
+use super::{Asker, FreshRun, QueueId, Steward, Swap, Waiter};
 use crate::advance::Advance;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
@@ -210,6 +210,15 @@ impl Steward {
                 self.renewer.fetched(ctx, self.shards.get_mut(of.shard()), page, fetched);
             }
         }
+    }
+
+    pub fn fresh_swapped(
+        &mut self,
+        ctx: &mut Context,
+        run: FreshRun,
+        answer: (ServerId, Option<&[u8]>),
+    ) {
+        self.renewer.fresh_swapped(ctx, &mut self.shards, run, answer);
     }
 
     /// Takes in what `server` has where a doubtful slot points.

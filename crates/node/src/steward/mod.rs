@@ -28,6 +28,7 @@ use self::read::scan::Scans;
 use self::read::{Reads, Sources};
 use self::shard::Shards;
 pub use self::shard::fetch::Fetch;
+pub use self::shard::fresh::FreshRun;
 use self::shard::load::Loader;
 use self::shard::rebuild::Rebuilder;
 use self::shard::renew::Renewer;

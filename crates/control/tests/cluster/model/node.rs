@@ -237,6 +237,10 @@ impl Node {
             adopt: None,
         };
         let mut proposals: Vec<Proposal> = self.advice.drain(..).map(follow).collect();
+        let unwritten = self.map.unwritten_shards().map(|it| (it, &self.map.shards[it.index()]));
+        let own = unwritten.filter(|(_, row)| row.placement.steward == id);
+        let shards = Vec::from_iter(own.map(|(shard, row)| (shard, row.epoch, true)));
+        proposals.extend((!shards.is_empty()).then_some(Proposal::Renewed { shards }));
         let version = self.map.globals.last_eviction;
         let unswept = self.map.servers.iter().filter(|(_, row)| row.swept < version && row.up);
         let unswept = unswept.filter(|(_, row)| !self.silent(row, now, world));

@@ -1,7 +1,7 @@
 //! What a steward keeps for one of its shards.
 
 pub mod fetch;
-mod filled;
+pub mod fresh;
 mod growth;
 pub mod index;
 mod judge;
@@ -22,7 +22,6 @@ use hotshard_format::slot::Slot;
 use hotshard_map::{Mark, Shard, ShardLoad};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::filled::Filled;
 use self::index::Index;
 use self::judge::Witnesses;
 use self::rebuild::Rebuild;
@@ -69,7 +68,6 @@ pub struct ShardState {
     /// The fetches that wait for a proof, by its number.
     unproven: FxHashMap<u64, fetch::Unproven>,
     pub renewal: Renewal,
-    filled: Option<Filled>,
     /// A record may have an expiry time and no timer.
     pub lacks_timers: bool,
     /// The reaper has been over all of it since it came here.
@@ -130,7 +128,6 @@ impl ShardState {
             witnesses: Witnesses::default(),
             unproven: FxHashMap::default(),
             renewal: Renewal::default(),
-            filled: (row.epoch == Epoch(1)).then(|| Filled::new(row.tables.buckets)),
             exposed: 0,
             in_upkeep: 0,
             lacks_timers: true,
@@ -149,8 +146,15 @@ impl ShardState {
             || !upheld(Rule::Barrier)
     }
 
+    /// A slot that is wiped in unwritten tables would pass for an unused one, so those must have no key.
     #[inline]
     pub fn takes_writes(&self, ctx: &Context) -> bool {
+        self.may_change(ctx) && !ctx.map.is_marked(Mark::Unwritten(self.id))
+    }
+
+    /// Whether nothing keeps this steward from changing the shard's keys or its row.
+    #[inline]
+    fn may_change(&self, ctx: &Context) -> bool {
         !self.is_frozen() && ctx.may_answer() && self.barriers_passed(ctx)
     }
 
@@ -220,7 +224,6 @@ impl ShardState {
         self.exposed -= u32::from(logged.exposed);
         if logged.old.is_empty() {
             self.unpublished.reserved.remove(&logged.position);
-            self.filled.iter_mut().for_each(|filled| filled.note(logged.position));
         }
         if let Some(rebuild) = &mut self.rebuild {
             rebuild.mirror(logged.position, logged.old, logged.new);

@@ -108,9 +108,7 @@ impl<'a> Reconciling<'a> {
     }
 
     fn slot(&mut self, position: u32, cells: &[Cell], tainted: &[bool]) -> Option<Slot> {
-        let filled = self.shard.filled.as_ref();
-        let is_written = self.is_written
-            || filled.is_some_and(|it| it.is_written(position, self.shard.index.buckets()));
+        let is_written = self.is_written;
         let ShardState { id: shard, ref mut index, ref mut witnesses, .. } = *self.shard;
         let (bucket, buckets) = (position / BUCKET_SLOTS as u32, index.buckets());
         let slot = if index.has_bucket(bucket) {

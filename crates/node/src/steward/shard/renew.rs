@@ -1,14 +1,16 @@
 //! Clears the marks that the map has on a shard's tables, by going over all their pages.
 //!
-//! Tables of an older pool format get their checks, and a new cluster's get their unused slots. That
-//! is done in place and while writes go on, so it needs no free space.
+//! Tables of an older pool format get their checks, in place and while writes go on, so that needs no
+//! free space. A new cluster's get their [unused slots](super::fresh).
 //! Doubtful ones are mended. Lost slots are reported, and deleted once an operator has accepted the loss.
 
-use hotshard_format::ids::{Epoch, ShardId};
+use hotshard_format::ids::{Epoch, ServerId, ShardId};
 use hotshard_format::slot::{BUCKET_SLOTS, Slot};
 use hotshard_map::{Mark, Proposal};
 
 use super::fetch::Fetched;
+use super::fresh::{Ended, FreshRun, may_get_late_runs};
+use super::index::PAGE_BYTES;
 use super::{ShardState, Shards};
 use crate::context::Context;
 use crate::pace::{Every, Pace};
@@ -21,6 +23,8 @@ const IN_FLIGHT: u32 = 4;
 /// The most swaps in a second. A page's reads count as this many.
 const SWAPS_PER_SECOND: u64 = 400_000;
 const SWAPS_FOR_PAGE: u64 = 64;
+/// In bytes of a table a second. Nothing else is going on, and the cluster waits for it.
+const FRESH_RATE: u64 = 400 << 20;
 
 /// One shard's progress.
 #[derive(Default)]
@@ -28,6 +32,8 @@ pub struct Renewal {
     /// In the pages before this, every table has been seen to hold only sound cells.
     page: u32,
     is_reading: bool,
+    /// Unwritten tables have more than zeros somewhere before this page.
+    spoiled_before: u32,
     /// This node has seen damage, whatever the map says.
     is_wanted: bool,
     /// An operator has accepted that the lost slots' keys are gone.
@@ -61,7 +67,6 @@ impl Renewer {
 
     pub fn review(&mut self, ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues) {
         let (id, epoch, has_lost) = (shard.id, shard.epoch, shard.index.has_lost_slots());
-        shard.filled.take_if(|_| !ctx.map.is_marked(Mark::Unwritten(id)));
         if !ctx.map.is_marked(Mark::LostSlots(id)) {
             (shard.renewal.forfeits, shard.renewal.may_delete) = (false, false);
             if has_lost {
@@ -85,7 +90,7 @@ impl Renewer {
             self.queue.extend((!shard.renewal.is_reading).then_some(id));
         } else if shard.renewal.forfeits && has_lost {
             delete_lost(ctx, shard, queues);
-        } else if shard.renewal.proposing.proposal_due(ctx.now) {
+        } else if !may_get_late_runs(ctx, id) && shard.renewal.proposing.proposal_due(ctx.now) {
             shard.renewal.is_wanted = false;
             self.renewed.push((id, epoch, !has_lost));
         }
@@ -102,12 +107,36 @@ impl Renewer {
             if let Some(shard) = self.queue.pop().and_then(|id| shards.get_mut(id))
                 && (!shard.renewal.is_reading && shard.renewal.page < shard.index.pages())
                 && can_finish(ctx, shard)
-                && shard.fetch_page(ctx, shard.renewal.page, Waiter::Renewal).is_ok()
+                && begin_page(ctx, shard)
             {
                 shard.renewal.is_reading = true;
                 self.in_flight += 1;
             }
         }
+    }
+
+    /// Takes in what a swap found in a new cluster's table.
+    pub fn fresh_swapped(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        run: FreshRun,
+        answer: (ServerId, Option<&[u8]>),
+    ) {
+        let (id, pages) = (run.shard, run.pages.clone());
+        let Some(ended) = run.swapped(ctx, answer) else { return };
+        self.in_flight -= 1;
+        let Some(shard) = shards.get_mut(id) else { return };
+        shard.renewal.is_reading = false;
+        match ended {
+            Ended::Written if pages.start == shard.renewal.page && can_finish(ctx, shard) => {
+                shard.renewal.page = pages.end;
+            }
+            Ended::Spoiled => shard.renewal.spoiled_before = pages.end,
+            Ended::Written | Ended::Failed => return,
+        }
+        self.pace.spend(ctx.last_pool_round, pages.len() as u64 * PAGE_BYTES, FRESH_RATE);
+        self.queue.push(id);
     }
 
     /// A page with flaws is read again, behind the swaps that mend them.
@@ -126,6 +155,15 @@ impl Renewer {
         shard.renewal.page += u32::from(is_done);
         self.pace.spend(ctx.last_pool_round, SWAPS_FOR_PAGE + u64::from(flaws), SWAPS_PER_SECOND);
         self.queue.push(shard.id);
+    }
+}
+
+/// Says whether anything was sent for the next page.
+fn begin_page(ctx: &mut Context, shard: &ShardState) -> bool {
+    let Renewal { page, spoiled_before, .. } = shard.renewal;
+    match ctx.map.is_marked(Mark::Unwritten(shard.id)) && page >= spoiled_before {
+        true => FreshRun::new(shard, page).send(ctx).is_none(),
+        false => shard.fetch_page(ctx, page, Waiter::Renewal).is_ok(),
     }
 }
 

@@ -60,7 +60,7 @@ impl Reshaper {
     /// Begins the reshape that adopts a shard's new tables. One cannot begin before the barriers of
     /// the last have passed.
     pub fn freeze(&mut self, ctx: &Context, shard: &mut ShardState, placement: Placement) {
-        if shard.takes_writes(ctx) {
+        if shard.may_change(ctx) {
             self.reshaping.extend(shard.stage.is_serving().then_some(shard.id));
             shard.stage.freeze(placement, ctx.now);
         }
@@ -138,7 +138,7 @@ impl Reshaper {
 
 fn follow_advice(ctx: &mut Context, shard: &mut ShardState) {
     if let Stage::Advised(goal) = shard.stage {
-        match shard.rebuild.is_none() && shard.takes_writes(ctx) {
+        match shard.rebuild.is_none() && shard.may_change(ctx) {
             true => shard.stage.freeze(goal.placement, ctx.now),
             false => shard.stage.drop_advice(),
         }

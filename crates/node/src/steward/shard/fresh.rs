@@ -1,0 +1,135 @@
+//! Writes the unused slots of a new cluster's tables, a run of pages at a time.
+//!
+//! The shard takes no write until that is done, so zeros in those tables hide nothing, and afterwards
+//! they are damage. Each run is a swap that expects zeros, so a late one does nothing.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use arrayvec::ArrayVec;
+use hotshard_format::BUCKET_BYTES;
+use hotshard_format::cell::Cell;
+use hotshard_format::ids::{MapVersion, ServerId, ShardId};
+use hotshard_format::slot::{SLOT_BYTES, Slot};
+use hotshard_map::Mark;
+use hotshard_wire::verb::Verb;
+
+use super::ShardState;
+use super::index::{PAGE_BUCKETS, PAGE_BYTES};
+use crate::context::Context;
+use crate::purpose::Purpose;
+
+const RUN_PAGES: u32 = 4;
+const RUN_BYTES: usize = RUN_PAGES as usize * PAGE_BYTES as usize;
+
+static ZEROS: [u8; RUN_BYTES] = [0; RUN_BYTES];
+static UNUSED: LazyLock<Vec<u8>> =
+    LazyLock::new(|| Cell::of(Slot::UNUSED).as_bytes().repeat(RUN_BYTES / SLOT_BYTES));
+
+/// A run on its way to one table after the other.
+#[derive(Debug)]
+pub struct FreshRun {
+    pub shard: ShardId,
+    born: MapVersion,
+    pub pages: Range<u32>,
+    /// The servers whose tables have it.
+    done: ArrayVec<ServerId, 2>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ended {
+    /// All current tables have it.
+    Written,
+    /// A table has something else than zeros there, so its cells have to be judged one by one.
+    Spoiled,
+    Failed,
+}
+
+impl FreshRun {
+    pub fn new(shard: &ShardState, page: u32) -> Self {
+        let pages = page..(page + RUN_PAGES).min(shard.index.pages());
+        Self { shard: shard.id, born: shard.born, pages, done: ArrayVec::new() }
+    }
+
+    /// Sends it to the next table that lacks it. It gives nothing if the run goes on.
+    pub fn send(self, ctx: &mut Context) -> Option<Ended> {
+        let tables = &ctx.shard(self.shard).tables;
+        if tables.born != self.born || tables.replicas.is_empty() {
+            return Some(Ended::Failed);
+        }
+        let Some(&table) = tables.replicas.iter().find(|it| !self.done.contains(&it.server)) else {
+            return Some(Ended::Written);
+        };
+        let [start, end] = [self.pages.start, self.pages.end]
+            .map(|page| u64::from((page * PAGE_BUCKETS).min(tables.buckets)) * BUCKET_BYTES);
+        let (offset, length) = (table.offset + start, (end - start) as usize);
+        let swap = Verb::Swap { offset, expected: &ZEROS[..length], new: &UNUSED[..length] };
+        (!ctx.pool.send(table.server, &[swap], Purpose::FreshRun(self))).then_some(Ended::Failed)
+    }
+
+    /// Takes in what the swap found on `server`, or nothing if its link broke.
+    pub fn swapped(
+        mut self,
+        ctx: &mut Context,
+        (server, found): (ServerId, Option<&[u8]>),
+    ) -> Option<Ended> {
+        let Some(found) = found else { return Some(Ended::Failed) };
+        if !ZEROS.starts_with(found) && !UNUSED.starts_with(found) {
+            return Some(Ended::Spoiled);
+        }
+        self.done.push(server);
+        self.send(ctx)
+    }
+}
+
+/// Whether an earlier steward's run could still arrive. It would make unused slots of wiped ones, so the
+/// shard takes no write until none can.
+pub fn may_get_late_runs(ctx: &Context, id: ShardId) -> bool {
+    let (row, globals) = (ctx.shard(id), &ctx.map.globals);
+    let is_swept = |server| ctx.map.servers[&server].swept >= globals.last_eviction;
+    ctx.map.is_marked(Mark::Unwritten(id))
+        && (row.handed_over > globals.settled
+            || !row.tables.replicas.iter().all(|table| is_swept(table.server)))
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::time::Moment;
+    use hotshard_map::{Change, Extent};
+
+    use super::super::judge::tests::with_tables;
+    use super::*;
+
+    fn new_shard() -> (Context, ShardState) {
+        let mut ctx = with_tables([Extent { server: ServerId(1), offset: 0 }]);
+        ctx.lease = Moment::NEVER;
+        ctx.map.change(Change::Mark(Mark::Unwritten(ShardId(0)), true));
+        let shard = ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
+        (ctx, shard)
+    }
+
+    #[test]
+    fn a_shard_takes_no_write_before_its_tables_are_written() {
+        let (mut ctx, shard) = new_shard();
+        assert!(!shard.takes_writes(&ctx) && shard.may_change(&ctx));
+        ctx.map.change(Change::Mark(Mark::Unwritten(shard.id), false));
+        assert!(shard.takes_writes(&ctx));
+    }
+
+    #[test]
+    fn a_run_counts_only_if_the_table_had_all_zeros_or_all_of_it() {
+        let (mut ctx, shard) = new_shard();
+        let mixed = [&UNUSED[..128], &ZEROS[..128]].concat();
+        for (found, ended) in [
+            (Some(&ZEROS[..256]), Ended::Written),
+            (Some(&UNUSED[..256]), Ended::Written),
+            (Some(&mixed), Ended::Spoiled),
+            (None, Ended::Failed),
+        ] {
+            assert_eq!(
+                FreshRun::new(&shard, 0).swapped(&mut ctx, (ServerId(1), found)),
+                Some(ended)
+            );
+        }
+    }
+}
