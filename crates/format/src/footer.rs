@@ -19,6 +19,8 @@ pub const FOOTER: usize = size_of::<Words>();
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Footer {
+    /// Both replicas have all that lies before this offset, and all of it is below the trim mark.
+    pub trimmed: u32,
     /// This replica has been given batches up to this offset.
     pub end: u32,
     /// Their numbers are all below this.
@@ -34,9 +36,9 @@ impl Footer {
     }
 
     pub fn encode(&self, at: Address, checksums: &Checksums) -> [u8; FOOTER] {
-        let Self { end, next, marks } = *self;
-        let mut words: Words =
-            [0, end.into(), next.0, marks.trim.0, marks.finished.0].map(U64::new);
+        let Self { trimmed, end, next, marks } = *self;
+        let offsets = u64::from(trimmed) << 32 | u64::from(end);
+        let mut words: Words = [0, offsets, next.0, marks.trim.0, marks.finished.0].map(U64::new);
         words[0] = checksum(&words, at, checksums).into();
         zerocopy::transmute!(words)
     }
@@ -44,9 +46,10 @@ impl Footer {
     /// Reads the footer in `bytes`, if one was written at that address.
     pub fn decode(bytes: &[u8], at: Address, checksums: &Checksums) -> Option<Self> {
         let words = Words::read_from_bytes(bytes).ok()?;
-        let [sum, end, next, trim, finished] = words.map(U64::get);
+        let [sum, offsets, next, trim, finished] = words.map(U64::get);
         let marks = Marks { trim: BatchNumber(trim), finished: BatchNumber(finished) };
-        let footer = Self { end: end.try_into().ok()?, next: BatchNumber(next), marks };
+        let (trimmed, end) = ((offsets >> 32) as u32, offsets as u32);
+        let footer = Self { trimmed, end, next: BatchNumber(next), marks };
         (sum == checksum(&words, at, checksums)).then_some(footer)
     }
 }
@@ -66,7 +69,7 @@ mod tests {
         let at = Address { segment: SegmentId(1), born: MapVersion(5), offset: 4056 };
         let marks = Marks { trim: BatchNumber(4), finished: BatchNumber(7) };
         let (footer, checksums) =
-            (Footer { end: 80, next: BatchNumber(9), marks }, Checksums::new(1));
+            (Footer { trimmed: 40, end: 80, next: BatchNumber(9), marks }, Checksums::new(1));
         let bytes = footer.encode(at, &checksums);
         assert_eq!(Footer::decode(&bytes, at, &checksums), Some(footer));
         assert_eq!(Footer::decode(&bytes, Address { born: MapVersion(6), ..at }, &checksums), None);

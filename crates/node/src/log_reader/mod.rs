@@ -89,6 +89,14 @@ pub enum Found {
 /// A replica, by its place in the reader, must be read first.
 struct Need(usize, Wanting);
 
+/// Whether a reader passes over the batches that a footer shows to be trimmed.
+#[derive(Clone, Copy)]
+enum Leap {
+    No,
+    Wanted,
+    Made(Footer),
+}
+
 pub struct LogReader {
     /// Where the next batch is.
     at: Address,
@@ -98,6 +106,7 @@ pub struct LogReader {
     is_stamped: bool,
     /// It was appended together with a footer.
     had_footer: bool,
+    leap: Leap,
     /// The one to read first comes first.
     replicas: ArrayVec<Replica, 2>,
     /// While a damaged batch is being skipped: its offset, and what its heads say.
@@ -121,6 +130,7 @@ impl LogReader {
             known_end: None,
             is_stamped: false,
             had_footer: false,
+            leap: Leap::No,
             replicas,
             skipping: None,
             corrector,
@@ -137,13 +147,23 @@ impl LogReader {
         Self { known_end: Some(offset + length), ..reader }
     }
 
+    /// Leaves out the segment's first batches, as far as its footer says that they are trimmed.
+    pub fn untrimmed(self) -> Self {
+        Self { leap: Leap::Wanted, ..self }
+    }
+
+    /// The footer by which it left batches out. That holds even if its replica has gone since.
+    pub fn leapt_by(&self) -> Option<Footer> {
+        if let Leap::Made(footer) = self.leap { Some(footer) } else { None }
+    }
+
     pub fn servers(&self) -> impl Iterator<Item = ServerId> {
         self.replicas.iter().map(|replica| replica.server)
     }
 
     /// The footers that it has found.
     pub fn footers(&self) -> impl Iterator<Item = Footer> {
-        self.replicas.iter().filter_map(Replica::footer)
+        self.replicas.iter().filter_map(Replica::footer).chain(self.leapt_by())
     }
 
     /// Goes on, and returns nothing while it waits.
@@ -240,6 +260,9 @@ impl LogReader {
     }
 
     fn judge(&mut self, ctx: &mut Context, present: &[usize]) -> Result<Found, Need> {
+        if let Leap::Wanted = self.leap {
+            self.leap_ahead(present[0])?;
+        }
         let (at, room) = (self.at, self.room(ctx));
         if (room as usize) < HEAD {
             return Ok(Found::End);
@@ -289,6 +312,16 @@ impl LogReader {
         let lacks_footer =
             self.known_end.is_none() && self.had_footer && self.footers().next().is_none();
         Ok(if lacks_footer && self.replicas.len() == 2 { Found::Damaged } else { Found::End })
+    }
+
+    fn leap_ahead(&mut self, which: usize) -> Result<(), Need> {
+        let footer = self.replicas[which].read_footer().map_err(|wanting| Need(which, wanting))?;
+        self.leap = Leap::No;
+        if let Some(footer) = footer.filter(|footer| footer.trimmed > 0) {
+            (self.at.offset, self.leap) = (footer.trimmed, Leap::Made(footer));
+            (self.is_stamped, self.had_footer) = (true, true);
+        }
+        Ok(())
     }
 
     /// Tries to make a batch of one replica's bytes, though its head or trailer is damaged in all.

@@ -87,6 +87,11 @@ impl Replica {
         self.footer.flatten()
     }
 
+    /// The same, if its place has been read.
+    pub fn read_footer(&self) -> Result<Option<Footer>, Wanting> {
+        self.footer.ok_or(Wanting(0))
+    }
+
     /// Takes in the replies that have come, and says whether one is still awaited.
     pub fn is_reading(&mut self, ctx: &Context, at: Address) -> bool {
         if let Some(bytes) = self.footer_reply.as_ref().and_then(Reply::get) {
@@ -154,7 +159,7 @@ impl Replica {
         let Some(reach) = reach.filter(|_| self.written != Some(at.offset)) else {
             return Ok(Sight::Flawed);
         };
-        let is_claimed = self.footer.ok_or(Wanting(0))?.is_some_and(|it| at.offset < it.end);
+        let is_claimed = self.read_footer()?.is_some_and(|it| at.offset < it.end);
         if !is_claimed && !shows_a_batch(self.exactly(at, reach.min(room))?, at, checksums) {
             return Ok(Sight::Blank);
         }

@@ -145,7 +145,8 @@ fn doubtful(log: &Survivors, own: &[&Checked]) -> Parts {
     let mut all = Vec::from_iter(own.iter().copied().chain(others));
     all.sort_by_key(|batch| batch.at.offset);
     let is_known = |it: &&Checked| {
-        it.stored.number < log.marks.finished && !log.repeated.contains(&it.stored.number)
+        (log.read_from..log.marks.finished).contains(&it.stored.number)
+            && !log.repeated.contains(&it.stored.number)
     };
     let mut batches = all.split_off(all.iter().rposition(is_known).map_or(0, |at| at + 1));
     // Only for the changes that count was a silent replica awaited, so it may have what is damaged here.

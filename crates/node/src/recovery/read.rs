@@ -92,7 +92,7 @@ impl Reading {
             if row.state == SegmentState::Open(evicted) {
                 let start = Address { segment, born: row.born, offset: 0 };
                 let rank = |server| (!ctx.pool.is_healthy(server), reads.get(&server).copied());
-                let reader = LogReader::new(&ctx.map, start, rank);
+                let reader = LogReader::new(&ctx.map, start, rank).untrimmed();
                 reader.servers().take(1).for_each(|first| *reads.entry(first).or_default() += 1);
                 self.scans.push((reader, Progress::Reading, Scan::new(start)));
             }
@@ -146,6 +146,7 @@ fn step(
             found @ (Found::End | Found::Lost | Found::Freed) => {
                 scan.is_lost = matches!(found, Found::Lost);
                 scan.ends_in_both = reader.servers().count() == 2 && reader.unasked.is_empty();
+                scan.left_out_below = reader.leapt_by().map(|footer| footer.marks.trim);
                 scan.footers = reader.footers().collect();
                 Progress::Done
             }

@@ -15,6 +15,8 @@ use crate::log_reader::Checked;
 /// What one segment holds.
 pub struct Scan {
     pub start: Address,
+    /// If its first batches were not read, a trim mark that they are all below.
+    pub left_out_below: Option<BatchNumber>,
     pub batches: Vec<Checked>,
     pub holes: Vec<Hole>,
     /// Both replicas are gone.
@@ -37,8 +39,9 @@ pub struct Hole {
 
 impl Scan {
     pub fn new(start: Address) -> Self {
-        let (batches, holes, unasked, footers) = Default::default();
-        Self { start, batches, holes, is_lost: false, ends_in_both: false, unasked, footers }
+        let (left_out_below, batches, holes, is_lost, ends_in_both, unasked, footers) =
+            Default::default();
+        Self { start, left_out_below, batches, holes, is_lost, ends_in_both, unasked, footers }
     }
 
     /// Whether the batch with the number `missing` may be in a hole. The batches below `finished`
@@ -61,6 +64,8 @@ pub struct Survivors {
     /// The rest of the batches, and the numbers of all that were found more than once.
     pub others: Vec<Checked>,
     pub repeated: BTreeSet<BatchNumber>,
+    /// A batch below this may have another copy, which was not read.
+    pub read_from: BatchNumber,
     /// The newest that a batch or a footer has.
     pub marks: Marks,
     /// A batch that may have been committed is in no replica.
@@ -126,7 +131,11 @@ impl Survivors {
             tracing::error!(batch = missing.0, "a batch of a log is damaged in every replica");
             return Ok(Self::lost());
         }
-        let is_blank = |scan: &&Scan| scan.batches.is_empty() && scan.holes.is_empty();
+        let is_blank = |scan: &&Scan| {
+            scan.left_out_below.is_none() && scan.batches.is_empty() && scan.holes.is_empty()
+        };
+        let read_from =
+            scans.iter().filter_map(|scan| scan.left_out_below).max().unwrap_or_default();
         let unused = scans.iter().filter(is_blank).filter(|scan| scan.ends_in_both);
         let unused = unused.map(|scan| scan.start.segment).collect();
         let is_in_run = |batch: &Checked| run.contains(&batch.at);
@@ -136,6 +145,6 @@ impl Survivors {
         let (mut run, others): (Vec<_>, _) =
             scans.into_iter().flat_map(|it| it.batches).partition(is_in_run);
         run.sort_by_key(|batch| batch.stored.number);
-        Ok(Self { run, others, repeated, marks, lost, lacks_replies, unused })
+        Ok(Self { run, others, repeated, read_from, marks, lost, lacks_replies, unused })
     }
 }

@@ -3,6 +3,7 @@
 mod clocks;
 mod cuts;
 mod damaged_logs;
+mod failover;
 mod frozen;
 mod ids;
 mod links;

@@ -253,7 +253,7 @@ impl Log {
                 continue;
             }
             let Some((address, replicas)) =
-                self.segments.place(ctx, closed.stream, closed.batch.length(), hedge)
+                self.segments.place(ctx, (number, closed.stream), closed.batch.length(), hedge)
             else {
                 all_placed &= hedge;
                 continue;
@@ -265,7 +265,8 @@ impl Log {
             (closed.address, closed.attempt) = (Some(address), closed.attempt + 1);
             closed.retry_at = ctx.now + retry_pause(closed.attempt);
             closed.awaited = replicas.iter().map(|replica| replica.server).collect();
-            let footing = Footing::new(ctx, address.plus(closed.batch.length()), next, marks);
+            let untrimmed = (self.segments.trimmed(address), address.plus(closed.batch.length()));
+            let footing = Footing::new(ctx, untrimmed, next, marks);
             let bytes = closed.batch.bytes_for(address, &ctx.checksums);
             for replica in replicas {
                 let write =
@@ -400,6 +401,7 @@ impl Log {
             let unpublished = self.closed.iter().filter(|closed| closed.unpublished > 0);
             self.overdue_at = unpublished.map(|closed| closed.limit).chain(self.open_limit).min();
             self.move_trim(ctx);
+            self.segments.follow_trim(self.trim);
             self.come_to_rest(ctx);
             let attempts = self.closed.iter().filter(|closed| !closed.committed);
             let attempts = attempts.filter_map(|closed| closed.address);

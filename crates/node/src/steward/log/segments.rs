@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::pace::Every;
 use crate::purpose::Purpose;
 use crate::steward::Steward;
+use crate::steward::log::footers::Trimmed;
 use crate::steward::log::streams::Stream;
 
 /// Beside two for the streams to fill, keep as many as were filled in this long, up to `MOST` in all.
@@ -32,6 +33,7 @@ struct Open {
     replicas: Extents,
     /// The batches that were committed in it are before this.
     needed: BatchNumber,
+    trimmed: Trimmed,
     closed: bool,
     /// That of its first batch, unless missed changes have taken it over.
     stream: Option<Stream>,
@@ -88,6 +90,7 @@ impl Segments {
                 next,
                 replicas: row.replicas.clone(),
                 needed: BatchNumber(0),
+                trimmed: Trimmed::default(),
                 closed: false,
                 stream: None,
                 missed: None,
@@ -116,7 +119,7 @@ impl Segments {
     pub fn place(
         &mut self,
         ctx: &Context,
-        stream: Stream,
+        (batch, stream): (BatchNumber, Stream),
         length: u32,
         hedge: bool,
     ) -> Option<(Address, Extents)> {
@@ -136,6 +139,7 @@ impl Segments {
             let address = open.next;
             if length as usize <= open.room(ctx) {
                 open.next = address.plus(length);
+                open.trimmed.placed(batch, address.offset..open.next.offset);
                 if stream == Stream::Missed {
                     self.stale |= !open.is_for_missed();
                     (open.stream, open.missed) = (Some(stream), Some(ctx.now));
@@ -154,7 +158,18 @@ impl Segments {
     pub fn committed(&mut self, batch: BatchNumber, at: Address) {
         for open in self.open.iter_mut().filter(|open| open.next.segment == at.segment) {
             open.needed = open.needed.max(batch.next());
+            open.trimmed.committed(at.offset);
         }
+    }
+
+    pub fn follow_trim(&mut self, trim: BatchNumber) {
+        self.open.iter_mut().for_each(|open| open.trimmed.follow(trim));
+    }
+
+    /// Where a recovery may begin to read the segment that `at` is in.
+    pub fn trimmed(&self, at: Address) -> u32 {
+        let open = self.open.iter().find(|open| open.next.segment == at.segment);
+        open.map_or(0, |open| open.trimmed.offset)
     }
 
     /// Those that have batches and take more, each by where its batches end.
