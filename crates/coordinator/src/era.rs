@@ -26,10 +26,12 @@ use tokio::time::{sleep, timeout};
 use crate::lineup::Pool;
 use crate::peer::Account;
 use crate::shared::Shared;
-use crate::stamps::{self, Raise, Stamp};
-use crate::{Phase, takeover};
+use crate::stamps::{self, Position, Raise, Stamp};
+use crate::{Phase, seat, takeover};
 
 const ASSURANCE: Duration = Duration::from_secs(3);
+/// How long after an era is marked the leases of those that it shuts out may last.
+pub const LAST_LEASES: Duration = ASSURANCE.saturating_add(LEASE);
 /// The pause between rounds of visits while the other coordinators' word is enough, and otherwise.
 const PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_millis(200));
 const REVIEW: Duration = Duration::from_millis(20);
@@ -68,8 +70,10 @@ struct Known {
     /// The pool has had its chance to object since this process started.
     consulted: bool,
     taking_over: bool,
-    /// The pool has refused the last attempt to take over.
+    /// The pool has refused the last attempt to start.
     refused: bool,
+    /// The latest entry that the last round of visits found stamped.
+    furthest: Position,
 }
 
 impl Known {
@@ -149,15 +153,15 @@ pub fn pool_assures<'a>(shared: &Shared, mut rest: impl Iterator<Item = &'a Acco
 }
 
 pub fn doubt(shared: &Shared, now: Moment) -> Option<Doubt> {
-    let era = shared.log.era();
+    let (era, takeover) = (shared.log.era(), shared.log.takeover());
     let known = shared.era.known.lock();
     let is_recent = |at: Option<Moment>| at.is_some_and(|at| now - at < less_drift(ASSURANCE));
     let assured = || known.consulted && is_recent(known.visited.max(shared.roster.assured(now)));
     if known.marked > era {
         Some(Doubt::Outdated)
-    } else if known.refused {
+    } else if takeover.is_refused_by(known.furthest) {
         Some(Doubt::LeftBehind)
-    } else if known.taking_over {
+    } else if known.taking_over || takeover.is_pending() {
         Some(Doubt::TakingOver)
     } else {
         (known.has_pool() && !assured()).then_some(Doubt::Unassured)
@@ -210,7 +214,10 @@ async fn settle_in(shared: &Shared) -> io::Result<()> {
     }
     let has_pool = visit_until_unopposed(shared, era).await;
     if has_pool && shared.era.is_taking_over() {
-        sleep(ASSURANCE + LEASE).await;
+        sleep(LAST_LEASES).await;
+    }
+    if !seat::is_heir(shared) {
+        seat::claim(shared).await?;
     }
     shared.log.note(|notes| notes.lineup.newcomer = false).await?;
     shared.era.known.lock().taking_over = false;
@@ -246,7 +253,8 @@ fn agreed_era(shared: &Shared) -> u64 {
 async fn visit_all(shared: &Shared, era: u64) -> bool {
     let raise = Raise::to(shared, Stamp { era, ..stamps::wanted(shared) });
     let round = stamps::visit_all(shared, &shared.log.notes().lineup.pool, raise).await;
-    shared.era.known.lock().consulted = true;
+    let known = &mut *shared.era.known.lock();
+    (known.consulted, known.furthest) = (true, round.stamp.last);
     round.is_majority
 }
 

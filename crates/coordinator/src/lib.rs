@@ -1,7 +1,7 @@
 //! One coordinator process: Raft with a real disk and real sockets around
 //! [`hotshard_control::Control`], which makes every decision. Also the [`admin::Client`].
 //!
-//! Three threads keep each other's delays apart. The caller of [`run`] does Raft and talks to the
+//! Three threads keep each other's delays apart. The first does Raft and talks to the
 //! other coordinators and to operators. The desk runs `Control` and talks to nodes. The third
 //! writes the log, and is the only one that waits for the disk.
 
@@ -21,6 +21,7 @@ mod peer;
 mod raft;
 mod restart;
 mod run;
+mod seat;
 mod shared;
 mod stamps;
 mod store;

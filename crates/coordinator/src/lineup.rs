@@ -12,6 +12,7 @@ use hotshard_map::Map;
 use serde::{Deserialize, Serialize};
 
 use crate::peer::{Account, Peer};
+use crate::seat::{self, Claims};
 use crate::shared::Shared;
 use crate::stamps::position;
 use crate::takeover::Takeover;
@@ -29,6 +30,9 @@ pub struct Lineup {
     pub sockets: BTreeMap<u64, SocketAddr>,
     pub pool: Pool,
     pub takeover: Takeover,
+    pub claims: Claims,
+    /// This coordinator's log is to be emptied when its folder is next opened.
+    pub log_is_void: bool,
 }
 
 /// The memory servers that bear the [stamps](crate::stamps), for use before the log is applied.
@@ -104,10 +108,16 @@ pub async fn readdress(shared: &Shared, peer: &Peer, serial: u64, to: String) ->
 /// Takes in what a coordinator at `socket` has just said. It does not wait for the disk.
 pub fn learn(shared: &Shared, id: u64, socket: SocketAddr, account: &Account) {
     let (notes, roster) = (shared.log.notes(), &shared.roster);
-    if notes.cluster == 0 || notes.cluster != account.cluster {
+    if notes.cluster == 0 || notes.cluster != account.cluster || account.caller_replaced {
         return;
     }
     let last = position(shared.log.last());
+    let theirs = account.lineup.takeover;
+    if roster.is_counted_by(account)
+        && notes.lineup.takeover.gives_way(last, theirs, position(account.last))
+    {
+        shared.log_is_void.notify_one();
+    }
     let merge = |lineup: &mut Lineup| {
         for (id, theirs) in &account.lineup.moves {
             let own = lineup.moves.entry(*id).or_default();
@@ -116,8 +126,14 @@ pub fn learn(shared: &Shared, id: u64, socket: SocketAddr, account: &Account) {
         // One that has been replaced must never learn the era that shuts it out.
         if roster.is_counted_by(account) {
             lineup.era = lineup.era.max(account.lineup.era);
-            lineup.takeover.learn(account.lineup.takeover, last);
-            if account.lineup.pool.version > lineup.pool.version {
+            for (id, theirs) in &account.lineup.claims {
+                let own = lineup.claims.entry(*id).or_default();
+                *own = *theirs.max(own);
+            }
+            lineup.takeover.learn(theirs, last);
+            if account.lineup.pool.version > lineup.pool.version
+                && theirs.is_open_to(lineup.takeover)
+            {
                 lineup.pool = account.lineup.pool.clone();
             }
             if account.health.phase == Phase::Serving && !account.lineup.newcomer {
@@ -133,6 +149,20 @@ pub fn learn(shared: &Shared, id: u64, socket: SocketAddr, account: &Account) {
     }
 }
 
+/// Whether Raft and the leases may go by the word of the run that counts as coordinator `id`.
+pub fn may_deal(shared: &Shared, id: u64) -> Result<(), &'static str> {
+    let Lineup { claims, takeover, .. } = shared.log.notes().lineup;
+    shared.roster.with_account(id, |account| {
+        if seat::is_ousted(&claims, id, account) {
+            Err("another process may have claimed that coordinator's id")
+        } else if !takeover.is_open_to(account.map(|it| it.lineup.takeover).unwrap_or_default()) {
+            Err("the two logs may have forked in a takeover that the pool has not confirmed")
+        } else {
+            Ok(())
+        }
+    })
+}
+
 /// The coordinators that answer at another socket than the one where they last served.
 pub fn displaced(shared: &Shared) -> Vec<u64> {
     let sockets = shared.log.notes().lineup.sockets;
@@ -145,10 +175,11 @@ pub fn displaced(shared: &Shared) -> Vec<u64> {
 /// How a starting coordinator and the others stand to those that served before.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Arrivals {
-    /// The ids whose predecessors may still run: those that are not at the socket where they last served.
+    /// The ids that have been replaced: those that are not at the socket where they last served, and
+    /// those with an empty folder in a new seat if together they are a majority.
     pub newcomers: BTreeSet<u64>,
-    /// Those, and the ids that have an empty folder.
-    pub renewed: BTreeSet<u64>,
+    /// So many are not their predecessors' [heirs](crate::seat) that those could be a majority.
+    pub most_are_unseated: bool,
     /// A majority has both a new socket and an empty folder, and nobody has vouched for what is left.
     /// Their predecessors may be alive and may have committed entries that nobody here has.
     pub usurp: bool,
@@ -158,17 +189,26 @@ impl Arrivals {
     /// From the accounts of one cluster's coordinators, by id.
     pub fn of(accounts: &[(u64, Account)], voters: u8) -> Self {
         let exists = accounts.iter().any(|(_, it)| it.cluster != 0);
-        let (mut newcomers, mut renewed, mut strangers) = (BTreeSet::new(), BTreeSet::new(), 0);
+        let (mut newcomers, mut renewed) = (BTreeSet::new(), BTreeSet::new());
+        let (mut strangers, mut unseated) = (0, 0);
         for (id, account) in accounts {
             let moved = accounts.iter().any(|(_, witness)| witness.displaced.contains(id));
             let empty = exists && !account.has_log();
             let has_served = accounts.iter().any(|(_, it)| it.lineup.sockets.contains_key(id));
             let is_new = moved || empty && !has_served || account.lineup.newcomer;
             newcomers.extend(is_new.then_some(*id));
-            renewed.extend((is_new || empty).then_some(*id));
-            strangers += u8::from(moved && empty);
+            let claim = accounts.iter().filter_map(|(_, it)| it.lineup.claims.get(id)).max();
+            let is_heir = claim.is_some_and(|it| it.is_inherited_by(account.seat));
+            renewed.extend((is_new || empty && !is_heir).then_some(*id));
+            unseated += u8::from(!is_heir);
+            // One that has given up a fork was let in when its takeover began.
+            strangers += u8::from(moved && empty && !account.lineup.takeover.is_pending());
         }
         let vouched = accounts.iter().any(|(_, it)| it.vouched);
-        Self { newcomers, renewed, usurp: strangers > voters / 2 && !vouched }
+        Self {
+            newcomers: if renewed.len() > usize::from(voters / 2) { renewed } else { newcomers },
+            most_are_unseated: unseated > voters / 2,
+            usurp: strangers > voters / 2 && !vouched,
+        }
     }
 }

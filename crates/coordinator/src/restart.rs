@@ -13,7 +13,8 @@
 //! candidate's ballot. `journal/coordinator-restarts.md` has the argument.
 //!
 //! The pool can also stand in for any minority that is away. Its [stamps](crate::stamps) bound all that an
-//! earlier run has voted for or acknowledged, so a log that reaches them will do as the floor.
+//! earlier run has voted for or acknowledged, so a log that reaches them will do as the floor. That run must
+//! be [dead or shut out](crate::seat). Unless a majority has run on, the answers too must reach the stamps.
 //!
 //! A cluster's first start is no special case: every answer is an empty log.
 
@@ -24,12 +25,12 @@ use hotshard_format::time::{Moment, less_drift};
 use openraft::storage::RaftLogStorage;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::lineup::{self, Arrivals};
+use crate::lineup::{self, Arrivals, Lineup};
 use crate::peer::{self, Account, Peer, Roster};
 use crate::raft::{LogId, Vote, first_entry};
 use crate::shared::Shared;
-use crate::stamps::{self, Raise, position};
-use crate::{Phase, takeover};
+use crate::stamps::{self, Position, Raise, Round};
+use crate::{Phase, seat, takeover};
 
 /// The id of no coordinator.
 const NOBODY: u64 = u64::MAX;
@@ -46,40 +47,46 @@ pub const MAJORITY_ADVICE: &str = "a majority of the coordinators may still be r
     known more than the rest; bring one back, or if they are gone for good, restart the one that is \
     furthest along with --vouch";
 
+/// What a coordinator starts on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Basis {
+    Answers,
+    Pool,
+    OperatorsWord,
+}
+
 /// Waits for the others' answers, and stores what follows from them. Raft may start afterwards.
 pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
-    let complete = tokio::select! {
-        complete = wait_for_answers(shared, vouched) => complete,
-        () = ask_the_pool(shared) => true,
+    let basis = tokio::select! {
+        basis = wait_for_answers(shared, vouched) => basis,
+        asked = ask_the_pool(shared) => asked.map(|()| Basis::Pool)?,
     };
     let (term, mut floor) = newest(shared);
     let (cluster, accounts) = accounts(shared);
-    let Arrivals { newcomers, renewed, .. } = Arrivals::of(&accounts, shared.roster.voters());
+    let arrivals = Arrivals::of(&accounts, shared.roster.voters());
     let half = usize::from(shared.roster.voters() / 2);
-    let newcomer = newcomers.contains(&shared.roster.id);
-    // One that starts on the operator's word cannot know that those it leaves out are a minority.
-    let takes_over = newcomer && (!complete || newcomers.len() > half);
-    if !complete {
+    if basis == Basis::OperatorsWord {
         floor = floor.max(shared.log.notes().floor);
     }
     *shared.floor.lock() = floor;
-    shared
-        .log
-        .note(|notes| {
-            (notes.floor, notes.cluster, notes.lineup.newcomer) = (floor, cluster, newcomer)
-        })
-        .await?;
-    // An empty folder could take nothing in before it knew its cluster.
-    for peer in shared.roster.others() {
-        if let Some((socket, account)) = peer.socket.zip(peer.account) {
-            lineup::learn(shared, peer.id, socket, &account);
-        }
+    let has_better_log = takeover::outrun(shared).len() > half;
+    let newcomer = has_better_log || arrivals.newcomers.contains(&shared.roster.id);
+    shared.log.note(|notes| (notes.floor, notes.lineup.newcomer) = (floor, newcomer)).await?;
+    join(shared, cluster).await?;
+    // One that starts on the operator's word cannot know that those it leaves out are a minority.
+    let mut takes_over = has_better_log
+        || newcomer && (basis == Basis::OperatorsWord || arrivals.newcomers.len() > half);
+    // Each of a majority that has run on remembers all that it helped to decide.
+    let running = accounts.iter().filter(|(_, it)| it.health.phase != Phase::Asking).count();
+    if !takes_over && basis != Basis::Pool && running <= half {
+        takes_over = reach_the_stamps(shared).await.is_blind && newcomer;
     }
     if takes_over {
+        seat::take(shared);
         shared.era.take_over();
         takeover::begin(shared).await?;
-    } else if renewed.contains(&shared.roster.id) && renewed.len() > half {
-        takeover::check(shared).await;
+    } else {
+        take_seat(shared, basis == Basis::OperatorsWord || arrivals.most_are_unseated).await?;
     }
     // What the pool was compared with may be newer than the first answers.
     *shared.floor.lock() = floor.max(newest(shared).1);
@@ -93,8 +100,72 @@ pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns whether enough have answered.
-async fn wait_for_answers(shared: &Shared, vouched: bool) -> bool {
+/// Stores the cluster's id, and takes in the answers, which an empty folder could not before.
+async fn join(shared: &Shared, cluster: u64) -> io::Result<()> {
+    if shared.log.notes().cluster != cluster {
+        shared.log.note(|notes| notes.cluster = cluster).await?;
+    }
+    for peer in shared.roster.others() {
+        if let Some((socket, account)) = peer.socket.zip(peer.account) {
+            lineup::learn(shared, peer.id, socket, &account);
+        }
+    }
+    Ok(())
+}
+
+/// The furthest stamp that the coordinators can account for. If a majority's folders are vouched for,
+/// an entry that none of them has was never committed.
+fn accounted_for(shared: &Shared) -> Position {
+    let vouched = accounts(shared).1.iter().filter(|(_, it)| it.vouched).count();
+    match vouched > usize::from(shared.roster.voters() / 2) {
+        true => (u64::MAX, u64::MAX),
+        false => takeover::unforked(shared),
+    }
+}
+
+/// Waits for as long as a server shows that the coordinators once had more than is left.
+async fn reach_the_stamps(shared: &Shared) -> Round {
+    loop {
+        let pool = shared.log.notes().lineup.pool;
+        let round = stamps::visit_all(shared, &pool, Raise::default()).await;
+        if round.stamp.last > accounted_for(shared) {
+            // Those that run may have gone on since they last answered.
+            sleep(takeover::RETRY).await;
+        }
+        let is_behind = round.stamp.last > accounted_for(shared);
+        shared.era.set_refused(is_behind);
+        if !is_behind {
+            return round;
+        }
+    }
+}
+
+/// Claims this run's seat unless it has inherited it, with a fence if it may have `rivals` that are a
+/// majority. That cannot wait for the pool, since after a power cut only the log can make one anew.
+async fn take_seat(shared: &Shared, rivals: bool) -> io::Result<()> {
+    while !seat::is_heir(shared) {
+        let Lineup { pool, takeover, .. } = shared.log.notes().lineup;
+        let can_fence = rivals && pool.listed > 0 && !takeover.is_pending() && has_majority(shared);
+        let round = if can_fence { Some(reach_the_stamps(shared).await) } else { None };
+        let Some(round) = round.filter(|it| it.is_majority) else {
+            return seat::claim(shared).await;
+        };
+        let is_outdated = round.stamp.era > shared.log.era();
+        shared.era.set_refused(is_outdated);
+        if is_outdated || !seat::fence(shared, || accounted_for(shared)).await? {
+            pause().await;
+        }
+    }
+    seat::take(shared);
+    Ok(())
+}
+
+/// Its length varies, so that several which raise the era together do not go on spoiling each other's.
+async fn pause() {
+    sleep(POOL_PERIOD.mul_f64(rand::random_range(0.5..2.0))).await;
+}
+
+async fn wait_for_answers(shared: &Shared, vouched: bool) -> Basis {
     let mut changes = shared.roster.changes();
     let mut next = Instant::now() + VOUCHED_WAIT;
     while !has_answers(shared) || would_usurp(shared) {
@@ -104,7 +175,7 @@ async fn wait_for_answers(shared: &Shared, vouched: bool) -> bool {
                 let missing = obstacles(shared).join("; ");
                 if vouched {
                     tracing::warn!(?missing, "starting on the operator's word for the folder");
-                    return false;
+                    return Basis::OperatorsWord;
                 }
                 tracing::warn!(?missing, "waiting for the other coordinators; start or replace \
                     those that are gone, or vouch for this one's folder");
@@ -112,41 +183,58 @@ async fn wait_for_answers(shared: &Shared, vouched: bool) -> bool {
             }
         }
     }
-    true
+    Basis::Answers
 }
 
-/// Returns once the pool shows that the coordinators which are away know no more.
-async fn ask_the_pool(shared: &Shared) {
+/// Returns once the pool shows that the coordinators which are away know no more, and no earlier run
+/// can stamp anything after that.
+async fn ask_the_pool(shared: &Shared) -> io::Result<()> {
+    sleep(POOL_PERIOD).await;
     loop {
-        sleep(POOL_PERIOD).await;
-        if !is_in_place_with_majority(shared) {
-            continue;
+        if is_in_place_with_majority(shared) && pool_shows_no_more(shared).await {
+            join(shared, accounts(shared).0).await?;
+            if seat::is_heir(shared) || seat::fence(shared, || takeover::unforked(shared)).await? {
+                seat::take(shared);
+                return Ok(());
+            }
         }
-        let lineups = Vec::from_iter(accounts(shared).1.into_iter().map(|(_, it)| it.lineup));
-        let pool = lineups.iter().map(|it| &it.pool).max_by_key(|it| (it.version, it.listed));
-        let round =
-            stamps::visit_all(shared, pool.expect("it has its own"), Raise::default()).await;
-        // A pool that only an older release has used has no stamps.
-        let reached = (1, 0)..=position(newest(shared).1);
-        if round.is_majority
-            && reached.contains(&round.stamp.last)
-            && lineups.iter().any(|it| it.era >= round.stamp.era)
-            && !lineups.iter().any(|it| it.takeover.is_pending())
-            && is_in_place_with_majority(shared)
-        {
-            return;
-        }
+        pause().await;
     }
 }
 
+async fn pool_shows_no_more(shared: &Shared) -> bool {
+    let mut lineups = vec![shared.log.notes().lineup];
+    lineups.extend(witnesses(shared).into_iter().map(|it| it.lineup));
+    let pool = lineups.iter().map(|it| &it.pool).max_by_key(|it| (it.version, it.listed));
+    let round = stamps::visit_all(shared, pool.expect("it has its own"), Raise::default()).await;
+    // A pool that only an older release has used has no stamps.
+    let reached = (1, 0)..=takeover::unforked(shared);
+    round.is_majority
+        && reached.contains(&round.stamp.last)
+        && lineups.iter().any(|it| it.era >= round.stamp.era)
+        && !lineups.iter().any(|it| it.takeover.is_pending())
+        && is_in_place_with_majority(shared)
+}
+
+/// What those of this cluster say that take this run for the one that counts.
+pub fn witnesses(shared: &Shared) -> Vec<Account> {
+    let (others, cluster) = (shared.roster.others(), accounts(shared).0);
+    let present = others.iter().filter_map(Peer::present);
+    let counting = present.filter(|it| shared.roster.is_counted_by(it));
+    counting.filter(|it| [0, cluster].contains(&it.cluster)).cloned().collect()
+}
+
+fn has_majority(shared: &Shared) -> bool {
+    witnesses(shared).len() >= usize::from(shared.roster.voters() / 2)
+}
+
 /// Whether enough others for a majority take this run for the one that counts, and one of them finds it at
-/// the socket where it last served. No earlier run can then stamp anything after the pool was read.
+/// the socket where it last served.
 fn is_in_place_with_majority(shared: &Shared) -> bool {
-    let (roster, others) = (&shared.roster, shared.roster.others());
-    let accounts = || others.iter().filter_map(Peer::present).filter(|it| roster.is_counted_by(it));
-    accounts().count() >= usize::from(roster.voters() / 2)
-        && accounts().any(|it| it.lineup.sockets.contains_key(&roster.id))
-        && !accounts().any(|it| it.displaced.contains(&roster.id))
+    let (id, witnesses) = (&shared.roster.id, witnesses(shared));
+    has_majority(shared)
+        && witnesses.iter().any(|it| it.lineup.sockets.contains_key(id))
+        && !witnesses.iter().any(|it| it.displaced.contains(id))
         && !would_usurp(shared)
 }
 
@@ -221,7 +309,7 @@ fn missing_answers(shared: &Shared) -> Vec<String> {
 
 /// This coordinator's cluster, and the latest account of each that does not belong to another, its own
 /// included. An empty folder is admitted by any cluster, and takes the one that most answers name.
-fn accounts(shared: &Shared) -> (u64, Vec<(u64, Account)>) {
+pub fn accounts(shared: &Shared) -> (u64, Vec<(u64, Account)>) {
     let (own, others) = (peer::own_account(shared), shared.roster.others());
     let mut all: Vec<_> = others.into_iter().filter_map(|it| Some((it.id, it.account?))).collect();
     let named = || all.iter().map(|(_, account)| account.cluster).filter(|cluster| *cluster != 0);
@@ -235,12 +323,14 @@ fn accounts(shared: &Shared) -> (u64, Vec<(u64, Account)>) {
 }
 
 /// The newest term and the newest log that anyone has reported or this folder holds. Once a cluster
-/// is known to exist, no empty log will do, even if the last folder that had more is gone.
+/// is known to exist, no empty log will do, even if the last folder that had more is gone. The fork of a
+/// takeover that this coordinator has no part in does not count.
 pub fn newest(shared: &Shared) -> (u64, Option<LogId>) {
     let (cluster, accounts) = accounts(shared);
     let least = (cluster != 0).then(|| LogId { index: 1, ..first_entry(1).log_id });
-    (accounts.iter())
-        .fold((0, least), |(term, last), (_, it)| (term.max(it.term), last.max(it.last)))
+    let own = shared.log.takeover();
+    let end = |it: &Account| it.last.filter(|_| it.lineup.takeover.is_open_to(own));
+    accounts.iter().fold((0, least), |(term, last), (_, it)| (term.max(it.term), last.max(end(it))))
 }
 
 /// Whether the cluster exists, and every coordinator has said that it has none of its log.

@@ -1,17 +1,22 @@
 //! Puts the parts of a coordinator together.
 
+use std::panic::resume_unwind;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
+use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::runtime::Runtime;
+use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
+use crate::monitor::Readings;
 use crate::peer::{self, Network, Roster};
 use crate::raft::Raft;
+use crate::seat::Seat;
 use crate::shared::Shared;
 use crate::store::{self, Machine};
 use crate::{
@@ -22,7 +27,7 @@ use crate::{
 /// How long a coordinator that has been told to stop waits for its disk.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Runs a coordinator on this thread until `shutdown` resolves, and then hands leadership over.
+/// Runs a coordinator until `shutdown` resolves, and then hands leadership over.
 /// `shutdown` is polled inside a tokio runtime, so it may wait for one of tokio's signals.
 pub fn run(
     config: Config,
@@ -30,17 +35,52 @@ pub fn run(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     config.check()?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = runtime.block_on(serve(config, monitor, shutdown));
-    runtime.shutdown_timeout(DISK_PATIENCE);
-    outcome
+    let (stop, stopping) = watch::channel(false);
+    let runtime = new_runtime()?;
+    let lives = thread::Builder::new()
+        .name("hotshard-raft".into())
+        .spawn(move || live(config, &monitor, stopping))?;
+    runtime.block_on(async {
+        tokio::select! {
+            () = stop.closed() => {}
+            () = shutdown => stop.send(true).unwrap_or_default(),
+        }
+    });
+    lives.join().unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+fn new_runtime() -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}
+
+/// Why a run has ended well.
+#[derive(PartialEq, Eq)]
+enum End {
+    Stopped,
+    LogIsVoid,
+}
+
+/// Each run has a runtime of its own, so that none of its tasks outlives it.
+fn live(mut config: Config, monitor: &Monitor, stop: watch::Receiver<bool>) -> Result<(), Error> {
+    loop {
+        let (runtime, mut stop) = (new_runtime()?, stop.clone());
+        let shutdown = async move { _ = stop.wait_for(|stop| *stop).await };
+        let end = runtime.block_on(serve(config.clone(), monitor.clone(), shutdown));
+        runtime.shutdown_timeout(DISK_PATIENCE);
+        if end? == End::Stopped {
+            return Ok(());
+        }
+        config.vouch = false;
+        let readings = &mut *monitor.edit();
+        *readings = Readings { counters: readings.counters, ..Readings::default() };
+    }
 }
 
 async fn serve(
     config: Config,
     monitor: Monitor,
     shutdown: impl Future<Output = ()>,
-) -> Result<(), Error> {
+) -> Result<End, Error> {
     let mut shutdown = pin!(futures_util::future::maybe_done(shutdown));
     let listener = hotshard_link::listen(config.listen, config.secret.as_ref())?;
     let (events, queue) = mpsc::channel(desk::QUEUE);
@@ -53,7 +93,7 @@ async fn serve(
         () = async {
             shutdown.as_mut().await;
             sleep(DISK_PATIENCE).await;
-        } => return Ok(()),
+        } => return Ok(End::Stopped),
     };
     let (log, machine) =
         opened.map_err(|cause| Error::Folder { path: config.data.clone(), cause })?;
@@ -72,6 +112,8 @@ async fn serve(
     let shared = Arc::new(Shared {
         secret: config.secret.clone(),
         roster,
+        seat: Seat::at(listener.local_addr()?),
+        is_seated: false.into(),
         spares: Default::default(),
         fitness: Default::default(),
         turns: Default::default(),
@@ -82,6 +124,7 @@ async fn serve(
         era: era::Watch::default(),
         stamps: Default::default(),
         vouched: config.vouch.into(),
+        log_is_void: Default::default(),
         draining: Default::default(),
         desk: events,
         monitor,
@@ -100,7 +143,12 @@ async fn serve(
             shutdown.await;
             let _alone = shared.draining.lock().await;
             leadership::step_aside(&shared).await;
-        } => Ok(()),
+        } => Ok(End::Stopped),
+        noted = async {
+            shared.log_is_void.notified().await;
+            tracing::warn!("another coordinator has more of the old log, so this one's is given up");
+            shared.log.note(|notes| notes.lineup.log_is_void = true).await
+        } => Ok(noted.map(|()| End::LogIsVoid)?),
     }
 }
 
@@ -110,7 +158,7 @@ async fn take_part(
     config: &Config,
     machine: Machine,
     queue: mpsc::Receiver<desk::Event>,
-) -> Result<(), Error> {
+) -> Result<End, Error> {
     restart::ask_the_others(shared, config.vouch).await?;
     let state = machine.state().clone();
     let network = Network::new(shared.clone());

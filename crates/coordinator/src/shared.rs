@@ -5,13 +5,14 @@ use std::sync::atomic::AtomicBool;
 
 use hotshard_link::Secret;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use crate::desk::Event;
 use crate::fitness::Fitness;
 use crate::leadership::Offers;
 use crate::peer::{Roster, Spares};
 use crate::raft::{LogId, Raft};
+use crate::seat::Seat;
 use crate::stamps::Stamps;
 use crate::store::Log;
 use crate::turns::Turns;
@@ -20,6 +21,9 @@ use crate::{Monitor, era};
 pub struct Shared {
     pub secret: Option<Secret>,
     pub roster: Roster,
+    pub seat: Seat,
+    /// See [`crate::seat::take`].
+    pub is_seated: AtomicBool,
     pub spares: Spares,
     pub fitness: Fitness,
     pub offers: Offers,
@@ -33,6 +37,8 @@ pub struct Shared {
     pub stamps: Stamps,
     /// The operator's word for the folder, which holds until this run has caught up with a leader.
     pub vouched: AtomicBool,
+    /// Its log is a fork that a better one has made void. See [`crate::takeover`].
+    pub log_is_void: Notify,
     /// Held while a drain is decided.
     pub draining: tokio::sync::Mutex<()>,
     pub desk: mpsc::Sender<Event>,

@@ -7,6 +7,10 @@
 //!
 //! This comes before Raft starts, so that a refusal leaves every log as it was. Only if the pool is out of
 //! reach does it come later, since the log may be needed to say where the pool is or to give servers up.
+//!
+//! The takeover is then *pending*, and whatever Raft adds is a fork that the pool may yet refuse. A fork
+//! serves no node, stamps nothing, is never what a stamp is compared with, and meets only logs that were
+//! given the same entries. If a folder turns up that has more of the old log, the forks are emptied.
 
 use std::io;
 use std::time::Duration;
@@ -14,14 +18,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::peer::Peer;
+use crate::peer::{Account, Peer};
 use crate::restart;
 use crate::shared::Shared;
 use crate::stamps::{self, Position, Raise, Stamp, position};
 
-const RETRY: Duration = Duration::from_millis(200);
+pub const RETRY: Duration = Duration::from_millis(200);
 
-pub const LEFT_BEHIND: &str = "the pool shows that the replaced coordinators went on beyond this log; \
+pub const LEFT_BEHIND: &str = "the pool shows that earlier coordinators went on beyond this log; \
     if they still run, keep them and let any survivor rejoin them with an empty folder, and \
     otherwise bring back one of their folders";
 
@@ -39,11 +43,35 @@ impl Takeover {
         self.step % 2 == 1
     }
 
-    /// Takes in another's word, unless the own log ends at `last` and shows that it must fail.
+    /// Whether a log that is under this takeover may meet one that is under `theirs`.
+    pub fn is_open_to(self, theirs: Self) -> bool {
+        !self.is_pending() || theirs.inherited == self.inherited && theirs.step >= self.step
+    }
+
+    /// Whether a stamp at `last` shows that it must fail.
+    pub fn is_refused_by(self, last: Position) -> bool {
+        self.is_pending() && last > self.inherited
+    }
+
+    /// Whether the own log, which ends at `last`, has a fork that has no place under `theirs`.
+    fn has_forked_from(self, theirs: Self, last: Position) -> bool {
+        self.is_refused_by(last) && theirs.inherited != self.inherited
+    }
+
+    /// Takes in another's word, unless the own log ends at `last` and does not fit it.
     pub fn learn(&mut self, theirs: Self, last: Position) {
-        if !theirs.is_pending() || last <= theirs.inherited {
+        if !theirs.is_refused_by(last) && !self.has_forked_from(theirs, last) {
             *self = theirs.max(*self);
         }
+    }
+
+    /// Whether the own log must be emptied, because one that ends at `their_last` can take its place.
+    pub fn gives_way(self, last: Position, theirs: Self, their_last: Position) -> bool {
+        let is_better = theirs.inherited > self.inherited || !theirs.is_pending();
+        self.has_forked_from(theirs, last)
+            && theirs > self
+            && is_better
+            && their_last >= theirs.inherited
     }
 }
 
@@ -78,30 +106,40 @@ async fn attempt(shared: &Shared, inherited: impl Fn() -> Position) -> io::Resul
     Ok(visit(shared, Raise { to, unless_past: (era, inherited()), mend: None }, inherited).await)
 }
 
-fn newest(shared: &Shared) -> Position {
-    position(restart::newest(shared).1)
+/// Where the newest log ends that any coordinator has, without what it has added to a fork.
+pub fn unforked(shared: &Shared) -> Position {
+    let end = |it: &Account| match (it.lineup.takeover, position(it.last)) {
+        (takeover, last) if takeover.is_refused_by(last) => takeover.inherited,
+        (_, last) => last,
+    };
+    restart::accounts(shared).1.iter().map(|(_, it)| end(it)).max().unwrap_or_default()
 }
 
-/// For when a majority has lost its folders, but has nobody to shut out. It waits for as long as a
-/// server shows that they had more than is left.
-pub async fn check(shared: &Shared) {
-    while visit(shared, Raise::default(), || newest(shared)).await == Outcome::Refused {
-        sleep(RETRY).await;
-    }
+/// The pending takeovers of the others that this coordinator's log has left behind.
+pub fn outrun(shared: &Shared) -> Vec<Takeover> {
+    let last = position(shared.log.last());
+    let theirs = restart::witnesses(shared).into_iter().map(|it| it.lineup.takeover);
+    theirs.filter(|it| it.is_refused_by(last) && *it > shared.log.takeover()).collect()
 }
 
 /// For a newcomer, before Raft starts. It waits for as long as the takeover is refused.
 pub async fn begin(shared: &Shared) -> io::Result<()> {
-    let inherited = || newest(shared);
-    let takeover = || shared.log.notes().lineup.takeover;
+    let inherited = || unforked(shared);
+    let takeover = || shared.log.takeover();
     while !takeover().is_pending() {
-        match attempt(shared, inherited).await? {
-            Outcome::Done => return Ok(()),
+        // Those that wait with an older log give it up only for a takeover that they hear of.
+        let is_first = outrun(shared).is_empty();
+        let outcome = match is_first {
+            true => attempt(shared, inherited).await?,
+            false => visit(shared, Raise::default(), inherited).await,
+        };
+        match outcome {
+            Outcome::Done if is_first => return Ok(()),
             Outcome::Refused => sleep(RETRY).await,
-            Outcome::OutOfReach => break,
+            Outcome::Done | Outcome::OutOfReach => break,
         }
     }
-    let step = takeover().step | 1;
+    let step = outrun(shared).into_iter().fold(takeover(), Takeover::max).step | 1;
     let is_own = !takeover().is_pending();
     while is_own && takeover().step <= step && !(takeover().is_pending() && all_know(shared)) {
         let pending = Takeover { step, inherited: inherited() };
@@ -114,18 +152,16 @@ pub async fn begin(shared: &Shared) -> io::Result<()> {
 /// Whether the others have stopped stamping for a pending takeover. One that will not has a log that
 /// has left this one behind, and the two must not meet.
 pub fn all_know(shared: &Shared) -> bool {
-    let own = shared.log.notes().lineup.takeover;
+    let own = shared.log.takeover();
     let others = shared.roster.others();
-    !own.is_pending()
-        || others.iter().filter_map(Peer::present).all(|it| it.lineup.takeover.step >= own.step)
+    others.iter().filter_map(Peer::present).all(|it| own.is_open_to(it.lineup.takeover))
 }
 
 /// Returns once no takeover is pending.
 pub async fn finish(shared: &Shared) -> io::Result<()> {
     loop {
-        let takeover = shared.log.notes().lineup.takeover;
+        let takeover = shared.log.takeover();
         if !takeover.is_pending() {
-            shared.era.set_refused(false);
             return Ok(());
         }
         if attempt(shared, || takeover.inherited).await? == Outcome::Done {

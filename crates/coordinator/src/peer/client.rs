@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Answer, Call, Hello, Run};
 use crate::connection::{Connection, within};
+use crate::lineup;
 use crate::shared::Shared;
 
 /// Short, so that calls get through soon after a partition has healed.
@@ -31,6 +32,11 @@ pub struct Link {
 impl Client {
     pub fn new(shared: Arc<Shared>, id: u64) -> Self {
         Self { shared, id, link: None }
+    }
+
+    /// Raft must ask this before it calls, and again before it takes the answer in.
+    pub(super) fn may_deal(&self) -> io::Result<()> {
+        lineup::may_deal(&self.shared, self.id).map_err(io::Error::other)
     }
 
     /// Makes sure that there is a link to the present address, and returns what is at its far end.

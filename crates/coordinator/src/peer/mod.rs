@@ -26,6 +26,7 @@ use crate::Health;
 use crate::fitness::Flaws;
 use crate::lineup::Lineup;
 use crate::raft::{LogId, SnapshotMeta, Types, Vote};
+use crate::seat::Seat;
 use crate::stamps::Stamp;
 use crate::store::Image;
 
@@ -67,9 +68,10 @@ pub struct Account {
     pub runs: Vec<Option<Run>>,
     /// It has seen a later run take the caller's place.
     pub caller_replaced: bool,
+    pub seat: Seat,
     pub term: u64,
     pub last: Option<LogId>,
-    /// As much of those two as is on its disk.
+    /// As much of those two, and of its era, as is on its disk.
     pub stored: Stamp,
     pub health: Health,
     /// Zero if not known.

@@ -67,7 +67,12 @@ pub struct Caller {
 
 impl Caller {
     async fn call<T: DeserializeOwned>(&mut self, call: Call, limit: Duration) -> Called<T> {
-        self.client.call(&call, limit).await.map_err(|error| Unreachable::new(&error).into())
+        let called = async {
+            self.client.may_deal()?;
+            let answer = self.client.call(&call, limit).await?;
+            self.client.may_deal().map(|()| answer)
+        };
+        called.await.map_err(|error| Unreachable::new(&error).into())
     }
 }
 

@@ -46,6 +46,7 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> 
         let exchange = async {
             loop {
                 if let Some(request) = request.take() {
+                    self.client.may_deal()?;
                     sent.push_back(Instant::now());
                     link.connection.send(&Call::Append(request)).await?;
                 }
@@ -59,6 +60,7 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> 
         };
         let answer = within(left, exchange).await;
         let answer = self.client.accept(&link, answer)?;
+        self.client.may_deal()?;
         sent.pop_front();
         match sent.is_empty() {
             true => self.client.give_back(link),

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::client::Client;
 use super::{Account, Call};
 use crate::shared::Shared;
-use crate::{Error, Phase, lineup};
+use crate::{Error, Phase, lineup, seat};
 
 const PERIOD: Duration = Duration::from_millis(60);
 /// The period while this coordinator waits for answers before it starts.
@@ -59,7 +59,9 @@ pub async fn call_roll(shared: Arc<Shared>, id: u64) -> Error {
 async fn ask(shared: &Shared, client: &mut Client, id: u64) -> io::Result<Account> {
     let (run, socket) = client.connect().await?;
     shared.roster.recognise(id, run, socket);
-    let account = client.call(&Call::Roll(shared.roster.take_gossip(id)), ANSWER_LIMIT).await?;
+    let mut account: Account =
+        client.call(&Call::Roll(shared.roster.take_gossip(id)), ANSWER_LIMIT).await?;
+    account.caller_replaced |= seat::is_lost(shared, &account);
     lineup::learn(shared, id, socket, &account);
     Ok(account)
 }

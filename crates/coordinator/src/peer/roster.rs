@@ -104,6 +104,11 @@ impl Roster {
         self.peers.borrow().iter().filter(|peer| peer.id != self.id).cloned().collect()
     }
 
+    /// Looks at the last thing that the run of coordinator `id` has said.
+    pub fn with_account<T>(&self, id: u64, look: impl FnOnce(Option<&Account>) -> T) -> T {
+        look(self.peers.borrow()[id as usize].account.as_ref())
+    }
+
     pub fn changes(&self) -> watch::Receiver<Vec<Peer>> {
         self.peers.subscribe()
     }

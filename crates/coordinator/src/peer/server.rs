@@ -58,7 +58,7 @@ fn account(shared: &Shared, caller: &Hello, gossip: Option<Gossip>) -> Account {
     let roster = &shared.roster;
     if !roster.counts(caller.from, caller.run) {
         roster.nudge(caller.from).notify_one();
-    } else if let Some(gossip) = gossip {
+    } else if let Some(gossip) = gossip.filter(|_| lineup::may_deal(shared, caller.from).is_ok()) {
         let is_lesser = shared.fitness.outranks(caller.from);
         let gossip = if is_lesser { gossip.without_standing() } else { gossip };
         // More will come, so it can be dropped if the desk is behind.
@@ -72,6 +72,7 @@ pub fn own_account(shared: &Shared) -> Account {
     Account {
         runs: shared.roster.runs(),
         caller_replaced: false,
+        seat: shared.seat,
         term: shared.log.vote().map_or(0, |vote| vote.leader_id.term),
         last: shared.log.last(),
         stored: shared.log.stored(),
@@ -99,7 +100,7 @@ pub fn own_account(shared: &Shared) -> Account {
 /// acknowledged that the account given to its replacement did not cover.
 async fn pass_to_raft(shared: &Shared, caller: &Hello, call: Call) -> Answer<Vec<u8>> {
     let counts = || match shared.roster.counts(caller.from, caller.run) {
-        true => Ok(()),
+        true => lineup::may_deal(shared, caller.from).map_err(str::to_owned),
         false => Err("it knows another process as this coordinator".to_owned()),
     };
     let raft = shared.raft.get().ok_or("it is still asking the others")?;

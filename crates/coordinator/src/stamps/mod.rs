@@ -28,7 +28,7 @@ use crate::lineup::Pool;
 use crate::peer::Peer;
 use crate::shared::Shared;
 pub use stamp::{Position, Stamp, position};
-pub use visit::visit_all;
+pub use visit::{Round, visit_all};
 
 /// How often the nodes and the other coordinators are asked, while the pool does not answer.
 const DETOUR: Duration = Duration::from_millis(15);
@@ -208,7 +208,10 @@ fn has_witnesses(shared: &Shared, stamp: Stamp, asks_others: bool) -> bool {
         return true;
     }
     let lineup = shared.log.notes().lineup;
-    let has_stored = |peer: &Peer| peer.present().is_some_and(|it| it.stored.covers(stamp));
+    // One that does not count this run may have stored another log.
+    let has_stored = |peer: &Peer| {
+        peer.present().is_some_and(|it| shared.roster.is_counted_by(it) && it.stored.covers(stamp))
+    };
     let by_pool = || shared.stamps.pool_covers(&lineup.pool, stamp);
     let by_others = || asks_others && shared.roster.others().iter().all(has_stored);
     !shared.era.is_past(lineup.era) && (by_pool() || by_others())

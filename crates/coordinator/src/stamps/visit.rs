@@ -35,8 +35,12 @@ struct Link {
 pub struct Round {
     /// The join of the stamps, as they were left.
     pub stamp: Stamp,
+    /// The earliest era among them.
+    pub least_era: Option<u64>,
     /// More than half of the servers have shown a sound stamp, or there are none.
     pub is_majority: bool,
+    /// Fewer than half have.
+    pub is_blind: bool,
 }
 
 pub async fn visit_all(shared: &Shared, pool: &Pool, raise: Raise) -> Round {
@@ -45,7 +49,9 @@ pub async fn visit_all(shared: &Shared, pool: &Pool, raise: Raise) -> Round {
     let servers = BTreeSet::from_iter(found.iter().map(|it| it.0).filter(|it| pool.has(*it)));
     Round {
         stamp: found.iter().fold(Stamp::default(), |all, (_, one)| all.join(*one)),
+        least_era: found.iter().map(|(_, it)| it.era).min(),
         is_majority: servers.len() > pool.listed / 2 || pool.listed == 0,
+        is_blind: servers.len() * 2 < pool.servers.len(),
     }
 }
 

@@ -91,6 +91,22 @@ impl Disk {
         self.transact(|_, values| put(values, "format", &(FOLDER_FORMAT, STATE_FORMAT)))
     }
 
+    /// Empties the log, and keeps only what it knows of its cluster and the other coordinators.
+    pub fn clear(&self, voters: u8, mut notes: Notes) -> io::Result<Contents> {
+        (notes.floor, notes.lineup.log_is_void) = (None, false);
+        notes.lineup.pool = Default::default();
+        self.transact(|entries, values| {
+            for name in ["vote", "purged"] {
+                values.remove(name).map_err(from_redb)?;
+            }
+            let first = Change::Append(vec![first_entry(voters)]);
+            for change in [Change::Truncate(0), first, Change::Notes(notes)] {
+                apply(&change, entries, values)?;
+            }
+            read(entries, values)
+        })
+    }
+
     /// Makes all of the changes or none, and returns when they would survive a power loss.
     pub fn write<'a>(&self, mut changes: impl Iterator<Item = &'a Change>) -> io::Result<()> {
         self.transact(|entries, values| changes.try_for_each(|each| apply(each, entries, values)))

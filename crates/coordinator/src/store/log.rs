@@ -16,6 +16,7 @@ use super::disk::{Change, Contents, Disk, Notes};
 use crate::Monitor;
 use crate::raft::{Entry, LogId, Types, Vote};
 use crate::stamps::{Stamp, position};
+use crate::takeover::Takeover;
 
 /// With this many changes unwritten, Raft waits, and so a leader with a stuck disk is replaced.
 const BACKLOG: usize = 1024;
@@ -60,7 +61,8 @@ impl Log {
         let (jobs, queue) = mpsc::channel(BACKLOG);
         let (running, ended) = std::sync::mpsc::channel();
         let term = contents.vote.map_or(0, |vote| vote.leader_id.term);
-        let stored = Stamp { era: 0, term, last: position(contents.last()) };
+        let stored =
+            Stamp { era: contents.notes.lineup.era, term, last: position(contents.last()) };
         let writes = Arc::new(Mutex::new(Writes { began: None, last: None, stored }));
         let timed = writes.clone();
         thread::Builder::new().name("hotshard-disk".into()).spawn(move || {
@@ -94,7 +96,7 @@ impl Log {
         self.0.contents.lock().last()
     }
 
-    /// The newest term and entry that have reached the disk.
+    /// The newest era, term and entry that have reached the disk.
     pub fn stored(&self) -> Stamp {
         self.0.writes.lock().stored
     }
@@ -130,6 +132,10 @@ impl Log {
 
     pub fn era(&self) -> u64 {
         self.0.contents.lock().notes.lineup.era
+    }
+
+    pub fn takeover(&self) -> Takeover {
+        self.0.contents.lock().notes.lineup.takeover
     }
 
     /// The time before which no new campaign should start. An election takes a few writes of a
@@ -177,8 +183,9 @@ fn after(stored: Stamp, change: &Change) -> Stamp {
         Change::Append(entries) => ending_at(entries.last().map(|entry| entry.log_id)),
         Change::Purge(last) => ending_at(Some(*last)),
         Change::Vote(vote) => Stamp { term: vote.leader_id.term, ..stored },
+        Change::Notes(notes) => Stamp { era: notes.lineup.era, ..stored },
         // What is truncated was never committed, and gives way to a later term's entries.
-        Change::Truncate(_) | Change::Notes(_) => stored,
+        Change::Truncate(_) => stored,
     })
 }
 

@@ -30,7 +30,11 @@ pub fn open(
     monitor: &Monitor,
 ) -> io::Result<(Log, Machine)> {
     create_private(folder)?;
-    let (disk, contents) = disk::Disk::open(folder, id, voters)?;
+    let (disk, mut contents) = disk::Disk::open(folder, id, voters)?;
+    if contents.notes.lineup.log_is_void {
+        snapshot::remove(folder)?;
+        contents = disk.clear(voters, contents.notes)?;
+    }
     let file = snapshot::SnapshotFile::open(folder)?;
     if file.newest().and_then(|snapshot| snapshot.meta.last_log_id) < contents.purged {
         return Err(damaged("the snapshot is older than the start of the log"));

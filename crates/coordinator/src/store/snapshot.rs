@@ -56,6 +56,13 @@ impl SnapshotFile {
     }
 }
 
+pub fn remove(folder: &Path) -> io::Result<()> {
+    match fs::remove_file(folder.join("snapshot")) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => sync_folder(folder),
+    }
+}
+
 fn parse(bytes: &[u8]) -> io::Result<Snapshot> {
     match bytes.split_first_chunk() {
         Some((sum, body)) if u64::from_le_bytes(*sum) == xxh3_64(body) => {

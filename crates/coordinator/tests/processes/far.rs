@@ -11,13 +11,13 @@ use crate::node::{Node, Witness};
 
 const ROUND_TRIP: Duration = Duration::from_millis(80);
 
-fn delay(mut from: TcpStream, mut to: TcpStream) {
+fn delay(mut from: TcpStream, mut to: TcpStream, by: Duration) {
     let (sender, late) = mpsc::channel::<(Instant, Vec<u8>)>();
     to.set_nodelay(true).unwrap();
     thread::spawn(move || {
         let mut buffer = [0; 1 << 16];
         while let Ok(length @ 1..) = from.read(&mut buffer) {
-            sender.send((Instant::now() + ROUND_TRIP / 2, buffer[..length].to_vec())).ok();
+            sender.send((Instant::now() + by, buffer[..length].to_vec())).ok();
         }
     });
     thread::spawn(move || {
@@ -29,15 +29,15 @@ fn delay(mut from: TcpStream, mut to: TcpStream) {
     });
 }
 
-/// Returns an address that leads to `target` the long way, for as long as this process lives.
-fn detour(target: String) -> String {
+/// Returns an address that leads to `target`, for as long as this process lives.
+pub fn proxy(round_trip: Duration, target: impl Fn() -> String + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     thread::spawn(move || {
         for near in listener.incoming().flatten() {
-            if let Ok(far) = TcpStream::connect(&target) {
-                delay(near.try_clone().unwrap(), far.try_clone().unwrap());
-                delay(far, near);
+            if let Ok(far) = TcpStream::connect(target()) {
+                delay(near.try_clone().unwrap(), far.try_clone().unwrap(), round_trip / 2);
+                delay(far, near, round_trip / 2);
             }
         }
     });
@@ -47,6 +47,7 @@ fn detour(target: String) -> String {
 #[test]
 fn a_commit_that_follows_another_takes_one_round_trip() {
     let (mut group, mut witness) = (Group::new(3), Witness::default());
+    let detour = |target: String| proxy(ROUND_TRIP, move || target.clone());
     let detours: Vec<String> = group.addresses.iter().cloned().map(detour).collect();
     for id in 0..3 {
         let mut coordinators = detours.clone();

@@ -27,6 +27,8 @@ static FORKING: Mutex<()> = Mutex::new(());
 pub struct Launch {
     pub id: u64,
     pub coordinators: Vec<String>,
+    /// Where it listens, if a proxy has its address.
+    pub behind: Option<String>,
     pub data: PathBuf,
     pub vouch: bool,
     pub cluster: ClusterConfig,
@@ -34,8 +36,8 @@ pub struct Launch {
 
 impl Launch {
     pub fn config(self) -> Config {
-        let Self { id, coordinators, data, vouch, cluster } = self;
-        let listen = coordinators[id as usize].parse().unwrap();
+        let Self { id, coordinators, behind, data, vouch, cluster } = self;
+        let listen = behind.as_ref().unwrap_or(&coordinators[id as usize]).parse().unwrap();
         Config { id, coordinators, listen, data, secret: None, vouch, cluster }
     }
 
@@ -145,7 +147,14 @@ impl Group {
 
     pub fn launch(&self, id: usize) -> Launch {
         let (coordinators, cluster) = (self.addresses.clone(), self.cluster.clone());
-        Launch { id: id as u64, coordinators, data: self.folder(id), vouch: false, cluster }
+        Launch {
+            id: id as u64,
+            coordinators,
+            behind: None,
+            data: self.folder(id),
+            vouch: false,
+            cluster,
+        }
     }
 
     pub fn start(&mut self, id: usize) {

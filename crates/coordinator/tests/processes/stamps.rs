@@ -1,7 +1,10 @@
 //! The pool as a witness: of restarts while a coordinator is away, and of takeovers.
 
+mod seats;
+
 use std::thread;
 
+use hotshard_coordinator::admin::Client;
 use hotshard_coordinator::{Phase, Stamp};
 use hotshard_map::ToNode;
 use hotshard_memory_server::Running;
@@ -198,6 +201,90 @@ fn newcomers_that_reach_the_pool_late_are_refused_then() {
     is_refused_and_the_old_go_on(&new, &mut old, &mut witness);
 }
 
+/// The newcomers elect a leader more often than the old ones did, so their fork has the later term.
+#[test]
+fn a_folder_that_is_brought_back_wins_over_a_refused_fork() {
+    for in_its_old_place in [false, true] {
+        let (mut old, _servers, mut witness) = with_copies(3);
+        let mut new = behind_a_running_majority(&mut old, &mut witness);
+        come_to_rest(&old, &[0, 1]);
+        let term = old.health(0).term;
+        old.kill_all();
+        let addresses = new.cluster.servers.clone();
+        (0..3).for_each(|id| addresses.iter().for_each(|at| new.refuse_dials(id, at)));
+        (0..2).for_each(|id| new.start(id));
+        new.processes[2] = Some(Launch { vouch: true, ..new.launch(2) }.spawn());
+        while new.health(new.leader()).term <= term {
+            let leader = new.leader();
+            new.kill(leader);
+            new.start(leader);
+        }
+        (0..3).for_each(|id| addresses.iter().for_each(|at| new.allow_dials(id, at)));
+        let says_why = |id| new.view(id).status.problems.concat().contains("went on beyond");
+        eventually("the newcomers say why", || (0..2).all(says_why).then_some(()));
+        new.kill(0);
+        new.wipe(0);
+        copy_folder(&old.folder(0), &new.folder(0));
+        if in_its_old_place {
+            new.kill_all();
+            new.addresses[0].clone_from(&old.addresses[0]);
+        }
+        new.start_all();
+        witness.commit(&new);
+    }
+}
+
+/// The first of the three ids is the only one that has the last entry. All are stopped.
+fn with_an_entry_in_one_folder() -> (Group, Vec<Running>, Witness, [usize; 3]) {
+    let (mut group, servers, mut witness) = with_copies(3);
+    let ids @ [_, forgetful, behind] = group.roles();
+    group.kill(behind);
+    witness.commit(&group);
+    group.kill_all();
+    put_back_older(&group, forgetful);
+    copy_folder(&group.folder(ids[0]), &group.folder(ids[0]).with_extension("kept"));
+    (group, servers, witness, ids)
+}
+
+#[test]
+fn the_only_folder_that_has_an_entry_is_not_done_without() {
+    type Loss = fn(&mut Group, usize);
+    let replace: Loss = |group, id| {
+        group.wipe(id);
+        group.addresses[id] = group.spare_address(4);
+    };
+    let (wipe, roll_back): (Loss, Loss) = (|it, id| it.wipe(id), |it, id| put_back_older(it, id));
+    for (lose, is_blind) in [(replace, false), (replace, true), (wipe, false), (roll_back, false)] {
+        let (mut group, _servers, mut witness, [keeper, ..]) = with_an_entry_in_one_folder();
+        lose(&mut group, keeper);
+        let cut = if is_blind { group.cluster.servers.clone() } else { Vec::new() };
+        (0..3).for_each(|id| cut.iter().for_each(|at| group.refuse_dials(id, at)));
+        (0..3).for_each(|id| group.start(id));
+        if is_blind {
+            group.leader();
+        }
+        (0..3).for_each(|id| cut.iter().for_each(|at| group.allow_dials(id, at)));
+        let says_why = |id| group.view(id).status.problems.concat().contains("went on beyond");
+        eventually("all say why", || (0..3).all(says_why).then_some(()));
+        group.kill(keeper);
+        group.wipe(keeper);
+        copy_folder(&group.folder(keeper).with_extension("kept"), &group.folder(keeper));
+        group.start_all();
+        witness.commit(&group);
+    }
+}
+
+/// An entry that was stamped and never committed looks the same.
+#[test]
+fn a_majority_that_is_vouched_for_goes_on_below_the_stamps() {
+    let (mut group, _servers, _, [keeper, vouched @ ..]) = with_an_entry_in_one_folder();
+    group.wipe(keeper);
+    for id in vouched {
+        group.processes[id] = Some(Launch { vouch: true, ..group.launch(id) }.spawn());
+    }
+    group.start_all();
+}
+
 #[test]
 fn a_majority_that_runs_on_commits_nothing_once_it_is_replaced() {
     let (mut old, _servers, mut witness) = with_copies(3);
@@ -208,6 +295,9 @@ fn a_majority_that_runs_on_commits_nothing_once_it_is_replaced() {
     (0..3).for_each(|id| copy_folder(&old.folder(id), &new.folder(id)));
     new.start_all();
     (0..3).for_each(|id| old.process(id).signal(Signal::CONT));
+    let client = Client::new(old.addresses.clone(), None).with_timeout(A_WHILE);
+    assert!(client.remove_server(&old.cluster.servers[0], true).is_err());
+    assert_eq!((0..3).map(|id| old.health(id).applied).max(), Some(applied));
     // A new leader would commit an entry.
     old.kill(leader);
     thread::sleep(2 * A_WHILE);
