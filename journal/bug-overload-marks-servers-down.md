@@ -1,14 +1,11 @@
-# An overload or a dump got healthy servers marked down (open)
+# An overload or a dump got healthy servers marked down
 
 Date: 2027-01-07
 
 A tester of histories and overload found it with ten stewards, values of 1 MB and three servers with links of 20 MB/s. Two servers were marked down again and again,
 and more writes ended as `UNKNOWN` than succeeded. Pooled shards with values of 10 KB gave about 200 `UNKNOWN`. A tester of the operator's tools got all servers marked down with `dump --parallel 16`.
 
-## Causes, and a trial of fixes
-
-**None of these fixes is in the code.** All below describes a trial. It moves `frozen_past_expiry` in the simulator onto a failing seed. That script serves an expired key in 7 of its first 100 seeds
-with or without the trial, which must be fixed first. Adding the missed time to the wall clock while the coordinators' bounds are from before the freeze did not fix it.
+## Causes and fixes
 
 | Cause | Fix |
 |---|---|
@@ -31,7 +28,11 @@ One `UNKNOWN` in three runs was left after that. A write behind a read or a chan
 With 160 to 290 runnable threads on 32 cores, over half the runs of the large case had nodes evicted because they stopped renewing, and 40 to 130 `UNKNOWN`.
 Three runs at a higher priority had no eviction, and confirmed about 480 writes each. Two runs of the old code beside them, at the usual priority, confirmed none.
 
-## What it would cost
+## Tests
+
+The two overloads in `tools/sim/tests/simulate/links.rs`, which end in `UNKNOWN` on the old code, and unit tests in `origin/scan/turns.rs` and `channel/pool/backlog.rs`.
+
+## Cost
 
 A server that some nodes are cut from, and others are not, goes down after 800 ms and not after about 100. One that freezes with a queue is reported up to 600 ms later.
 One that dies and closes its connections is reported as soon as before. Large reads begin with 128 KiB for each server and double in each round trip.
@@ -43,4 +44,4 @@ In the last three runs of the large case, on a machine with about 100 runnable t
 Its cause was not found, and refusing the writes behind a read or a change was not shown to help.
 
 Each node may always have one record on its way, so queues still grow with the number of nodes. If one record from each takes a server over about a second, links break.
-An overload of the processors, which the same tester showed with eight stewards on two cores, was not tried. Leases are renewed by the thread that does the work.
+An overload of the processors, which the same tester showed with eight stewards on two cores, is [still open](bug-overloaded-processors-evict.md).

@@ -79,6 +79,11 @@ impl ServerWatch {
             let (contrary, wait) = if !row.up {
                 // Whoever still misses it would hold up writes, so it waits for them if it can.
                 (wanted(server) && (missing == 0 || lacks_data), STEADY)
+            } else if view.group.just_regained(server, view.awake) {
+                // It may only be working through a long queue, and answer each in turn.
+                (!wanted(server), 2 * DOUBTFUL)
+            } else if view.group.anyone_hears(server, view.awake) {
+                (!wanted(server), DOUBTFUL)
             } else if missing * 2 + view.group.guests() > view.map.members.len() && !many {
                 let wait =
                     if self.probes.failing(server, view) { Duration::ZERO } else { REPEATED };

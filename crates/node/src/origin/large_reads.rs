@@ -14,7 +14,7 @@ use super::split;
 
 /// Smaller records are bounded by their number: the admission window holds 32 MiB of them.
 pub const LARGE: u32 = 4 << 10;
-/// The bytes that may be on their way. That fills a link of 25 Gbit/s with a round trip of 1 ms.
+/// The most bytes that may be on their way. That fills a link of 25 Gbit/s with a round trip of 1 ms.
 const IN_FLIGHT: usize = 3 << 20;
 /// Past this many bytes in unfinished batches, only the oldest gets more, so that one always ends.
 const HELD: usize = 64 << 20;
@@ -36,6 +36,8 @@ pub struct LargeReads {
     last: u64,
     waiting: usize,
     in_flight: usize,
+    /// By how much the links fall short of carrying `IN_FLIGHT` in a short while.
+    shortfall: usize,
     held: usize,
 }
 
@@ -45,10 +47,16 @@ impl LargeReads {
         self.waiting += 1;
     }
 
+    /// Keeps the bytes on their way to about this many, which is not zero.
+    #[inline]
+    pub fn limit(&mut self, bytes: usize) {
+        self.shortfall = IN_FLIGHT.saturating_sub(bytes);
+    }
+
     /// The next read that there is room for. [`Self::ended`] must follow it.
     #[inline]
     pub fn next(&mut self) -> Option<(RequestId, Slot)> {
-        if self.waiting == 0 || self.in_flight >= IN_FLIGHT {
+        if self.waiting == 0 || self.in_flight + self.shortfall >= IN_FLIGHT {
             return None;
         }
         let later = self.batches.range((Excluded(self.last), Unbounded));

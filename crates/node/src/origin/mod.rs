@@ -98,6 +98,7 @@ pub struct Origin {
     shared: SharedReads,
     vouchers: Vouchers,
     large: LargeReads,
+    pages: scan::PageTurns,
     pub hand_off: HandOff,
     /// For a lookup whose tag several slots have, those still to try.
     candidates: FxHashMap<RequestId, Vec<Slot>>,
@@ -198,7 +199,9 @@ impl Origin {
         if ctx.now >= self.next_deadline {
             self.expire(ctx);
         }
+        self.large.limit(ctx.pool.bulk_window());
         self.start_large_reads(ctx);
+        self.read_pages(ctx);
         self.poll_orphans(ctx);
     }
 

@@ -1,5 +1,6 @@
 //! Scripts in which the links to the pool are the narrowest part.
 
+use hotshard_control::Policy;
 use hotshard_sim::*;
 
 use crate::script::{assert_passes, at, crash, plan, server};
@@ -41,10 +42,8 @@ fn steady_updates(seed: u64) -> Plan {
     plan
 }
 
-/// An open bug: see journal/bug-upkeep-fills-slow-links.md.
 #[test]
-#[should_panic(expected = "ended in TryAgain")]
-fn cleaning_still_refuses_an_update_on_links_with_room() {
+fn cleaning_refuses_no_update_on_links_with_room() {
     let tally = assert_passes(2, steady_updates);
     assert!(tally.counts["relocations"] > 200, "{:#?}", tally.counts);
     assert_none(&tally, &["maps with no room", "UNKNOWN"]);
@@ -60,4 +59,35 @@ fn repair_refuses_no_update_on_links_with_room() {
     });
     assert!(tally.counts["relocations"] > 400, "{:#?}", tally.counts);
     assert_none(&tally, &["maps with no room", "UNKNOWN"]);
+}
+
+/// The clients of every node ask for several times what the links carry.
+fn overload(seed: u64, nodes: usize, (keys, value_bytes): (usize, u64), gap: Nanos) -> Plan {
+    let mut plan = slow_links(seed, nodes, 20_000_000);
+    (plan.setup.segment_bytes, plan.setup.region_bytes) = (2 << 20, 160 << 20);
+    plan.load =
+        Load { keys, hot_keys: keys, most_value_bytes: value_bytes, overfull: true, ..plan.load };
+    (plan.load.rate, plan.load.span) = (5, 5 * SECOND);
+    let rush = Fault::Rush { span: 4 * SECOND, gap, batch: 2, write_percent: 50 };
+    let rush_on = |node| at(500, Who::Host(Host::Node(node)), &[(0, Who::Subject, rush)]);
+    plan.scenes = (0..nodes).map(rush_on).collect();
+    plan
+}
+
+#[test]
+fn an_overload_of_large_values_is_refused_and_gets_no_server_marked_down() {
+    let tally = assert_passes(2, |seed| overload(seed, 14, (25, 500_000), 20 * MILLI));
+    assert!(tally.counts["TRYAGAIN"] > 100, "{:#?}", tally.counts);
+    assert_none(&tally, &["UNKNOWN", "live servers marked down"]);
+}
+
+#[test]
+fn an_overload_of_pooled_shards_ends_no_write_as_unknown() {
+    let tally = assert_passes(2, |seed| {
+        let mut plan = overload(seed, 6, (400, 20_000), MILLI);
+        (plan.setup.policy, plan.setup.bandwidth) = (Policy::Pooled, Some(10_000_000));
+        plan
+    });
+    assert!(tally.counts["TRYAGAIN"] > 100, "{:#?}", tally.counts);
+    assert_none(&tally, &["UNKNOWN", "live servers marked down"]);
 }

@@ -203,6 +203,20 @@ impl Group {
         reaches.filter(|(_, reach)| reach.silent_servers.contains(&server)).count()
     }
 
+    /// Whether any member has just said that a server answers it.
+    pub fn anyone_hears(&self, server: ServerId, now: Awake) -> bool {
+        let mut reaches = self.entries.values().filter_map(|entry| entry.reach.as_ref());
+        reaches.any(|(at, reach)| {
+            now - *at <= RENEWAL + TICK && !reach.silent_servers.contains(&server)
+        })
+    }
+
+    /// Whether a member has only just regained a server, as one after another does while it is swamped.
+    pub fn just_regained(&self, server: ServerId, now: Awake) -> bool {
+        let mut all = self.returning_until.iter();
+        all.any(|((id, _), until)| *id == server && now + LASTING < *until + SUSPECT)
+    }
+
     pub fn guests(&self) -> usize {
         self.entries.values().filter(|entry| entry.is_guest()).count()
     }

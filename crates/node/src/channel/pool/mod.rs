@@ -1,11 +1,13 @@
 //! The node's side of the pool: one link to each memory server, and reads that hedge between replicas.
 
+mod backlog;
 mod server;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hotshard_format::MAX_VALUE;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, ServerId};
 use hotshard_format::rules::{Rule, upheld};
@@ -15,8 +17,8 @@ use hotshard_wire::verb::{self, DONE, Verb};
 use hotshard_wire::{Identity, Role, handshake, region};
 use rustc_hash::FxHashMap;
 
-use self::server::Server;
 pub use self::server::Tokens;
+use self::server::{LEAST_WINDOW, Server};
 use crate::channel::dial::Links;
 use crate::{Io, LinkId};
 
@@ -24,6 +26,8 @@ use crate::{Io, LinkId};
 const HEARTBEAT: Duration = Duration::from_millis(80);
 /// A server that has not answered for this long is reported.
 const SILENT: Duration = Duration::from_millis(200);
+/// The most that a queue adds to that, and to `BROKEN`.
+const LONGEST_GRACE: Duration = Duration::from_millis(600);
 /// A link whose oldest frame has waited this long is dialled again.
 pub const BROKEN: Duration = Duration::from_millis(1000);
 
@@ -32,6 +36,9 @@ const OPENING_READS: usize = handshake::PADDING / verb::HEAD;
 
 /// Copying this many bytes costs several times what their frame does.
 const LADEN: usize = 128 << 10;
+
+/// One record of this size fills the smallest window of a link, so a bound for each link is too loose.
+pub const BULKY: u32 = 128 << 10;
 
 /// While a server is slow, its reads are looked over this often.
 const HEDGE_EVERY: Duration = Duration::from_millis(2);
@@ -162,7 +169,9 @@ impl<T: Token> Pool<T> {
         token: T,
     ) -> Result<(), Unreadable> {
         let (server, offset) = self.best_replica(map, at, |_| 0)?;
-        if !self.servers[server].takes(&token) {
+        if !self.servers[server].takes(&token)
+            || token.refused_at().is_some() && self.lacks_room_for(length)
+        {
             return Err(Unreadable::ForNow);
         }
         self.push(server, &[Verb::Read { offset, length }], token);
@@ -222,6 +231,7 @@ impl<T: Token> Pool<T> {
                 && let Ok((other, offset)) = self.best_replica(map, at, |_| 0)
                 && self.servers[other].is_healthy()
                 && !self.servers[other].is_full(1)
+                && !self.lacks_room_for(*length)
             {
                 let token = std::mem::take(token);
                 self.push(other, &[Verb::Read { offset, length: *length }], token);
@@ -344,7 +354,7 @@ impl<T: Token> Pool<T> {
 
     pub fn silent(&self, now: Moment) -> Vec<ServerId> {
         let silent = |server: &&Server<T>| match server.ready {
-            true => server.waited(now) >= SILENT,
+            true => is_silent(server, now),
             false => !server.up || now - server.heard >= SILENT,
         };
         self.servers.iter().filter(silent).map(|server| server.id).collect()
@@ -357,8 +367,8 @@ impl<T: Token> Pool<T> {
             if server.overdue_at() > now {
                 continue;
             }
-            server.slow = true;
-            if server.waited(now) >= BROKEN {
+            (server.slow, server.silent) = (true, is_silent(server, now));
+            if server.waited(now) >= BROKEN + grace(server) {
                 self.close(at, now, links);
             } else if server.has_stopped(now) && server.hedging.due(now, HEDGE_EVERY) {
                 self.hedge(at, map, counters);
@@ -421,6 +431,28 @@ impl<T: Token> Pool<T> {
         sum / count.max(1)
     }
 
+    /// The longest that frames have kept standing in the queue of a server.
+    #[inline]
+    pub fn backlog(&self) -> Duration {
+        let ready = self.servers.iter().filter(|server| server.ready);
+        ready.map(|server| server.backlog.standing()).max().unwrap_or_default()
+    }
+
+    /// The bytes of large reads or of pages that may be on their way: what the links lately brought in 50 ms.
+    #[inline]
+    pub fn bulk_window(&self) -> usize {
+        let ready = self.servers.iter().filter(|server| server.ready);
+        2 * ready.map(|server| server.replies.size(LEAST_WINDOW)).sum::<usize>().max(LEAST_WINDOW)
+    }
+
+    /// Whether a bulky record must wait. Lookups overstep their window by one record at most, so they
+    /// cannot keep other readers out, and neither can a server that has stopped.
+    #[inline]
+    fn lacks_room_for(&self, length: u32) -> bool {
+        let owed = self.servers.iter().filter(|it| !it.silent).map(|it| it.replies.in_flight());
+        length >= BULKY && owed.sum::<usize>() >= self.bulk_window() + MAX_VALUE
+    }
+
     /// Sends the verbs gathered for each server.
     pub fn send_all(&mut self, now: Moment, counters: &mut Counters, io: &mut impl Io) {
         counters.pool_verbs += std::mem::take(&mut self.verbs);
@@ -444,6 +476,15 @@ impl<T: Token> Pool<T> {
         let prompt = self.servers.iter().filter(|server| !server.slow);
         prompt.map(Server::overdue_at).min().unwrap_or(Moment::NEVER)
     }
+}
+
+fn is_silent<T: Token>(server: &Server<T>, now: Moment) -> bool {
+    server.waited(now) >= SILENT + grace(server)
+}
+
+/// How much longer a server may take because it has lately had a queue.
+fn grace<T>(server: &Server<T>) -> Duration {
+    LONGEST_GRACE.min(2 * server.backlog.longest())
 }
 
 /// The little-endian word at the start of a result.

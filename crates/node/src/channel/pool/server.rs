@@ -9,6 +9,7 @@ use hotshard_wire::frame;
 use hotshard_wire::verb::Verb;
 
 use super::Token;
+use super::backlog::Backlog;
 use crate::channel::dial::Dial;
 use crate::channel::window::Window;
 use crate::pace::Every;
@@ -17,7 +18,7 @@ use crate::pace::Every;
 const FRAME_BYTES: usize = 256 << 10;
 
 /// The bytes of replies that a link may always be asked for.
-const LEAST_WINDOW: usize = 64 << 10;
+pub const LEAST_WINDOW: usize = 64 << 10;
 
 /// The bounds on how long a reply may take before reads and appends go elsewhere.
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(5));
@@ -42,6 +43,8 @@ pub struct Server<T> {
     pub ready: bool,
     /// A reply is overdue.
     pub slow: bool,
+    /// It is so long overdue that the server is reported.
+    pub silent: bool,
     /// When its reads may next be moved to other replicas.
     pub hedging: Every,
     pub up: bool,
@@ -64,7 +67,8 @@ pub struct Server<T> {
     open_at: usize,
     open_reply: usize,
     /// The replies that have not come.
-    replies: Window<25>,
+    pub replies: Window<25>,
+    pub backlog: Backlog,
     round_trip: Duration,
     /// On this connection.
     least_round_trip: Option<Duration>,
@@ -141,12 +145,14 @@ impl<T: Token> Server<T> {
         let sent = self.sent.pop_front()?;
         self.round_trip = (self.round_trip * 15 + (now - sent.at)) / 16;
         self.least_round_trip = self.least_round_trip.into_iter().chain([now - sent.at]).min();
+        let wait = (now - sent.at).saturating_sub(self.least_round_trip.unwrap_or_default());
+        self.backlog.note(wait, sent.at, now);
         // The server closed any older connection before it answered on this one.
         self.abandoned_from = None;
         self.outstanding -= sent.tokens.len();
         self.replies.answered(sent.reply_bytes, sent.at, now);
         self.heard = now;
-        self.slow = false;
+        (self.slow, self.silent) = (false, false);
         self.dial.works();
         Some(sent.tokens)
     }
@@ -176,7 +182,7 @@ impl<T: Token> Server<T> {
     /// Whether it has been silent for longer than its queue takes. A read or an append that is moved
     /// sooner would only lose its place in the queue, perhaps again and again.
     pub fn has_stopped(&self, now: Moment) -> bool {
-        self.waited(now) >= self.round_trip * 2
+        self.waited(now) >= self.round_trip.max(self.backlog.standing()) * 2
     }
 
     /// When the next reply is overdue. A server that is working through a queue is not slow.

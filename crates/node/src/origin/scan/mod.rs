@@ -3,6 +3,7 @@
 mod doubts;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod walk;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ use hotshard_format::write::Error;
 use rustc_hash::FxHashSet;
 
 use self::doubts::Doubts;
+pub(super) use self::turns::PageTurns;
 pub(super) use self::walk::Reply;
 use self::walk::Walk;
 use super::{Origin, Running, Work, failed, request_of, split};
@@ -39,6 +41,8 @@ enum Stage {
     Due,
     /// Each strand of the walk is one part.
     Walking(Walk),
+    /// The walk is over, and its records wait for room on the links.
+    Waiting(Walk),
     Reading(Reading),
     /// Each question to a steward is one part.
     Doubting(Doubts),
@@ -168,6 +172,15 @@ impl Origin {
         if walk.is_count() {
             return self.finish(job, |_| Done::Count(Ok(walk.haul.keys)));
         }
+        let page = (job, *attempt);
+        *stage = Stage::Waiting(walk);
+        self.pages.waiting.push_back(page);
+        self.read_pages(ctx);
+    }
+
+    fn read_page(&mut self, ctx: &mut Context, job: u64) {
+        let Some(Scanning { stage, attempt, .. }) = self.scanning(job) else { return };
+        let Stage::Waiting(walk) = std::mem::replace(stage, Stage::Due) else { return };
         let page = Page { entries: Vec::new(), cursor: walk.next.unwrap_or_default().0 };
         *stage =
             Stage::Reading(Reading { page, unread: walk.haul.slots.len(), ..Reading::default() });

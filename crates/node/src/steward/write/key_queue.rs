@@ -395,14 +395,21 @@ impl KeyQueues {
         }
     }
 
-    /// Refuses the writes whose turn or pass will hardly come in time. They would end as unknown.
+    /// Refuses the writes whose turn or pass will hardly come in time. They would end as unknown. While the
+    /// pool has a queue, so would those behind a read or a change of their key.
     #[inline]
     pub fn refuse_hopeless(&mut self, ctx: &mut Context) {
         let is_any_put_off = ctx.turn.is_spent() || !self.awaiting_pass.is_empty();
-        if !is_any_put_off || !self.hopeless.due(ctx.now, HOPELESS.0) {
+        let is_pool_slow = ctx.pool.backlog() >= HOPELESS.0;
+        if !(is_any_put_off || is_pool_slow) || !self.hopeless.due(ctx.now, HOPELESS.0) {
             return;
         }
-        for &id in self.ready.iter().chain(self.awaiting_pass.iter().map(|(id, _)| id)) {
+        let waiting: Vec<QueueId> = if is_pool_slow {
+            self.active.iter().filter(|(_, it)| !it.writes.is_empty()).map(|(id, _)| id).collect()
+        } else {
+            self.ready.iter().chain(self.awaiting_pass.iter().map(|(id, _)| id)).copied().collect()
+        };
+        for id in waiting {
             let queue = self.active.get_mut(id).expect("a queue ends only when it runs");
             let before = queue.bytes;
             queue.refuse_due(ctx, ctx.shown() + HOPELESS.1);

@@ -5,6 +5,7 @@ mod unlogged;
 mod upkeep;
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use hotshard_format::batch::{Entry, USUAL_REPLY, Update};
 use hotshard_format::ids::BatchNumber;
@@ -13,7 +14,7 @@ use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_map::Settings;
 
-use crate::channel::pool::Unreadable;
+use crate::channel::pool::{BULKY, Unreadable};
 use crate::context::Context;
 use crate::owned_record::OwnedRecord;
 use crate::purpose::Reader;
@@ -29,6 +30,10 @@ use crate::steward::write::key_queue::KeyQueue;
 use crate::steward::write::queue_table::QueueId;
 use crate::steward::write::work::{Change, Fresh, Logged, Readings, Replies, Task};
 use crate::steward::{Asker, Waiter};
+
+/// A logged write cannot be refused, and has yet to stand in the servers' queues: for its append, and perhaps
+/// for its swap. So it needs this many times their length before its limit, up to half the longest deadline.
+const QUEUES_AHEAD: (u32, Duration) = (3, Duration::from_millis(900));
 
 /// Why a key queue cannot go on now.
 pub enum Pause {
@@ -89,6 +94,10 @@ impl WriteStep<'_> {
             self.shard.fetch_buckets(self.ctx, self.id.of, Waiter::KeyQueue)?;
             return Err(Pause::Reading);
         };
+        let stored = found.iter().map(|(_, slot)| slot.size()).sum();
+        if task == Task::Write && self.refuse_late(stored) {
+            return Ok(());
+        }
         let most_bytes = match task {
             Task::Upkeep => self.plan_upkeep(&found),
             Task::Chore => self.plan_chore(),
@@ -99,7 +108,6 @@ impl WriteStep<'_> {
         if reads_only && !self.has_unlogged_read() {
             return Err(Pause::Stalled);
         }
-        let stored = found.iter().map(|(_, slot)| slot.size()).sum();
         if task == Task::Write {
             self.queue.lacks_pass(stored).map(Pause::Heavy).map_or(Ok(()), Err)?;
         }
@@ -122,6 +130,17 @@ impl WriteStep<'_> {
         result
     }
 
+    /// Refuses the writes that would hardly be published in time. Says whether none is left.
+    /// Bulky records need twice as long, since a few that meet on one server double its queue.
+    #[inline]
+    fn refuse_late(&mut self, stored: u32) -> bool {
+        let length = self.queue.writes().front().map_or(0, |queued| queued.length);
+        let times = QUEUES_AHEAD.0 << u32::from(length.max(stored as usize) >= BULKY as usize);
+        let ahead = (times * self.ctx.pool.backlog()).min(QUEUES_AHEAD.1);
+        self.queue.refuse_due(self.ctx, self.ctx.shown() + ahead);
+        self.queue.writes().is_empty()
+    }
+
     /// This comes after the reads, so that a key queue waits for the log only once.
     #[inline]
     fn wait_for_window(&self) -> Result<(), Pause> {
@@ -135,6 +154,10 @@ impl WriteStep<'_> {
         for &(_, slot) in found {
             if readings.record(slot).is_some() || self.shard.cache.get(self.id.of.tag()).is_some() {
                 continue;
+            }
+            // It is too dear to read for a change that is then refused at the log.
+            if slot.size() >= BULKY && !self.has_unlogged_read() {
+                self.wait_for_window()?;
             }
             match self.ctx.read_record(slot, Reader::Write(self.id, slot)) {
                 Ok(()) => return Err(Pause::Reading),
