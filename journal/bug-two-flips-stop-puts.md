@@ -1,4 +1,4 @@
-# Two flipped bits and a dead server stopped all puts (open for worse damage)
+# Two flipped bits and a dead server stopped all puts
 
 Date: 2027-01-07
 
@@ -36,8 +36,5 @@ The test of a slot that is ruined in both tables now flips 24 bits, since it got
 
 A slot with two flips costs a few dozen reads of records, once.
 
-A slot with worse damage, whose only other replica is on a server that is down, still stops cleaning unless its steward has the index in memory. Where it points is known only to that server, and freeing segments could destroy an acknowledged write.
-`status` names the server, and `accept-loss --give-up-down-servers` or `remove` ends the wait. The same holds for two flips if the readings disagree, or if one of them has a version past 2^33. A tester measured that at 8% of random pairs, those within the version and the check.
-Dropping such a reading would be wrong for a slot that has really changed that often, which a hot counter does in days.
-
-`tools/known-issues/cases/zeroed_slot_and_dead_server_stop_puts.py` shows what is left, and is expected to fail.
+Two flips stay unreadable if the readings disagree, or if one of them has a version past 2^33. A tester measured that at 8% of random pairs, those within the version and the check.
+Dropping such a reading would be wrong for a slot that has really changed that often, which a hot counter does in days. Such slots, and those with worse damage, [wait for the other table without stopping puts](bug-unreadable-slot-stops-puts.md).

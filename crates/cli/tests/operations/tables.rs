@@ -302,3 +302,70 @@ fn a_slot_that_is_ruined_in_both_tables_is_lost_until_that_is_accepted() {
         assert!(!problems(&local).contains("slot"));
     }
 }
+
+/// The pool is written over several times while the slot cannot be read, so its record must be spared.
+#[test]
+fn a_slot_that_only_an_absent_server_has_costs_no_other_key_and_no_put() {
+    for returns in [true, false] {
+        let mut local = Local::with(|spec| {
+            one_shard(spec);
+            (spec.memory_servers, spec.memory, spec.segment_bytes) = (4, 128 << 20, 4 << 20);
+            spec.add_flags(Role::Coordinator, ["--policy", "pooled"]);
+        });
+        let () = local.redis(0).set("wiped", 1000).unwrap();
+        let mut holders = Vec::new();
+        let key_at = |server| {
+            let cells = table(&local, server);
+            let is_key = |cell: &u128| *cell as u32 != 0;
+            cells
+                .iter()
+                .position(is_key)
+                .filter(|_| !cells.contains(&0))
+                .map(|at| (server, at, cells[at]))
+        };
+        eventually("two tables have the key", || {
+            holders = Vec::from_iter((0..4).filter_map(key_at));
+            holders.len() == 2
+        });
+        let mut content = local.fill(500);
+        content.extend((0..40).map(|nth| (format!("large:{nth}").into_bytes(), vec![0; 1])));
+        let () = local.redis(0).mset(&Vec::from_iter(&content)).unwrap();
+        let (node, (damaged, at, cell), away) = (0, holders[0], holders[1].0);
+        // No node has the slot in memory when the damage comes, nor can it ask the other table.
+        (0..2).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
+        local.cluster.signal(Role::MemoryServer, away, Signal::STOP).unwrap();
+        flip(&local, damaged, [(at, cell)]);
+        local.cluster.restart(Role::Node, node).unwrap();
+        await_heir(&local, 2);
+
+        let client = redis::Client::open(format!("redis://{}", local.redis_address(node))).unwrap();
+        let put = |key: &[u8], value: &[u8]| client.get_connection()?.set::<_, _, ()>(key, value);
+        let get = |key: &[u8]| client.get_connection()?.get::<_, Option<Vec<u8>>>(key);
+        for round in 0..30 {
+            for (key, value) in content.iter_mut().filter(|(key, _)| key.starts_with(b"large")) {
+                *value = vec![round; 300_000];
+                eventually("a put is stored", || put(key, value).is_ok());
+            }
+        }
+        for (key, value) in &content {
+            eventually("a key is read", || get(key).is_ok_and(|it| it.unwrap() == *value));
+        }
+        assert_eq!(get(b"wiped").unwrap_err().code(), Some("TRYAGAIN"));
+        assert_eq!(put(b"wiped", b"1").unwrap_err().code(), Some("TRYAGAIN"));
+        assert!(problems(&local).contains("may hold the only good replica"));
+
+        if returns {
+            local.cluster.signal(Role::MemoryServer, away, Signal::CONT).unwrap();
+            content.insert(b"wiped".to_vec(), b"1000".to_vec());
+        } else {
+            local.json("accept-loss --give-up-down-servers");
+        }
+        eventually("the key is answered", || {
+            let read = get(b"wiped");
+            read.inspect(|read| assert_eq!(read.as_ref(), content.get(&b"wiped"[..]))).is_ok()
+        });
+        eventually("all is repaired", || local.json("status")["under_replicated"] == 0);
+        local.assert_holds(node, &content);
+        assert_eq!(redis::cmd("DBSIZE").query(&mut local.redis(node)), Ok(content.len()));
+    }
+}

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
 use hotshard_format::time::REQUEST_LIMIT;
-use hotshard_map::{Counters, Proposal, Server, Space};
+use hotshard_map::{Counters, Mark, Proposal, Server, Space};
 use tracing::warn;
 
 use crate::clock::Awake;
@@ -39,6 +39,8 @@ use victims::{Candidate, Selection, candidates};
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
 /// Older findings are still upper bounds, but make for poor victims.
 const STALE: Duration = Duration::from_secs(5);
+/// A segment that was spared for a damaged slot, and has no lost record, is tried again after this long.
+const SPARED: Duration = Duration::from_secs(5);
 /// The least time from the start of a round that gains no space to the start of the next.
 const LEAST_PAUSE: Duration = Duration::from_millis(100);
 /// The same, after a round that had nothing worth cleaning.
@@ -91,8 +93,8 @@ pub(crate) struct Cleaner {
     /// Some decision waits for fresh findings.
     wants_survey: bool,
     planned: Plan,
-    /// The births of segments that a round could not empty, because a live record has no good replica.
-    damaged: BTreeMap<SegmentId, MapVersion>,
+    /// The births of segments that a round could not empty because of damage, each with when that was.
+    damaged: BTreeMap<SegmentId, (MapVersion, Awake)>,
 }
 
 impl Cleaner {
@@ -116,7 +118,8 @@ impl Cleaner {
     pub fn proposed(&mut self, proposal: &Proposal, view: View) {
         match *proposal {
             Proposal::Spare { round, segment } if view.map.globals.round == Some(round) => {
-                self.damaged.extend(view.map.segment(segment).map(|row| (segment, row.born)));
+                let row = view.map.segment(segment);
+                self.damaged.extend(row.map(|row| (segment, (row.born, view.awake))));
             }
             Proposal::Draft { shard, buckets, .. } => self.clearer.asked(shard, buckets, view),
             _ => {}
@@ -145,7 +148,13 @@ impl Cleaner {
         steps: &mut Vec<Step>,
     ) {
         self.demand.sample(view, totals);
-        self.damaged.retain(|id, born| view.map.segment(*id).is_some_and(|row| row.born == *born));
+        self.damaged.retain(|&id, &mut (born, since)| {
+            view.map.segment(id).filter(|row| row.born == born).is_some_and(|row| {
+                row.replicas.is_empty()
+                    || view.map.is_marked(Mark::LostRecords(id))
+                    || view.awake - since < SPARED
+            })
+        });
         let supply = view.state.supply();
         let spare = self.spare(supply, view);
         steps.extend(self.clearer.decide(view, supply, spare, &self.damaged));

@@ -90,7 +90,7 @@ impl Clearer {
         view: View,
         supply: Supply,
         spare: u64,
-        damaged: &BTreeMap<SegmentId, MapVersion>,
+        damaged: &BTreeMap<SegmentId, (MapVersion, Awake)>,
     ) -> Option<Step> {
         (view.awake >= self.next_turn).then_some(())?;
         self.next_turn = view.awake + TURN;

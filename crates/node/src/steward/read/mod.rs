@@ -15,6 +15,7 @@ use hotshard_format::time::Moment;
 
 use self::sketch::Sketch;
 use super::log::Log;
+use super::shard::index::is_awaited;
 use super::shard::{STRIDE, ShardState, Shards};
 use super::write::key_queue::KeyQueues;
 use super::{Asker, Waiter};
@@ -158,6 +159,9 @@ impl Reads {
             return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
         };
         found.retain(|(_, slot)| slot.is_visible() || slot.is_lost());
+        if found.iter().all(|(_, slot)| slot.is_lost()) && found.iter().any(|it| is_awaited(it.1)) {
+            return asker.turn_away(ctx, Unreadable::ForNow);
+        }
         let reply = match found[..] {
             [] => Message::Absent(asker.request),
             [(_, slot)] => {

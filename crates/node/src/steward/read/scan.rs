@@ -97,6 +97,9 @@ pub fn scan(
         let fetched = shard.fetch_page(ctx, first / PAGE_BUCKETS, waiter);
         return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
     }
+    if shard.index.awaits_in(first..end) {
+        return asker.turn_away(ctx, Unreadable::ForNow);
+    }
     if shard.index.lost_in(first..end).next().is_some() {
         return asker.turn_away(ctx, Unreadable::Lost);
     }

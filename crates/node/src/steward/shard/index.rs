@@ -29,6 +29,13 @@ const SLOTS: u32 = BUCKET_SLOTS as u32;
 /// The slots that have one tag, each with its position in the table.
 pub type Candidates = SmallVec<[(u32, Slot); 1]>;
 
+/// Whether it stands for a slot that cannot be read until a stale table is back. That is a lost slot
+/// with no version, and no table ever holds it.
+#[inline]
+pub fn is_awaited(slot: Slot) -> bool {
+    slot.is_lost() && slot.version() == 0
+}
+
 /// The tags fill one cache line, so a search reads the other three only where a tag matches.
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(64))]
@@ -119,6 +126,10 @@ pub struct Index {
     pub tally: Tally,
     /// Single buckets whose pages are not here.
     loose: FxHashMap<u32, Resident<Box<Bucket>>>,
+    /// Those of the `lost` that are only [awaited](is_awaited).
+    awaited: BTreeSet<u32>,
+    /// How often a slot has come to be awaited.
+    pub awaitings: u32,
 }
 
 impl Index {
@@ -129,8 +140,8 @@ impl Index {
     pub fn new(buckets: u32) -> Self {
         let pages = (0..buckets.div_ceil(PAGE_BUCKETS)).map(|_| None).collect();
         let tally = Tally::new(buckets.div_ceil(PAGE_BUCKETS));
-        let (loose, lost) = Default::default();
-        Self { buckets, pages, lost, loose, paged: 0, keys: 0, tally }
+        let (loose, lost, awaited) = Default::default();
+        Self { buckets, pages, lost, loose, paged: 0, keys: 0, tally, awaited, awaitings: 0 }
     }
 
     pub fn buckets(&self) -> u32 {
@@ -171,6 +182,37 @@ impl Index {
         !self.lost.is_empty()
     }
 
+    /// Whether a slot is lost for good, and not only awaited.
+    pub fn has_lost_for_good(&self) -> bool {
+        self.lost.len() > self.awaited.len()
+    }
+
+    pub fn awaited(&self) -> impl ExactSizeIterator<Item = u32> {
+        self.awaited.iter().copied()
+    }
+
+    pub fn awaits_in(&self, buckets: std::ops::Range<u32>) -> bool {
+        self.awaited.range(buckets.start * SLOTS..buckets.end * SLOTS).next().is_some()
+    }
+
+    /// Whether the tag has no slot, unless an awaited one is its own.
+    #[inline]
+    pub fn awaits(&self, tag: u32) -> bool {
+        self.has_lost_slots()
+            && self.find(tag).is_some_and(|found| {
+                found.iter().all(|(_, slot)| slot.is_lost())
+                    && found.iter().any(|&(_, slot)| is_awaited(slot))
+            })
+    }
+
+    /// Puts what has been found out in place of a slot that was awaited.
+    pub fn settle(&mut self, position: u32, slot: Slot) {
+        match self.has_bucket(position / SLOTS) {
+            true => self.set(position, slot),
+            false => self.note_loss(position, slot),
+        }
+    }
+
     /// Takes note of whether the slot that has come to this position is lost.
     #[inline]
     pub fn note_loss(&mut self, position: u32, slot: Slot) {
@@ -178,7 +220,22 @@ impl Index {
             self.lost.insert(position);
         } else if self.has_lost_slots() {
             self.lost.remove(&position);
+        } else {
+            return;
         }
+        let is_new = is_awaited(slot) && self.awaited.insert(position);
+        self.awaitings += u32::from(is_new);
+        if is_new || !is_awaited(slot) && self.awaited.remove(&position) {
+            self.count_page(page_of(position));
+        }
+    }
+
+    fn count_page(&mut self, page: u32) {
+        if !self.has_page(page) || self.awaits_in(self.page_range(page)) {
+            return self.tally.forget(page);
+        }
+        let keys = self.used_slots(page).filter(|slot| slot.is_visible()).count();
+        self.tally.learn(page, keys as u32);
     }
 
     /// The buckets that a page holds.
@@ -293,8 +350,8 @@ impl Index {
         let (bucket, at) = (self.bucket_mut(position / SLOTS).0, (position % SLOTS) as usize);
         let old = bucket.get(at);
         bucket.set(at, slot);
-        self.note_loss(position, slot);
         self.tally.follow(page_of(position), old.is_visible(), slot.is_visible());
+        self.note_loss(position, slot);
         if self.has_page(position / SLOTS / PAGE_BUCKETS) {
             self.keys = self.keys + u32::from(!slot.is_empty()) - u32::from(!old.is_empty());
         }
@@ -327,8 +384,7 @@ impl Index {
         self.paged += buckets.len() as u32;
         self.keys += buckets.iter().map(Bucket::keys).sum::<u32>();
         self.pages[page as usize] = Some(Resident { buckets, needed });
-        self.tally
-            .learn(page, self.used_slots(page).filter(|slot| slot.is_visible()).count() as u32);
+        self.count_page(page);
     }
 
     /// Drops what the primary table has too, given that the log has finished the batches before

@@ -50,6 +50,8 @@ pub struct Case<'a> {
     pub are_all: bool,
     /// Two flipped bits may be searched for now.
     pub may_search: bool,
+    /// If only a stale table can tell, the slot may be [awaited](super::index::is_awaited).
+    pub may_await: bool,
 }
 
 #[derive(Default)]
@@ -132,7 +134,7 @@ impl Witnesses {
         if slot.is_none() {
             ctx.need_servers(Place::Tables(shard), ctx.shard(shard).tables.clone().all_replicas());
         }
-        slot
+        slot.or_else(|| case.may_await.then(|| Slot::lost_in(bucket, buckets)))
     }
 
     /// The slot that cells with two flipped bits must have been, if there is one, once that is known.
@@ -253,6 +255,7 @@ pub(super) mod tests {
             is_written: false,
             are_all,
             may_search: true,
+            may_await: false,
         }
     }
 

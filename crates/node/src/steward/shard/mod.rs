@@ -14,6 +14,7 @@ mod set;
 mod size;
 mod stage;
 mod tally;
+pub mod unclaimed;
 pub mod walk;
 
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, ShardId};
@@ -29,6 +30,7 @@ use self::renew::Renewal;
 pub use self::set::{Ahead, Shards};
 use self::size::Sparseness;
 use self::stage::Stage;
+use self::unclaimed::Latest;
 use super::read::cache::Cache;
 use super::upkeep::clean::Cleaning;
 use super::write::ids::Histories;
@@ -65,6 +67,7 @@ pub struct ShardState {
     fill: Fill,
     pub cleaning: Cleaning,
     pub witnesses: Witnesses,
+    pub latest: Latest,
     /// The fetches that wait for a proof, by its number.
     unproven: FxHashMap<u64, fetch::Unproven>,
     pub renewal: Renewal,
@@ -126,6 +129,7 @@ impl ShardState {
             histories: Histories::default(),
             cleaning: Cleaning::default(),
             witnesses: Witnesses::default(),
+            latest: Latest::default(),
             unproven: FxHashMap::default(),
             renewal: Renewal::default(),
             exposed: 0,

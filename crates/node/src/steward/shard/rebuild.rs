@@ -230,6 +230,7 @@ fn is_due(ctx: &Context, shard: &ShardState) -> bool {
     let resizes = (grows || shrinks) && !shard.index.has_lost_slots();
     (resizes || lacks_a_replica(ctx, shard) || row.draft.is_some())
         && readable
+        && shard.index.awaited().len() == 0
         && ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() >= 2
 }
 
@@ -266,6 +267,9 @@ impl Rebuilder {
         let tables = &ctx.shard(shard.id).tables;
         if tables.replicas.is_empty() && shard.index.keys().is_none() && !shard.loading.forfeit {
             // There is nothing left to rebuild from.
+            shard.rebuild = None;
+        }
+        if shard.index.awaited().len() > 0 && !shard.is_frozen() {
             shard.rebuild = None;
         }
         if tables.replicas.len() == 2 && !shard.is_frozen() && !is_due(ctx, shard) {
@@ -324,7 +328,8 @@ impl Rebuilder {
         // The log of a stale table cannot be cleaned until the shard has two replicas again.
         let is_pressed = lacks_a_replica(ctx, shard) && !ctx.map.globals.space.has_room();
         let (keys, rebuild) = (shard.index.keys()?, shard.rebuild.as_mut()?);
-        if matches!(shard.stage, Stage::Proposed { .. }) {
+        // New tables would drop the stale one, which alone has the awaited slots.
+        if matches!(shard.stage, Stage::Proposed { .. }) || shard.index.awaited().len() > 0 {
             return None;
         }
         let draft = ctx.shard(id).draft.clone();

@@ -9,6 +9,7 @@ use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
 
 use super::ShardState;
+use super::index::is_awaited;
 use super::judge::Case;
 use crate::context::Context;
 use crate::damage::Bounds;
@@ -18,6 +19,9 @@ use crate::steward::write::key_queue::KeyQueues;
 const BUCKET: usize = BUCKET_BYTES as usize;
 /// A search for two flipped bits reads dozens of records, so only this many are under way for a fetch.
 const SEARCHES: u32 = 8;
+/// Each awaited slot takes memory, and may keep segments from the cleaner. Beyond this many in a shard,
+/// a bucket with such damage is not taken in.
+const MOST_AWAITED: usize = 1 << 12;
 
 pub struct Reconciling<'a> {
     ctx: &'a mut Context,
@@ -90,7 +94,7 @@ impl<'a> Reconciling<'a> {
             let right = Cell::of(slot);
             *new = *right.as_bytes();
             for (&cell, (flawed, rewritten)) in cells.iter().zip(&mut marked) {
-                if cell != right && self.is_flawed(bucket, cell) {
+                if cell != right && !is_awaited(slot) && self.is_flawed(bucket, cell) {
                     *flawed |= 1 << at;
                     *rewritten |= u32::from(self.rewrites(position, slot, cell)) << at;
                 }
@@ -108,22 +112,34 @@ impl<'a> Reconciling<'a> {
     }
 
     fn slot(&mut self, position: u32, cells: &[Cell], tainted: &[bool]) -> Option<Slot> {
-        let is_written = self.is_written;
         let ShardState { id: shard, ref mut index, ref mut witnesses, .. } = *self.shard;
         let (bucket, buckets) = (position / BUCKET_SLOTS as u32, index.buckets());
-        let slot = if index.has_bucket(bucket) {
-            index.slots(bucket).nth(position as usize % BUCKET_SLOTS)?
-        } else if !is_written && cells.iter().all(|&cell| cell == Cell::default()) {
+        let here = index.has_bucket(bucket).then(|| index.slots(bucket));
+        let here = here.and_then(|mut slots| slots.nth(position as usize % BUCKET_SLOTS));
+        if let Some(slot) = here.filter(|&slot| !is_awaited(slot)) {
+            index.note_loss(position, slot);
+            return Some(slot);
+        }
+        let slot = if !self.is_written && cells.iter().all(|&cell| cell == Cell::default()) {
             Slot::UNUSED
         } else {
-            let are_all = cells.len() == self.ctx.shard(shard).tables.all_replicas().count();
-            let may_search = self.unsettled < SEARCHES;
-            witnesses.judge(
-                self.ctx,
-                Case { shard, bucket, buckets, cells, tainted, is_written, are_all, may_search },
-            )?
+            let tables = &self.ctx.shard(shard).tables;
+            let case = Case {
+                shard,
+                bucket,
+                buckets,
+                cells,
+                tainted,
+                is_written: self.is_written,
+                are_all: cells.len() == tables.all_replicas().count(),
+                may_search: self.unsettled < SEARCHES,
+                may_await: !tables.stale.is_empty()
+                    && (index.awaited().len() < MOST_AWAITED
+                        || index.awaits_in(bucket..bucket + 1)),
+            };
+            witnesses.judge(self.ctx, case)?
         };
-        index.note_loss(position, slot);
+        index.settle(position, slot);
         Some(slot)
     }
 

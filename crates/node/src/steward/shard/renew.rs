@@ -4,13 +4,15 @@
 //! free space. A new cluster's get their [unused slots](super::fresh).
 //! Doubtful ones are mended. Lost slots are reported, and deleted once an operator has accepted the loss.
 
+use std::time::Duration;
+
 use hotshard_format::ids::{Epoch, ServerId, ShardId};
 use hotshard_format::slot::{BUCKET_SLOTS, Slot};
-use hotshard_map::{Mark, Proposal};
+use hotshard_map::{Mark, Place, Proposal};
 
 use super::fetch::Fetched;
 use super::fresh::{Ended, FreshRun, may_get_late_runs};
-use super::index::PAGE_BYTES;
+use super::index::{PAGE_BYTES, page_of};
 use super::{ShardState, Shards};
 use crate::context::Context;
 use crate::pace::{Every, Pace};
@@ -25,6 +27,7 @@ const SWAPS_PER_SECOND: u64 = 400_000;
 const SWAPS_FOR_PAGE: u64 = 64;
 /// In bytes of a table a second. Nothing else is going on, and the cluster waits for it.
 const FRESH_RATE: u64 = 400 << 20;
+const ASK_AGAIN: Duration = Duration::from_millis(50);
 
 /// One shard's progress.
 #[derive(Default)]
@@ -41,6 +44,7 @@ pub struct Renewal {
     /// No value of those keys is cached or copied any more.
     pub may_delete: bool,
     proposing: Every,
+    asking: Every,
 }
 
 impl Renewal {
@@ -66,7 +70,7 @@ impl Renewer {
     }
 
     pub fn review(&mut self, ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues) {
-        let (id, epoch, has_lost) = (shard.id, shard.epoch, shard.index.has_lost_slots());
+        let (id, epoch, has_lost) = (shard.id, shard.epoch, shard.index.has_lost_for_good());
         if !ctx.map.is_marked(Mark::LostSlots(id)) {
             (shard.renewal.forfeits, shard.renewal.may_delete) = (false, false);
             if has_lost {
@@ -75,6 +79,9 @@ impl Renewer {
                 }
                 return;
             }
+        }
+        if shard.index.awaited().len() > 0 {
+            return self.review_awaited(ctx, shard);
         }
         // Damage that is seen during a walk may lie behind it, and so calls for another.
         let is_between =
@@ -96,6 +103,21 @@ impl Renewer {
         }
     }
 
+    /// Has the awaited slots judged again and again, until a table is back or given up.
+    fn review_awaited(&mut self, ctx: &mut Context, shard: &mut ShardState) {
+        (shard.renewal.page, shard.renewal.is_wanted, shard.renewal.may_delete) = (0, true, false);
+        let tables = ctx.shard(shard.id).tables.clone();
+        ctx.need_servers(Place::Tables(shard.id), tables.all_replicas());
+        if tables.are_lost() {
+            for position in Vec::from_iter(shard.index.awaited()) {
+                let lost = Slot::lost_in(position / BUCKET_SLOTS as u32, tables.buckets);
+                shard.index.settle(position, lost.after(lost));
+            }
+        } else if !shard.renewal.is_reading && shard.renewal.asking.due(ctx.now, ASK_AGAIN) {
+            self.queue.push(shard.id);
+        }
+    }
+
     pub fn poll(&mut self, ctx: &mut Context, shards: &mut Shards) {
         if !self.renewed.is_empty() {
             ctx.proposals.push(Proposal::Renewed { shards: std::mem::take(&mut self.renewed) });
@@ -106,7 +128,7 @@ impl Renewer {
             }
             if let Some(shard) = self.queue.pop().and_then(|id| shards.get_mut(id))
                 && (!shard.renewal.is_reading && shard.renewal.page < shard.index.pages())
-                && can_finish(ctx, shard)
+                && (can_finish(ctx, shard) || shard.index.awaited().len() > 0)
                 && begin_page(ctx, shard)
             {
                 shard.renewal.is_reading = true;
@@ -154,13 +176,17 @@ impl Renewer {
         let is_done = flaws == 0 && page == Some(shard.renewal.page) && can_finish(ctx, shard);
         shard.renewal.page += u32::from(is_done);
         self.pace.spend(ctx.last_pool_round, SWAPS_FOR_PAGE + u64::from(flaws), SWAPS_PER_SECOND);
-        self.queue.push(shard.id);
+        let is_stuck = page.is_some() && page == shard.index.awaited().next().map(page_of);
+        self.queue.extend((!is_stuck).then_some(shard.id));
     }
 }
 
 /// Says whether anything was sent for the next page.
 fn begin_page(ctx: &mut Context, shard: &ShardState) -> bool {
     let Renewal { page, spoiled_before, .. } = shard.renewal;
+    if let Some(position) = shard.index.awaited().next() {
+        return shard.fetch_page(ctx, page_of(position), Waiter::Renewal).is_ok();
+    }
     match ctx.map.is_marked(Mark::Unwritten(shard.id)) && page >= spoiled_before {
         true => FreshRun::new(shard, page).send(ctx).is_none(),
         false => shard.fetch_page(ctx, page, Waiter::Renewal).is_ok(),

@@ -127,6 +127,7 @@ impl Reshaper {
             (shard.born, shard.loading.cursor, shard.loading.forfeit) = (row.tables.born, 0, false);
             (shard.fill.crowded, shard.fill.full, shard.fill.sparse) = Default::default();
             shard.renewal.begin_again();
+            shard.latest = Default::default();
         }
     }
 

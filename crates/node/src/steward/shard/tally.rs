@@ -32,6 +32,13 @@ impl Tally {
         self.by_page[page as usize] = keys as u16;
     }
 
+    pub fn forget(&mut self, page: u32) {
+        if let Some(keys) = self.of_page(page) {
+            (self.keys, self.by_page[page as usize]) = (self.keys - keys, UNKNOWN);
+            self.unknown_pages += 1;
+        }
+    }
+
     /// Follows the change of a slot, given whether it held a key before and holds one now.
     #[inline]
     pub fn follow(&mut self, page: u32, before: bool, now: bool) {

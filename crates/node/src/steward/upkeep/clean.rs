@@ -19,6 +19,7 @@ use crate::steward::log::Log;
 use crate::steward::log::segments::is_whole;
 use crate::steward::shard::ShardState;
 use crate::steward::shard::Shards;
+use crate::steward::shard::unclaimed::Unclaimed;
 use crate::steward::shard::walk::{Next, Walk, has_come};
 use crate::steward::upkeep::effort::{Aim, Effort, Pages};
 use crate::steward::write::key_queue::KeyQueues;
@@ -55,6 +56,9 @@ pub struct Cleaning {
     walk: Walk,
     /// The pages that the walk has asked for and not yet visited.
     awaited: FxHashSet<u32>,
+    /// What the index had counted when the walk began. A slot that is awaited later may have been passed over.
+    awaitings: u32,
+    unclaimed: Option<Box<Unclaimed>>,
 }
 
 impl Cleaning {
@@ -67,8 +71,8 @@ impl Cleaning {
 pub struct Cleaner {
     round: Option<MapVersion>,
     victims: Vec<bool>,
-    /// Segments in which a record has been found with no good replica, during this round. They leave
-    /// it, so that the rest can be freed.
+    /// Segments in which this round has found a record with no good replica, or one that an awaited slot
+    /// may point at. They leave it, so that the rest can be freed.
     pub damaged: BTreeSet<SegmentId>,
     /// Shards to walk, the present one last.
     queue: Vec<ShardId>,
@@ -197,8 +201,15 @@ impl Cleaner {
         self.queue.clear();
         self.unfinished = false;
         shards.for_each(|shard| {
-            if shard.cleaning.round != round || spared && shard.cleaning.stage == Stage::GivenUp {
-                shard.cleaning = Cleaning { round, ..Cleaning::default() };
+            let awaitings = shard.index.awaitings;
+            let begins_again = match shard.cleaning.stage {
+                Stage::Unwalked | Stage::Relocating => shard.cleaning.awaitings != awaitings,
+                Stage::Flushing(_) | Stage::Clean => false,
+                Stage::GivenUp => spared,
+            };
+            if shard.cleaning.round != round || begins_again {
+                let unclaimed = Unclaimed::new(ctx, &shard.index).map(Box::new);
+                shard.cleaning = Cleaning { round, awaitings, unclaimed, ..Cleaning::default() };
             }
             under_way += u64::from(shard.in_upkeep);
             if shard.cleaning.relocates
@@ -215,6 +226,7 @@ impl Cleaner {
                     self.queue.push(shard.id);
                 } else if shard.cleaning.awaited.is_empty()
                     && self.found.iter().all(|(of, _)| of.shard() != shard.id)
+                    && self.has_spared_unclaimed(ctx, shard)
                 {
                     shard.cleaning.stage = Stage::Relocating;
                     self.walked.push((shard.id, shard.cleaning.live));
@@ -248,6 +260,17 @@ impl Cleaner {
         if !self.unfinished || self.reporting.proposal_due(ctx.now) {
             self.report(ctx, round);
         }
+    }
+
+    /// Whether no victim is left that an awaited slot may point at. It asks for those to leave the round.
+    fn has_spared_unclaimed(&mut self, ctx: &mut Context, shard: &mut ShardState) -> bool {
+        let Some(unclaimed) = &mut shard.cleaning.unclaimed else { return true };
+        let Some(mut needed) = unclaimed.poll(ctx, shard.id, &mut shard.latest) else {
+            return false;
+        };
+        needed.retain(|&segment| is_victim(ctx, segment));
+        self.damaged.extend(&needed);
+        needed.is_empty()
     }
 
     fn begin(&mut self, ctx: &Context, shards: usize) {
@@ -290,6 +313,7 @@ impl Cleaner {
         let segment_bytes = ctx.map.settings.segment_bytes;
         shard.index.used_slots(page).for_each(|slot| {
             let segment = slot.segment().index();
+            shard.cleaning.unclaimed.iter_mut().for_each(|unclaimed| unclaimed.claim(slot));
             if self.victims.get(segment) == Some(&true) {
                 // A lost record is not read, so its size is no measure of the work.
                 let bytes = if self.effort.aim == Aim::Forfeit { 0 } else { slot.size() };

@@ -1,0 +1,177 @@
+//! Finds the victims of a cleaning round that an [awaited](super::index::is_awaited) slot may point at,
+//! so that all others can be freed.
+//!
+//! A live record's batch has an update with its slot. So the record is one whose update could sit in
+//! that bucket, whose key no readable slot has, and that no later update has outdone.
+
+use std::collections::BTreeSet;
+
+use hotshard_format::batch::{Entry, Update};
+use hotshard_format::checksum::Address;
+use hotshard_format::ids::{Epoch, SegmentId, ShardId};
+use hotshard_format::record::{Record, Role};
+use hotshard_format::slot::{BUCKET_SLOTS, Slot, buckets_of};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::index::Index;
+use crate::context::Context;
+use crate::log_reader::{Checked, Found, LogReader, Reply};
+use crate::purpose::Purpose;
+
+/// The latest update that has been seen for each tag and position. It outlasts rounds, or each would
+/// spare another of a hot key's records.
+#[derive(Default)]
+pub struct Latest(FxHashMap<(u32, u32), (Epoch, Slot)>);
+
+impl Latest {
+    fn add(&mut self, Update { epoch, position, slot, .. }: Update) {
+        let latest = self.0.entry((slot.tag(), position)).or_insert((epoch, slot));
+        if epoch > latest.0 || epoch == latest.0 && slot.is_after(latest.1) {
+            *latest = (epoch, slot);
+        }
+    }
+
+    /// The latest update may not have been committed, but the one before it was.
+    fn outdoes(&self, Update { epoch, position, slot, .. }: Update) -> bool {
+        let latest = self.0.get(&(slot.tag(), position));
+        latest.is_some_and(|latest| latest.0 >= epoch && latest.1.is_after(slot.after(slot)))
+    }
+}
+
+/// A chunk of ids may have the same bytes for its key as a value.
+fn name_of(record: Record<'_>) -> (Vec<u8>, bool) {
+    (record.key.to_vec(), record.role == Role::Chunk)
+}
+
+/// One shard's search in one round.
+pub struct Unclaimed {
+    positions: BTreeSet<u32>,
+    buckets: u32,
+    /// The slots that the round's walk has found and that could sit beside those positions, until their keys are read.
+    claimed: Vec<Slot>,
+    reply: Option<Reply>,
+    keys: FxHashSet<(Vec<u8>, bool)>,
+    unread: Vec<SegmentId>,
+    reader: Option<LogReader>,
+    updates: Vec<(SegmentId, Update)>,
+    unreadable: Vec<SegmentId>,
+}
+
+impl Unclaimed {
+    pub fn new(ctx: &Context, index: &Index) -> Option<Self> {
+        let positions = BTreeSet::from_iter(index.awaited());
+        let victims = ctx.map.all_segments().filter(|(_, row)| row.state.is_victim());
+        (!positions.is_empty()).then(|| Self {
+            positions,
+            buckets: index.buckets(),
+            claimed: Vec::new(),
+            reply: None,
+            keys: FxHashSet::default(),
+            unread: victims.map(|(id, _)| id).collect(),
+            reader: None,
+            updates: Vec::new(),
+            unreadable: Vec::new(),
+        })
+    }
+
+    fn is_near(&self, slot: Slot) -> bool {
+        let has_one = |bucket: u32| {
+            let [start, end] = [bucket, bucket + 1].map(|it| it * BUCKET_SLOTS as u32);
+            self.positions.range(start..end).next().is_some()
+        };
+        !slot.is_empty()
+            && !slot.is_lost()
+            && buckets_of(slot.tag(), self.buckets).into_iter().any(has_one)
+    }
+
+    /// Takes note of a slot that the walk has found.
+    pub fn claim(&mut self, slot: Slot) {
+        if self.is_near(slot) {
+            self.claimed.push(slot);
+        }
+    }
+
+    /// Learns whose the claimed slots are, since two keys may share a tag. A slot whose record cannot be
+    /// read claims nothing.
+    fn read_keys(&mut self, ctx: &mut Context) -> Option<()> {
+        while let Some(&slot) = self.claimed.last() {
+            if let Some((at, length)) = ctx.known_record(slot, ctx.map.version) {
+                let reply = self.reply.get_or_insert_with(|| {
+                    let reply = Reply::default();
+                    let read = Purpose::Log(reply.clone());
+                    if ctx.pool.read_segment(&ctx.map, at, length, read).is_err() {
+                        reply.clone().set(None);
+                    }
+                    reply
+                });
+                self.keys.extend(Record::decode(reply.get()?, at, &ctx.checksums).map(name_of));
+            }
+            self.claimed.pop();
+            self.reply = None;
+        }
+        Some(())
+    }
+
+    /// An update from before a change of size has another position, so that says nothing.
+    fn may_be_awaited(&self, ctx: &Context, batch: &Checked, slot: Slot) -> bool {
+        self.is_near(slot)
+            && batch.record(slot, &ctx.checksums).is_none_or(|it| !self.keys.contains(&name_of(it)))
+    }
+
+    /// Reads the victims, once the walk has ended. In the end it gives those that must stay.
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        shard: ShardId,
+        latest: &mut Latest,
+    ) -> Option<Vec<SegmentId>> {
+        self.read_keys(ctx)?;
+        while let Some(&segment) = self.unread.last() {
+            let born = ctx.map.segment(segment).map(|row| row.born).unwrap_or_default();
+            let start = Address { segment, born, offset: 0 };
+            let begin = || LogReader::new(&ctx.map, start, |server| !ctx.pool.is_healthy(server));
+            match self.reader.get_or_insert_with(begin).next(ctx)? {
+                Found::Batch(batch) => {
+                    for entry in &batch.stored.entries {
+                        if let Entry::Update(update) = *entry
+                            && (update.shard == shard
+                                && self.may_be_awaited(ctx, &batch, update.slot))
+                        {
+                            latest.add(update);
+                            self.updates.push((segment, update));
+                        }
+                    }
+                    continue;
+                }
+                Found::Damaged => self.unreadable.push(segment),
+                Found::End | Found::Lost | Found::Freed => {}
+            }
+            self.updates.retain(|&(_, update)| !latest.outdoes(update));
+            self.unread.pop();
+            self.reader = None;
+        }
+        let needed = self.updates.iter().map(|&(segment, _)| segment);
+        Some(needed.chain(self.unreadable.iter().copied()).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_committed_change_of_the_same_slot_outdoes_an_update() {
+        let update = |epoch, position, version| {
+            let first = Slot::in_batch(7, 0, 24, false);
+            let slot = (0..version).fold(first, |slot, _| slot.after(slot));
+            Update { shard: ShardId(0), epoch: Epoch(epoch), position, slot }
+        };
+        let mut latest = Latest::default();
+        for seen in [update(2, 5, 9), update(2, 5, 3), update(1, 5, 40)] {
+            latest.add(seen);
+        }
+        let others =
+            [update(2, 5, 7), update(1, 5, 7), update(2, 5, 8), update(2, 6, 1), update(3, 5, 1)];
+        assert_eq!(others.map(|it| latest.outdoes(it)), [true, true, false, false, false]);
+    }
+}
