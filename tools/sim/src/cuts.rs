@@ -209,12 +209,11 @@ impl World {
         let holders = members.filter(|(_, node)| node.shards_owned + node.shards_pooled > 0);
         let holders = holders.map(|(host, _)| Hosts::only(host)).fold(Hosts(0), Hosts::and);
         // The only good replica of a damaged record may be on a server that was given up, or nowhere.
-        let may_lack_records = self.tally.counts.contains_key("logs damaged")
-            && (up.iter().count() < self.setup.servers || self.faults.excuses.data_lost);
+        let lacks_a_key = self.tally.counts.contains_key("logs damaged") && self.lacks_a_key();
         let fault = (0..self.setup.nodes).find_map(|n| {
             let host = Host::Node(n);
             let failed = self.ledger.last_failed.get(&n).is_some_and(|call| *call >= since);
-            let failed = failed && !may_lack_records;
+            let failed = failed && !lacks_a_key;
             let fault = match (group.contains(host), self.fits_in(host, group.and(up))) {
                 (true, false) => "is in the group, but does not reach all that it needs",
                 (true, true) if failed || !serving.contains(host) => "is in the group, but failed",

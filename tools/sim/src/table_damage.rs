@@ -2,9 +2,11 @@
 
 use hotshard_control::State;
 use hotshard_format::cell::Cell;
+use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::ids::MapVersion;
+use hotshard_format::record::Record;
 use hotshard_format::slot::{SLOT_BYTES, Slot};
-use hotshard_map::Settings;
+use hotshard_map::{Extent, Settings};
 use hotshard_wire::verb::Verb;
 
 use crate::dice::{Dice, MILLI, SECOND};
@@ -74,6 +76,33 @@ impl World {
     fn change_cell(&mut self, place @ (s, offset): (usize, u64), flipped: u128) {
         let bytes = (u128::from_le_bytes(*self.cell(place).as_bytes()) ^ flipped).to_le_bytes();
         self.servers[s].iter_mut().for_each(|it| it.run(Verb::Write { offset, bytes: &bytes }));
+    }
+
+    /// Whether the bytes on the servers that are up make some key unreadable: its shard's tables were lost
+    /// with a damaged tail, or its record fails its checksum in each replica there.
+    pub(crate) fn lacks_a_key(&self) -> bool {
+        let map = self.map();
+        let checksums = Checksums::new(map.settings.seed);
+        let within_reach = |replica: &Extent| {
+            let (s, base) = self.place_of(replica).filter(|_| map.servers[&replica.server].up)?;
+            Some(&self.servers[s].as_ref()?.region.bytes()[base as usize..])
+        };
+        let is_damaged = |slot: Slot| {
+            map.segment(slot.segment()).is_some_and(|row| {
+                let at = Address { segment: slot.segment(), born: row.born, offset: slot.offset() };
+                let decodes = |bytes: &[u8]| {
+                    Record::decode(&bytes[at.offset as usize..], at, &checksums).is_some()
+                };
+                let replicas = Vec::from_iter(row.replicas.iter().filter_map(within_reach));
+                !replicas.is_empty() && !replicas.into_iter().any(decodes)
+            })
+        };
+        map.shards.iter().any(|row| {
+            let table = row.tables.replicas.iter().find_map(within_reach);
+            let cells = Cell::all_in(table.map_or(&[], |it| &it[..row.tables.bytes() as usize]));
+            row.tables.are_lost()
+                || cells.filter_map(Cell::corrected).filter(|it| !it.is_empty()).any(is_damaged)
+        })
     }
 
     pub(crate) fn damage_tables(&mut self, s: usize, flips: Flips, one_in: u32) {
