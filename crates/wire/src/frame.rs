@@ -6,7 +6,7 @@ pub const PREFIX: usize = 4;
 /// The largest body on a link to a memory server or between nodes.
 pub const MAX_BODY: usize = 8 << 20;
 
-/// The largest body on a link to a coordinator, which may carry a whole map.
+/// The largest body on a link to a coordinator, which may carry a whole map, or a survey of all its segments.
 pub const MAX_CONTROL_BODY: usize = 256 << 20;
 
 /// Starts a frame at the end of `buffer`, and returns where it starts.

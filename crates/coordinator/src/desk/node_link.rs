@@ -93,7 +93,8 @@ async fn exchange(
     let mut reader = BufReader::new(reader);
     let reading = async {
         loop {
-            let message = within(SILENCE_LIMIT, read_message(&mut reader, frame::MAX_BODY)).await?;
+            let message =
+                within(SILENCE_LIMIT, read_message(&mut reader, frame::MAX_CONTROL_BODY)).await?;
             inbox.send((id, Some(message))).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
         }
     };

@@ -6,6 +6,7 @@ mod far;
 mod faults;
 mod fitness;
 mod five;
+mod frames;
 mod full_size;
 mod group;
 mod leadership;
