@@ -71,7 +71,7 @@ fn writes_that_return_values_count_too() {
     client.send((0..1000).map(|n| format!("GETDEL large{n}\n")).collect::<String>());
     rig.until(|rig| rig.server.stats().commands == 1000);
     let bytes = rig.state().may_return;
-    assert!(bytes <= MAX_UNREAD, "{bytes} bytes may come");
+    assert!((1..=MAX_UNREAD).contains(&bytes), "{bytes} bytes may come");
     rig.state().paused = false;
     assert!((0..KEYS).all(|n| is_value(&client.reply(), n)));
     assert!((KEYS..1000).all(|_| client.reply() == "nil"));
@@ -89,9 +89,24 @@ fn writes_that_return_more_than_expected_run_no_faster_than_their_client_reads()
         assert!(stats.buffered_bytes as usize <= MAX_UNREAD + 4 * MAX_VALUE, "{stats:?}");
         thread::sleep(std::time::Duration::from_millis(10));
     }
-    for n in keys {
-        let reply = client.replies(3).pop().unwrap();
-        assert!(code(&reply) == "TRYAGAIN" || is_value(&reply[1..], n));
+    assert!(keys.into_iter().all(|n| is_value(&client.replies(3)[2][1..], n)));
+}
+
+#[test]
+fn such_writes_of_many_clients_share_one_bound() {
+    let rig = with_large_values(MAX_VALUE);
+    let mut clients = [(); 8].map(|()| rig.client());
+    let reads: String = (0..KEYS).map(|n| format!("MULTI\nGET large{n}\nEXEC\n")).collect();
+    clients.iter_mut().for_each(|client| _ = client.send(&reads));
+    let buffered = || {
+        let stats = rig.server.stats();
+        assert!(stats.buffered_bytes as usize <= MAX_HELD + MAX_REPLY, "{stats:?}");
+        stats.buffered_bytes as usize
+    };
+    rig.until(|_| buffered() > MAX_HELD / 2);
+    for _ in 0..50 {
+        thread::sleep(std::time::Duration::from_millis(10));
+        buffered();
     }
 }
 
