@@ -61,6 +61,8 @@ pub enum Rule {
     MissedTime,
     /// A steward takes a write up only with a proof, and so with a reading of other clocks.
     ProofForWrites,
+    /// Memory servers that show no clock give no proof, and their tables are not read directly.
+    ShownClock,
     /// A steward answers no read of a key whose logged write is past its limit.
     AwaitOverdue,
     /// A direct read needs a pair lease from the shard's steward.

@@ -26,6 +26,9 @@ struct Args {
     /// Also flip bits in the tables, and for some seeds upgrade from tables that have no checks
     #[arg(long)]
     damage_tables: bool,
+    /// Stop the clocks too in half or all of the pauses
+    #[arg(long)]
+    freeze: bool,
     /// Draw small and full pools, two servers, long tails and large tables
     #[arg(long, conflicts_with = "theme")]
     scarce: bool,
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
     let findings =
         search(seeds, threads.map_or(1, usize::from), args.most_failures.get(), |seed| {
             let plan = if args.scarce { Plan::scarce(seed) } else { Plan::random(seed) };
+            let plan = if args.freeze { plan.with_freezes() } else { plan };
             let plan = if args.damage { plan.with_damaged_logs() } else { plan };
             let plan = if args.damage_tables { plan.with_damaged_tables() } else { plan };
             let plan = if args.shrink { shrink(plan) } else { plan };

@@ -54,6 +54,8 @@ pub struct Setup {
     /// Whether nodes hand the reads of large batches to another thread, for most of the time.
     pub fetchers: bool,
     pub drift: bool,
+    /// How many of the memory servers show no clock, as those of release 0.2.0.
+    pub old_servers: usize,
     /// Whether a memory server may be lost while the last loss is not repaired.
     pub reckless: bool,
 }

@@ -94,13 +94,13 @@ impl Theme {
 impl Plan {
     /// The plan that `seed` stands for.
     pub fn random(seed: u64) -> Self {
-        Self::themed(Theme::of(seed), seed).with_freezes()
+        Self::themed(Theme::of(seed), seed)
     }
 
     /// Stops the clock too in some of its pauses. That has dice of its own, so all else stays as it is.
-    fn with_freezes(mut self) -> Self {
+    pub fn with_freezes(mut self) -> Self {
         let mut dice = Dice::new(self.seed.rotate_left(32));
-        let percent = dice.pick(&[0, 50, 100]);
+        let percent = dice.pick(&[50, 50, 100]);
         for (.., fault) in self.scenes.iter_mut().flat_map(|scene| &mut scene.acts) {
             if let Fault::Pause(span) = *fault
                 && dice.percent(percent)
@@ -193,6 +193,7 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
         datagrams: dice.percent(80).then(|| datagrams(dice)),
         fetchers: dice.percent(50),
         drift: dice.percent(60),
+        old_servers: 0,
         reckless: theme == Theme::Reckless,
     };
     match theme {

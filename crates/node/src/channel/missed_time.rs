@@ -45,6 +45,8 @@ pub struct MissedTime {
     /// On the boot clock: the last step, and the end of all requests that began before the last freeze was noticed.
     stepped: Moment,
     doubted_until: Moment,
+    /// The latest end of a lease that was dropped on a sign of a freeze.
+    pub dropped_lease: Moment,
     watching: Every,
     /// The servers whose clocks were read for the direct reads of this moment.
     guarded: (Moment, Vec<ServerId>),
@@ -65,9 +67,16 @@ impl MissedTime {
         now < self.doubted_until
     }
 
+    /// Whether a reply from this server would show a freeze. Up to release 0.2.0 a server shows no clock.
+    #[inline]
+    pub fn is_shown_by(&self, server: ServerId) -> bool {
+        self.leads.contains_key(&Witness::Server(server))
+            || !upheld(Rule::MissedTime)
+            || !upheld(Rule::ShownClock)
+    }
+
     /// Takes in a clock that was read between two of our moments. Says whether it shows a freeze.
     pub fn heard(&mut self, witness: Witness, clock: Moment, [asked, now]: [Moment; 2]) -> bool {
-        // A memory server of an older release shows no clock.
         if clock == Moment::default() || !upheld(Rule::MissedTime) {
             return false;
         }

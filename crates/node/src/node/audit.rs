@@ -26,9 +26,8 @@ impl Node {
         assert_eq!(ctx.peers.len(), ctx.map.members.len(), "each member has a session");
         assert_eq!(ctx.pool.len(), ctx.map.servers.len(), "each server has a link");
         assert!(
-            ctx.peers.leases_given() <= ctx.lease
-                || self.departure.has_given_up(ctx.me)
-                || ctx.missed.was_frozen_lately(ctx.now),
+            ctx.peers.leases_given() <= ctx.lease.max(ctx.missed.dropped_lease)
+                || self.departure.has_given_up(ctx.me),
             "no pair lease outlasts the node's own"
         );
         for (id, row) in ctx.map.all_shards() {

@@ -1,6 +1,6 @@
 //! Gets [proofs](crate::proof) for the requests that are held, and passes on those that have one.
 
-use hotshard_format::ids::MapVersion;
+use hotshard_format::ids::{MapVersion, ServerId};
 use hotshard_format::peer::Message;
 use hotshard_format::time::Moment;
 
@@ -54,7 +54,7 @@ impl Node {
             let missed = ctx.missed.frozen() - before;
             tracing::warn!(?missed, "this host's clock may have stood still");
             self.wall_clocks.stood_still(missed, ctx.now);
-            ctx.lease = Moment::default();
+            ctx.missed.dropped_lease = ctx.missed.dropped_lease.max(std::mem::take(&mut ctx.lease));
             if ctx.is_member() {
                 self.coordinators.restart_lease(ctx.now);
             }
@@ -64,7 +64,9 @@ impl Node {
     /// Lookups wait for what this sends, so it leaves at once.
     pub(super) fn seek_proof(&mut self, io: &mut impl Io) {
         let (ctx, steward) = (&mut self.ctx, &self.life.steward);
-        if ctx.proofs.probe(&mut ctx.pool, ctx.now, |pool| steward.witnesses(pool)) {
+        let has_clock = |servers: &[ServerId]| servers.iter().any(|id| ctx.missed.is_shown_by(*id));
+        let witnesses = |pool: &_| steward.witnesses(pool).filter(|servers| has_clock(servers));
+        if ctx.proofs.probe(&mut ctx.pool, ctx.now, witnesses) {
             ctx.pool.send_all(ctx.now, &mut ctx.counters, io);
         }
         if ctx.proofs.appeal_due() <= ctx.now {

@@ -52,8 +52,9 @@ pub fn ask(
         return true;
     }
     let (shard, shown) = (&ctx.map.shards[of.shard().index()], ctx.shown());
-    let primary = shard.tables.replicas.first().filter(|_| {
+    let primary = shard.tables.replicas.first().filter(|primary| {
         !shard.placement.owned
+            && ctx.missed.is_shown_by(primary.server)
             && ctx.map.has_checks(of.shard())
             && (ctx.peers.allows_direct_read(shard.placement.steward, shown)
                 || !upheld(Rule::DirectLease))

@@ -179,6 +179,7 @@ fn old_bytes_in_large_segments_cause_no_read_that_a_server_refuses() {
 #[test]
 fn the_first_seeds_pass_with_damaged_logs() {
     let seeds = 12 * Theme::TURNS.len() as u64;
+    assert_passes(seeds, |seed| Plan::random(seed).with_freezes().with_damaged_logs());
     let tally = assert_passes(seeds, |seed| Plan::random(seed).with_damaged_logs());
     for path in ["damaged_records", "catch_ups", "tails with records"] {
         assert!(tally.counts.contains_key(path), "no seed reached {path:?}");

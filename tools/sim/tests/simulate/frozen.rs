@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{assert_reaches, at, cut, on, plan, server};
+use crate::script::{assert_passes, assert_reaches, at, cut, on, plan, server};
 
 const LONG: u64 = 1500;
 
@@ -92,6 +92,23 @@ pub fn frozen_before_own_writes(seed: u64) -> Plan {
         Fault::Hold { others: Hosts::ALL.without(Hosts::NODES), way: Way::In, span: 710 * MILLI };
     plan.scenes[0].acts.push((0, Who::Subject, hold));
     plan
+}
+
+/// Some or all of the memory servers show no clock.
+pub fn frozen_among_old_servers(seed: u64) -> Plan {
+    let mut plan = frozen_past_limits(seed / 2);
+    plan.setup.old_servers = plan.setup.servers - seed as usize % 2;
+    plan
+}
+
+#[test]
+fn servers_without_a_clock_hide_no_freeze() {
+    assert_reaches(&["UNKNOWN"], 48, frozen_among_old_servers);
+}
+
+#[test]
+fn the_first_seeds_pass_with_freezes() {
+    assert_passes(30 * Theme::TURNS.len() as u64, |seed| Plan::random(seed).with_freezes());
 }
 
 #[test]

@@ -6,8 +6,8 @@ use hotshard_sim::*;
 
 use crate::clocks::ahead_with_no_room;
 use crate::frozen::{
-    frozen_before_own_writes, frozen_direct_reader, frozen_giver, frozen_owner, frozen_past_expiry,
-    frozen_past_limits, lost_invalidation,
+    frozen_among_old_servers, frozen_before_own_writes, frozen_direct_reader, frozen_giver,
+    frozen_owner, frozen_past_expiry, frozen_past_limits, lost_invalidation,
 };
 use crate::ids::{
     busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
@@ -168,6 +168,7 @@ rules! {
     hold_after_catch_up: HoldAfterCatchUp, themed(Theme::Away);
     write_limit: WriteLimit, late_writes;
     missed_time: MissedTime, frozen_past_limits;
+    shown_clock: ShownClock, frozen_among_old_servers;
     proof_for_writes: ProofForWrites, frozen_before_own_writes;
     await_overdue: AwaitOverdue, late_appends(Policy::Static);
     direct_lease: DirectLease, late_appends(Policy::Pooled);

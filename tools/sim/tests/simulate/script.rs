@@ -32,6 +32,7 @@ pub fn plan(seed: u64) -> Plan {
         datagrams: None,
         fetchers: false,
         drift: false,
+        old_servers: 0,
         reckless: false,
     };
     let load = Load {

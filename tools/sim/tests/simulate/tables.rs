@@ -20,9 +20,9 @@ fn quiet(seed: u64) -> Plan {
 
 #[test]
 fn the_first_seeds_pass_with_damaged_tables() {
-    let tally = assert_passes(8 * Theme::TURNS.len() as u64, |seed| {
-        Plan::random(seed).with_damaged_tables()
-    });
+    let seeds = 8 * Theme::TURNS.len() as u64;
+    assert_passes(seeds, |seed| Plan::random(seed).with_freezes().with_damaged_tables());
+    let tally = assert_passes(seeds, |seed| Plan::random(seed).with_damaged_tables());
     for path in
         ["damaged_slots", "lost slots", "servers lost", "catch_ups", "tables given their checks"]
     {
