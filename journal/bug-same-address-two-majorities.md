@@ -38,6 +38,9 @@ Three details came from looking for ways around it.
 
 One more hole was found by reading. An entry counted as witnessed if all the others had stored as much, even if they did not count the asker and had another log. They must now count it.
 
+With all that, the tester's case gave no wrong answer, but still showed two leaders whenever the far site had the old one. Heartbeats need no stamp, so Raft kept it.
+A leader now stops acting as one once it has seen a later era. The metric `hotshard_coordinator_leading` is also 0 while a leader cannot tell, as its grants to nodes already said.
+
 ## The tests
 
 `crates/coordinator/tests/processes/stamps/seats.rs` puts proxies in front of real processes. It replaces one with an empty folder and with a copy, replaces two, has the third carry the era to the far site,

@@ -102,7 +102,9 @@ fn update_health(
     caught_up: &mut bool,
 ) -> Vec<Event> {
     let at_floor = metrics.last_applied.is_some() && shared.reaches_floor(metrics.last_applied);
+    // Heartbeats need no stamp, so Raft keeps a leader that has been shut out.
     let leading = metrics.state.is_leader()
+        && !shared.era.is_past(shared.log.era())
         && metrics.last_applied.is_some_and(|last| *last.leader_id == metrics.current_term)
         && (shared.roster.voters() == 1
             || metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < QUORUM_SILENCE));

@@ -52,6 +52,8 @@ impl Sites {
         near.processes[0] =
             Some(Launch { coordinators: proxies.clone(), ..near.launch(0) }.spawn());
         near.start_all();
+        // The far site is to have the leader.
+        near.client().drain_coordinator(0).unwrap();
         witness.commit(&near);
         let node = formed(&near);
         come_to_rest(&near, &[0, 1, 2]);
@@ -100,6 +102,7 @@ impl Sites {
         }
         let seen = client.status().unwrap().coordinators;
         assert!(seen[1..].iter().flat_map(|it| it.health).all(|it| it.applied <= self.applied));
+        assert!(seen[1..].iter().flat_map(|it| it.health).all(|it| !it.leading));
         self.signal_near(Signal::CONT);
     }
 }
