@@ -58,5 +58,5 @@ With the tester's scripts, writes stall for 0.3 s behind the firewall, all three
 - Each coordinator dials each memory server twice a second, and wakes every 10 ms.
 - A roll call's answer also carries the giver's gossip.
 - A grave flaw can move the lead to a coordinator that hears fewer nodes, and the rest are then left out.
-- `hotshard add` still fails if only the leader is cut from the new server. If only the leader is cut from a server and it also has the best group, it stays, and that server does not end on SIGTERM until it is removed.
+- `hotshard add` and a server's SIGTERM [were mended later](bug-leader-cut-from-one-server.md).
 - The simulator models Raft, and runs none of this.

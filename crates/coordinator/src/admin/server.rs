@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use hotshard_control::{Progress, Refusal};
+use hotshard_control::{Progress, Refusal, Request};
 use hotshard_format::ids::ShardId;
 use hotshard_map::{MemberState, Placement};
 use tokio::sync::oneshot;
@@ -29,6 +29,9 @@ pub async fn serve(shared: &Shared, mut connection: Connection) -> io::Result<()
 }
 
 async fn answer(shared: &Shared, question: Question) -> io::Result<Answer> {
+    if let Question::Request(Request::AddServer(address)) = &question {
+        shared.fitness.reach.ask_for(address);
+    }
     Ok(match question {
         Question::Status => status(shared).await?,
         Question::StepAside(id) => step_aside(shared, id).await,

@@ -38,8 +38,8 @@ pub struct Flaws {
     pub unreachable: bool,
     /// It is kept from running for most of the time.
     pub starved: bool,
-    /// The memory servers that others reach and it does not, and those of them that the map lacks.
-    /// Only a leader that reaches one of the latter can add it.
+    /// The memory servers that others reach and it does not, and those of them that the map lacks or
+    /// that are told to stop. Only a leader that reaches one of the latter can add it or let it go.
     pub missed: usize,
     pub missed_new: usize,
 }
@@ -107,8 +107,7 @@ async fn examine(shared: &Shared, pace: &Pace) {
         let (now, others) = (clock::now().moment, shared.roster.others());
         let accounts = || others.iter().filter_map(Peer::present);
         let failing = accounts().filter(|it| it.cannot_dial.contains(&shared.roster.id)).count();
-        let (missed, missed_new) =
-            shared.fitness.reach.missed(accounts().flat_map(|it| &it.reaches_servers), now);
+        let (missed, missed_new) = shared.fitness.reach.missed(accounts(), now);
         *shared.fitness.flaws.lock() = Flaws {
             disk_hangs: shared.log.write_time() >= SLOWEST_WRITE,
             unreachable: lasted(&mut undialled, failing * 2 > accounts().count(), now) >= UNDIALLED,

@@ -85,6 +85,8 @@ pub struct Account {
     pub cannot_dial: Vec<u64>,
     /// The incarnations of the memory servers that it can dial.
     pub reaches_servers: Vec<u64>,
+    /// Those of them that have been told to stop.
+    pub leaving: Vec<u64>,
     pub flaws: Flaws,
     /// Its newest gossip.
     pub said: Option<Gossip>,

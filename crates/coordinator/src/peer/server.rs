@@ -88,6 +88,7 @@ pub fn own_account(shared: &Shared) -> Account {
             .collect(),
         cannot_dial: shared.spares.failing(),
         reaches_servers: shared.fitness.reach.reached(),
+        leaving: shared.fitness.reach.leaving(),
         flaws: shared.fitness.flaws(),
         said: shared.roster.said.lock().clone(),
         vouched: shared.vouched.load(Relaxed),

@@ -5,13 +5,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use hotshard_wire::Role;
+use hotshard_wire::verb::Verb;
+use hotshard_wire::{Role, region};
 use rustix::process::Signal;
 
 use crate::admin::{memory_server, with_servers};
 use crate::group::{A_WHILE, Group, eventually};
 use crate::majority::formed;
 use crate::node::{Link, Node, Witness};
+use crate::stamps::run_verb;
 
 fn another_leads(group: &Group, unfit: usize) {
     let leads = |id| id != unfit && group.health(id).leading;
@@ -61,6 +63,30 @@ fn a_server_that_starts_late_is_used_though_the_leader_is_cut_from_it() {
     let _late = memory_server(late);
     let count = || group.client().status().unwrap().status.server_list.len();
     eventually("it is added", || (count() == 3).then_some(()));
+}
+
+#[test]
+fn a_server_is_added_though_the_leader_is_cut_from_it() {
+    let (group, _servers) = with_servers(3);
+    let address = group.spare_address(2);
+    group.refuse_dials(group.leader(), &address);
+    let _new = memory_server(&address);
+    group.client().add_server(&address).unwrap();
+}
+
+#[test]
+fn a_server_that_is_told_to_stop_is_heard_though_the_leader_is_cut_from_it() {
+    let (group, _servers) = with_servers(3);
+    formed(&group);
+    // Each of the three misses a server, so none reaches more than the leader.
+    let ([leader, followers @ ..], addresses) = (group.roles(), &group.cluster.servers);
+    group.refuse_dials(leader, &addresses[1]);
+    followers.iter().for_each(|id| group.refuse_dials(*id, &addresses[0]));
+    run_verb(&addresses[1], Verb::Write { offset: region::LEAVING, bytes: &1u64.to_le_bytes() });
+    let read = Verb::Read { offset: region::REFUSAL, length: 1 };
+    eventually("it is told why it must stay", || {
+        (run_verb(&addresses[1], read) != [0]).then_some(())
+    });
 }
 
 #[test]

@@ -318,16 +318,19 @@ fn a_node_is_sent_to_the_pool_though_all_coordinators_confirm_each_other() {
     });
 }
 
+/// Returns what the memory server answers.
+pub fn run_verb(server: &str, verb: Verb) -> Vec<u8> {
+    let mut link = Link::dial(server, Role::Coordinator).unwrap();
+    let mut body = Vec::new();
+    verb.encode(&mut body);
+    link.send_frame(&body).unwrap();
+    link.frame().unwrap().split_off(1)
+}
+
 #[test]
 fn a_damaged_stamp_shuts_nobody_out_and_is_mended() {
     let (group, _servers, _) = with_copies(3);
-    let run = |verb: Verb| {
-        let mut link = Link::dial(&group.cluster.servers[0], Role::Coordinator).unwrap();
-        let mut body = Vec::new();
-        verb.encode(&mut body);
-        link.send_frame(&body).unwrap();
-        link.frame().unwrap().split_off(1)
-    };
+    let run = |verb: Verb| run_verb(&group.cluster.servers[0], verb);
     run(Verb::Write { offset: region::ERA + 2, bytes: &[0x10] });
     eventually("it is mended", || {
         let bytes = run(Verb::Read { offset: region::ERA, length: 40 });
