@@ -37,5 +37,5 @@ It now watches them for 3 s after they have said why they serve no node.
 - If a majority's folders are gone for good and the survivor lacks even one stamped entry, the cluster refuses to serve, and the way out is a dump. It used to go on, and that was harmless if the entry was.
 - If the old ones commit in the instant between the newcomers' look and their swap, both sides stop until the survivor is put back.
 - If all the old coordinators run together, cut from the pool, their nodes carry their stamps and read the era. Only if no node does so within 45 ms can they commit on one another's word,
-  which copies of all their folders would not see.
-- Removing a server that in fact still runs beside the old majority undoes the guard, as before.
+  which copies of all their folders would not see. After a pause they [first try the pool](bug-woken-majority-outran-the-pool.md).
+- Removing a server that in fact still runs beside the old majority undoes the guard, as before. No fix was found: the newcomers see just what they would if it were dead, and the old ones see a plain outage.

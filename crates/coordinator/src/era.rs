@@ -69,6 +69,8 @@ struct Known {
     visited: Option<Moment>,
     /// The pool has had its chance to object since this process started.
     consulted: bool,
+    /// When the last round of visits began that has ended, whatever it found.
+    tried: Option<Moment>,
     taking_over: bool,
     /// The pool has refused the last attempt to start.
     refused: bool,
@@ -128,6 +130,11 @@ impl Watch {
 
     pub fn is_taking_over(&self) -> bool {
         self.known.lock().taking_over
+    }
+
+    /// Whether so long has passed since it last tried the pool that a whole takeover could have.
+    pub fn has_slept(&self, now: Moment) -> bool {
+        self.known.lock().tried.is_some_and(|at| now - at >= LAST_LEASES)
     }
 
     /// How long ago the pool last showed nothing later than `era`.
@@ -251,10 +258,12 @@ fn agreed_era(shared: &Shared) -> u64 {
 
 /// Returns whether more than half of the servers have answered. It also refills a stamp that was wiped.
 async fn visit_all(shared: &Shared, era: u64) -> bool {
+    let began = clock::now().moment;
     let raise = Raise::to(shared, Stamp { era, ..stamps::wanted(shared) });
     let round = stamps::visit_all(shared, &shared.log.notes().lineup.pool, raise).await;
     let known = &mut *shared.era.known.lock();
     (known.consulted, known.furthest) = (true, round.stamp.last);
+    known.tried = known.tried.max(Some(began));
     round.is_majority
 }
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hotshard_format::time::Moment;
+use hotshard_link::clock;
 use hotshard_map::StampWords;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -213,6 +214,8 @@ fn has_witnesses(shared: &Shared, stamp: Stamp, asks_others: bool) -> bool {
         peer.present().is_some_and(|it| shared.roster.is_counted_by(it) && it.stored.covers(stamp))
     };
     let by_pool = || shared.stamps.pool_covers(&lineup.pool, stamp);
+    // The others may have been paused and replaced together with this one.
+    let asks_others = asks_others && !shared.era.has_slept(clock::now().moment);
     let by_others = || asks_others && shared.roster.others().iter().all(has_stored);
     !shared.era.is_past(lineup.era) && (by_pool() || by_others())
 }

@@ -3,6 +3,7 @@
 mod seats;
 
 use std::thread;
+use std::time::Duration;
 
 use hotshard_coordinator::admin::Client;
 use hotshard_coordinator::{Phase, Stamp};
@@ -12,8 +13,9 @@ use hotshard_wire::verb::Verb;
 use hotshard_wire::{Role, region};
 use rustix::process::Signal;
 
-use crate::admin::with_servers;
+use crate::admin::{memory_server, with_servers};
 use crate::disks::put_back_older;
+use crate::far::proxy;
 use crate::five::comes_to_serve;
 use crate::group::{A_WHILE, Group, Launch, copy_folder, eventually};
 use crate::majority::formed;
@@ -287,7 +289,25 @@ fn a_majority_that_is_vouched_for_goes_on_below_the_stamps() {
 
 #[test]
 fn a_majority_that_runs_on_commits_nothing_once_it_is_replaced() {
-    let (mut old, _servers, mut witness) = with_copies(3);
+    let (old, _servers, witness) = with_copies(3);
+    commits_nothing_once_replaced(old, witness);
+}
+
+/// The old ones have each other's word sooner than the pool's.
+#[test]
+fn a_majority_that_wakes_waits_for_a_slow_pool() {
+    let (mut old, mut witness) = (Group::new(3), Witness::default());
+    let addresses = [0, 1].map(|nth| old.spare_address(nth));
+    let _servers = addresses.each_ref().map(|at| memory_server(at));
+    old.cluster.servers =
+        addresses.map(|at| proxy(Duration::from_millis(60), move || at.clone())).into();
+    old.start_all();
+    formed(&old);
+    witness.commit(&old);
+    commits_nothing_once_replaced(old, witness);
+}
+
+fn commits_nothing_once_replaced(mut old: Group, mut witness: Witness) {
     come_to_rest(&old, &[0, 1, 2]);
     let (mut new, leader) = (Group::new(3), old.leader());
     let applied = old.health(leader).applied;

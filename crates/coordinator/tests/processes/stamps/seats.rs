@@ -18,7 +18,7 @@ use crate::group::{A_WHILE, Group, Launch, Process, copy_folder, eventually};
 use crate::majority::formed;
 use crate::node::{Node, Witness};
 
-/// Coordinator 0 knows the others only by proxies. They are at a far site, where they reach each other
+/// A minority knows the others only by proxies. Those are at a far site, where they reach each other
 /// directly, and are paused.
 struct Sites {
     near: Group,
@@ -40,26 +40,29 @@ fn proxy_to(targets: &Arc<Mutex<Vec<String>>>, id: usize) -> String {
 }
 
 impl Sites {
-    fn new() -> Self {
-        let (mut near, mut witness) = (Group::new(3), Witness::default());
+    fn new(count: u16) -> Self {
+        let (mut near, mut witness) = (Group::new(count), Witness::default());
+        let few = usize::from(count / 2);
         near.cluster.servers = vec![near.spare_address(0), near.spare_address(1)];
         let servers = near.cluster.servers.iter().map(|at| memory_server(at)).collect();
         let targets = Arc::new(Mutex::new(near.addresses.clone()));
         let mut proxies = near.addresses.clone();
-        for (id, address) in proxies.iter_mut().enumerate().skip(1) {
+        for (id, address) in proxies.iter_mut().enumerate().skip(few) {
             *address = proxy_to(&targets, id);
         }
-        near.processes[0] =
-            Some(Launch { coordinators: proxies.clone(), ..near.launch(0) }.spawn());
+        for id in 0..few {
+            near.processes[id] =
+                Some(Launch { coordinators: proxies.clone(), ..near.launch(id) }.spawn());
+        }
         near.start_all();
         // The far site is to have the leader.
-        near.client().drain_coordinator(0).unwrap();
+        (0..few).for_each(|id| near.client().drain_coordinator(id as u64).unwrap());
         witness.commit(&near);
         let node = formed(&near);
-        come_to_rest(&near, &[0, 1, 2]);
-        let far: Vec<Process> = near.processes[1..].iter_mut().flat_map(Option::take).collect();
+        come_to_rest(&near, &Vec::from_iter(0..count.into()));
+        let far: Vec<Process> = near.processes[few..].iter_mut().flat_map(Option::take).collect();
         far.iter().for_each(|process| process.signal(Signal::STOP));
-        let (far_addresses, applied) = (near.addresses[1..].to_vec(), near.health(0).applied);
+        let (far_addresses, applied) = (near.addresses[few..].to_vec(), near.health(0).applied);
         Self {
             near,
             proxies,
@@ -101,19 +104,20 @@ impl Sites {
             thread::sleep(A_WHILE / 10);
         }
         let seen = client.status().unwrap().coordinators;
-        assert!(seen[1..].iter().flat_map(|it| it.health).all(|it| it.applied <= self.applied));
-        assert!(seen[1..].iter().flat_map(|it| it.health).all(|it| !it.leading));
+        let far = || seen[seen.len() / 2..].iter().flat_map(|it| it.health);
+        assert!(far().all(|it| it.applied <= self.applied));
+        assert!(far().all(|it| !it.leading));
         self.signal_near(Signal::CONT);
     }
 }
 
 #[test]
 fn one_that_relies_on_the_pool_shuts_its_predecessor_out() {
-    for with_a_copy in [false, true] {
-        let mut sites = Sites::new();
+    for (count, with_a_copy) in [(3, false), (3, true), (5, false)] {
+        let (mut sites, id) = (Sites::new(count), usize::from(count / 2));
         let began = Instant::now();
-        sites.replace(1, with_a_copy);
-        comes_to_serve(&sites.near, 1);
+        sites.replace(id, with_a_copy);
+        comes_to_serve(&sites.near, id);
         let waited = began.elapsed();
         sites.assert_the_far_do_nothing();
         assert!(waited >= Duration::from_millis(3500), "the far site's leases may have lasted");
@@ -124,7 +128,7 @@ fn one_that_relies_on_the_pool_shuts_its_predecessor_out() {
 
 #[test]
 fn a_majority_with_empty_folders_shuts_its_predecessors_out() {
-    let mut sites = Sites::new();
+    let mut sites = Sites::new(3);
     (1..3).for_each(|id| sites.replace(id, false));
     sites.near.all_serve();
     sites.assert_the_far_do_nothing();
@@ -134,7 +138,7 @@ fn a_majority_with_empty_folders_shuts_its_predecessors_out() {
 /// The third learns the new era from the near site, and has only ever reached the predecessor.
 #[test]
 fn the_one_that_was_away_does_not_carry_the_new_era_to_the_predecessor() {
-    let mut sites = Sites::new();
+    let mut sites = Sites::new(3);
     sites.replace(1, false);
     comes_to_serve(&sites.near, 1);
     sites.far[1].signal(Signal::CONT);
