@@ -14,7 +14,7 @@ An empty folder made a coordinator a newcomer until it had marked more than half
 ## The fix
 
 The mark is there to shut out a predecessor that may still run. One that comes back at the socket where it last served has none, so it is no newcomer, whatever its folder (`Arrivals::of`).
-A majority of such folders is still [compared with the stamps](bug-takeover-with-a-stale-log.md) of the servers that answer.
+A majority of such folders is still [compared with the stamps](bug-takeover-with-a-stale-log.md) of the servers that answer. An address [later proved too little](bug-same-address-two-majorities.md).
 
 ## The test
 

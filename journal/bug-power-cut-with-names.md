@@ -23,3 +23,6 @@ The socket goes into the log whenever a server answers to its name at a new one.
 ## The cost
 
 One entry in the log for each named server. A server that comes back at another IP address still needs `remove --lose-data`, since that cannot be told from a name that is wrong.
+
+If the servers restart while the coordinators are stopped for an upgrade, `accept-loss` needs `--give-up-down-servers`, and says so. A tester of the operator's tools found that, and it was left.
+The earlier releases stored no sockets, so a restarted server cannot be told from a wrong name, and guessing would give up last replicas. With the flag, the cluster was healthy within 5 s.

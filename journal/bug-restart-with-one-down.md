@@ -36,7 +36,7 @@ the logs that it has heard of reaches their stamps. It takes the stamps' term as
 | An entry that the earlier run acknowledged | It stamped that entry first, or the third has it. |
 | An entry that the earlier run committed as the leader | The absent one stamped it before it answered, or the third has it. |
 | A vote, in either direction | The same, for the term. |
-| Anything from an earlier run that is still alive | The new run must be at the socket where the old one served. A replacement still needs the others. |
+| Anything from an earlier run that is still alive | The new run must be at the socket where the old one served. A replacement still needs the others. That [was not enough](bug-same-address-two-majorities.md). |
 
 The list of servers is kept in the folder and passed on in roll calls, since it is needed before the log is applied, and by an empty folder.
 
