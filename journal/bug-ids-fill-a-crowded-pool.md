@@ -44,3 +44,22 @@ With one open segment, a steward in a packed pool cannot get around a slow serve
 
 **The room was then halved, to 32 MiB and 1%.** With 64 MiB, two older tests of capacity failed: the scenario `full-pool` got 179 MiB into its pool where it requires 192, and 3 x 512 MiB took 5,180 values of 100 KB where a test needs 5,368.
 A tiny pool keeps an eighth and not a quarter, since 2 x 256 MiB took 91 values of 1 MiB where a test needs 100. Those limits stayed, and the two new tests of the room for ids had theirs halved with it. The figures above are for 64 MiB.
+
+## Ids were then rationed too early
+
+With that smaller room, the same 45 s of spends got fewer than the 1.4 million ids that the case asks for, though the pool had room. Ids stopped at the ceiling, which assumes three open segments for each steward,
+and by then each had given up two.
+
+**Fix.** New keys stop where they did. Ids may now go past the ceiling by three segments for each steward, but never past the room that the ceiling is nine tenths of. That leaves each steward one segment for its ration and one for garbage.
+With so little garbage, hardly any segment is under 90% live once overwrites have spread it. So past the limit for new keys, a shortage cleans segments that are up to 98% live. It still learns from rounds that gain nothing.
+
+In 3 x 256 MiB, 1.49 million ids were taken in the 45 s. With 70,000 spends and 5,000 random overwrites a second for 90 s, live data reached 275 MiB, nothing got `OOM`, and neither kind stopped for over 0.2 s.
+
+**Ruled out on paper.** Lending ids half of the working reserve would have left more garbage, but tables need that half after a server's loss. Cleaning dense segments outside a shortage would move large values for ever, since
+nothing there learns that they pack badly.
+
+**Tests.** The two tests of the room for ids have their first bounds back. The model's test also adds a ration's worth of data under even overwrites, and no put may be refused. Its stewards now keep one open segment in a packed pool,
+as real ones do. With three, the model was `Full` one segment short of the rationing.
+
+**Cost.** Near the top, overwrites are slow in a small pool. In the model, with evenly spread garbage and the whole ration taken, their rate fell to a tenth of what was offered. A large pool hardly changes, since three segments for each steward are little there.
+Any pool still has a rate of spends whose ids it cannot hold, and the excess gets `TRYAGAIN`.

@@ -62,7 +62,7 @@ fn the_ids_of_spends_never_fill_a_crowded_pool() {
     let (_local, store, _) = crowded(|spec| spec.add_flags(Role::Node, ["--remember-ids=3600"]));
     let mut batches = (0..).map(|nth| spend(&store, nth * 5000..(nth + 1) * 5000));
     let taken = batches.position(|(_, is_rationed)| is_rationed).unwrap();
-    assert!(taken * 5000 > 150_000, "there was room for only {taken} batches");
+    assert!(taken * 5000 > 300_000, "there was room for only {taken} batches");
     batches.by_ref().take(50).for_each(drop);
     assert_overwrites_go_on(&store);
     eventually("spends go on", || batches.next().unwrap().0);

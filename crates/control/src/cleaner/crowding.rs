@@ -4,7 +4,7 @@
 //! A survey is too slow for that, since a bulk load can fill a small pool within one round. So
 //! stewards also say by how much their data has grown, a segment at a time.
 
-use hotshard_map::Space;
+use hotshard_map::{LEAST_SPARES, Space};
 
 use super::{Cleaner, DENSE};
 use crate::command::Step;
@@ -17,11 +17,13 @@ const RELIEF: f64 = 0.98;
 /// and this share of the ceiling. In a small pool it is no more than the second share.
 const ID_BYTES: f64 = (32 << 20) as f64;
 const ID_SHARES: (f64, f64) = (0.01, 0.125);
-/// A pool is packed once this share of that room is taken. At the ceiling it would be too late, since
-/// cleaning hardly pays there while stewards have all their spares.
+/// A pool is packed once ids have taken this share of all that they may.
 const PACKED: f64 = 0.5;
 /// That, and the rationing of ids, end once this share of it is free again.
 const ID_RELIEF: f64 = 0.1;
+
+/// Past the limit there is little garbage, so a shortage cleans segments with up to this share live.
+const DENSEST: f64 = 0.98;
 
 /// What the live data has grown by since this coordinator began to count, in bytes.
 #[derive(Debug, Default)]
@@ -76,6 +78,19 @@ fn limit(view: View) -> Option<f64> {
     ceiling(view).map(|ceiling| ceiling - id_room(ceiling, view))
 }
 
+/// The live data at which ids are rationed. They may take the slack that the ceiling leaves for cleaning,
+/// as far as the stewards' open segments make up for it. In a packed pool each gives up two. One is for
+/// the ids that it takes while they are rationed, and the other holds garbage.
+fn most(view: View) -> Option<f64> {
+    let open = LEAST_SPARES as f64 * view.state.additions.crew.stewards as f64;
+    ceiling(view).map(|ceiling| (ceiling / DENSE).min(ceiling + open))
+}
+
+/// The share of a segment that may be live, if a shortage is to clean it.
+pub(super) fn densest(view: View) -> f64 {
+    if limit(view).is_some_and(|limit| live(view) >= limit) { DENSEST } else { DENSE }
+}
+
 fn live(view: View) -> f64 {
     view.stock.growth.live_bytes() as f64 / f64::from(view.map.settings.segment_bytes)
 }
@@ -93,13 +108,14 @@ impl Cleaner {
         if is_over { Space::Crowded } else { Space::Ample }
     }
 
-    /// Ids, more nodes or fewer servers can take a crowded pool to its ceiling. Stewards are then told.
+    /// Ids, more nodes or fewer servers can take a crowded pool past its limit. Stewards are then told.
     pub(super) fn packing(&self, view: View) -> impl Iterator<Item = Step> {
         let is_unknown = view.stock.growth.start.is_none() && self.may_be_crowded(view);
         let turns = |was: bool, share: f64| {
             let left = 1.0 - share + if was { ID_RELIEF } else { 0.0 };
-            let is_over = |ceiling| live(view) >= ceiling - left * id_room(ceiling, view);
-            Some(was && is_unknown || ceiling(view).is_some_and(is_over)).filter(|is| *is != was)
+            let is_over = |(limit, most): (f64, f64)| live(view) >= most - left * (most - limit);
+            let is_over = limit(view).zip(most(view)).is_some_and(is_over);
+            Some(was && is_unknown || is_over).filter(|is| *is != was)
         };
         let pack = turns(view.map.additions.packed.is_some(), PACKED).map(Step::Pack);
         pack.into_iter().chain(turns(view.map.additions.rationed.is_some(), 1.0).map(Step::Ration))

@@ -9,6 +9,7 @@ use std::time::Duration;
 use hotshard_format::ids::{MapVersion, ServerId};
 
 use super::DENSE;
+use super::crowding::densest;
 use super::victims::Candidate;
 use crate::clock::Awake;
 use crate::leader::View;
@@ -49,8 +50,8 @@ impl Shortage {
         Self {
             since: view.awake,
             hopeless: false,
-            dense: DENSE,
-            learnt: DENSE,
+            dense: densest(view),
+            learnt: densest(view),
             retry: (view.awake, RETRY.0),
             began: view.map.version,
             servers: usable_servers(view).collect(),
@@ -89,8 +90,8 @@ impl Shortage {
             let gain: f64 = paying.map(Candidate::gain).sum();
             self.hopeless = supply.soon_free as f64 + gain < supply.reserve as f64 + 1.0;
         }
-        if self.dense < DENSE && view.awake >= self.retry.0 {
-            (self.dense, self.retry.1) = (DENSE, (self.retry.1 * 2).min(RETRY.1));
+        if self.dense < densest(view) && view.awake >= self.retry.0 {
+            (self.dense, self.retry.1) = (densest(view), (self.retry.1 * 2).min(RETRY.1));
         }
     }
 }

@@ -426,7 +426,7 @@ fn load_until(cluster: &mut Cluster, enough: impl Fn(&Cluster) -> bool) -> u64 {
         cluster.run(ms(10_000));
         enough(cluster)
     };
-    (first..).find(is_enough).unwrap()
+    (first..200).find(is_enough).unwrap()
 }
 
 #[test]
@@ -445,7 +445,13 @@ fn a_crowded_pool_has_room_for_ids_and_stays_crowded_while_nodes_are_away() {
         load_until(&mut cluster, |c| c.map().additions.packed.is_some()),
         load_until(&mut cluster, |c| c.map().additions.rationed.is_some()),
     ];
-    assert!(packed >= crowded + 3 && rationed >= packed + 3, "{crowded}, {packed}, {rationed}");
+    assert!(packed >= crowded + 7 && rationed >= packed + 7, "{crowded}, {packed}, {rationed}");
+    // Each steward may still take a segment of ids, and all the while overwrites spread their garbage evenly.
+    let fullest = cluster.world.records.stored() + 64 * cluster.nodes.len();
+    load_until(&mut cluster, |c| {
+        assert_eq!(c.world.records.refused, 0, "the pool has been full");
+        c.world.records.stored() >= fullest
+    });
     cluster.elect(1);
     cluster.run(ms(1000));
     assert!(cluster.map().additions.rationed.is_some());

@@ -112,11 +112,12 @@ impl Steward {
             proposals.extend((!segments.is_empty()).then_some(Proposal::Seal { trim, segments }));
             proposals.push(Proposal::SealPlain { trim, segments: those(false) });
         }
-        if usable.len() < OPEN
+        let wanted = if map.additions.packed.is_some() { 1 } else { OPEN };
+        if usable.len() < wanted
             && map.members[&me].applicant.index_budget > 0
             && (beat || !closed.is_empty())
         {
-            let avoid = vec![None; OPEN - usable.len()];
+            let avoid = vec![None; wanted - usable.len()];
             proposals.push(Proposal::Allocate { ordinal: map.members[&me].allocations, avoid });
         }
         if beat {
