@@ -28,6 +28,8 @@ pub enum Trouble {
 #[derive(Default)]
 pub struct Excuses {
     troubles: Vec<(Trouble, Nanos, Nanos)>,
+    /// The times in which the map rationed ids.
+    rations: Vec<(Nanos, Nanos)>,
     wall_steps: Vec<(Host, i64)>,
     /// A memory server is lost, and something that it held is still short of a replica.
     pub unrepaired_loss: bool,
@@ -51,6 +53,14 @@ impl Excuses {
         }
         if space != Space::Ample {
             self.note(Trouble::Short(space), now, Nanos::MAX);
+        }
+    }
+
+    pub fn ids_are_rationed(&mut self, are: bool, now: Nanos) {
+        match self.rations.last_mut().filter(|(_, until)| *until == Nanos::MAX) {
+            Some((_, until)) if !are => *until = now,
+            None if are => self.rations.push((now, Nanos::MAX)),
+            _ => {}
         }
     }
 
@@ -82,9 +92,10 @@ impl Excuses {
 
     /// Whether a job with the longest deadline may end in `error`.
     pub fn explain(&self, error: Error, call: Nanos, end: Nanos) -> bool {
-        let overlapping = self.troubles.iter().filter(|&&(_, from, until)| {
+        let overlaps = |from: Nanos, until: Nanos| {
             from <= end && call <= until.saturating_add(RETRANSMISSION + AFTERMATH)
-        });
+        };
+        let overlapping = self.troubles.iter().filter(|&&(_, from, until)| overlaps(from, until));
         let any = |wanted: fn(Trouble) -> bool| overlapping.clone().any(|each| wanted(each.0));
         let crashes = |role: Hosts| {
             overlapping
@@ -107,6 +118,7 @@ impl Excuses {
             Error::OutOfMemory => {
                 any(|trouble| matches!(trouble, Trouble::Short(Space::Full | Space::Crowded)))
             }
+            Error::TooManyIds => self.rations.iter().any(|&(from, until)| overlaps(from, until)),
             _ => false,
         }
     }

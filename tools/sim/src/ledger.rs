@@ -175,9 +175,7 @@ impl World {
             let newest = self.ledger.last_failed.entry(open.node).or_default();
             *newest = open.call.max(*newest);
         }
-        // A pool that is short of room refuses ids, as it does values.
-        let cause = if error == Error::TooManyIds { Error::OutOfMemory } else { error };
-        if !excused && !self.faults.excuses.explain(cause, open.call, self.now()) {
+        if !excused && !self.faults.excuses.explain(error, open.call, self.now()) {
             let (node, call) = (open.node, open.call as f64 / 1e9);
             let detail =
                 format!("{ticket:?}, called on node{node} at {call:.6} s, ended in {error:?}");
