@@ -187,7 +187,8 @@ impl History {
             return Verdict::Open;
         }
         let mut verdict = Verdict::New;
-        for number in self.filter.candidates(id.short(seed), self.numbers()) {
+        let live = self.numbers();
+        for number in self.filter.candidates(id.short(seed), live) {
             match self.found.get(&(id, number)) {
                 Some(Some(seen)) => return Verdict::Seen(*seen),
                 Some(None) => continue,
