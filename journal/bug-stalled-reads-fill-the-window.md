@@ -29,3 +29,19 @@ Counting only a batch's open keys would have given three times the room and no m
 ## The cost
 
 While a steward is silent, a node may hold twice as many jobs as before. Jobs that wait for two memory servers that are away are not set aside.
+
+## That was not enough
+
+This entry called the bug fixed, but the case through the Redis port still failed, in 4 runs of 4: about 80% of the healthy batches were late. The tests above only count refusals in a model with no clock on its work.
+A trace of the node's queues showed two more causes.
+
+- **Parked lookups took the thread.** Every lookup for the dead steward was tried again in one go, every 15 ms or every microsecond for each. With tens of thousands of them, healthy batches took 20 to 50 ms.
+- **Shedding then stayed on.** Those long turns looked like queues at the memory servers, so the node began to shed. Plain `MGET`s can wait, so they pass the window, but they count in it.
+  The window had shrunk below their weight and grew by a sixteenth in 100 ms, so nearly every hurried batch was refused until long after the recovery.
+
+Parked requests now go in slices of 256, or as many as the round has started. A lookup whose steward is out of reach is filed under its shard, and costs nothing until that changes (`origin/parked.rs`).
+When the queues are short, the window rises at once to what the unhurried batches had under way.
+
+The tests are those in `parked.rs`, and `batches_that_can_wait_do_not_keep_the_others_out_once_the_queues_are_short`. [Large values](bug-stalled-large-batches.md) had a cause of their own.
+
+A backlog now leaves at 512,000 requests a second on an otherwise idle node, and not all at once. Just after the recovery, the clients' own backlog can still overload the node: in one run hurried batches were refused for 130 ms then.

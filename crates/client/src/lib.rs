@@ -69,4 +69,4 @@ pub use pipeline::Pipeline;
 pub use requests::less_hand_back;
 pub use store::Store;
 #[doc(hidden)]
-pub use {hotshard_format::write::most_returned, hotshard_node::Credit};
+pub use {hotshard_format::write::most_returned, hotshard_node::Account, hotshard_node::Credit};

@@ -37,7 +37,7 @@ pub use channel::io::{Io, LinkId};
 pub use channel::scheduler::start_by;
 pub use config::{Config, Phase, Status, Tuning};
 pub use copies::Copies;
-pub use credit::Credit;
+pub use credit::{Account, Credit};
 pub use fetcher::{Fetch, Fetcher, Located};
 pub use job::{Done, Entry, Job, Page, Ticket};
 pub use lookups::{Answer, Lookups};

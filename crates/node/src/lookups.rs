@@ -11,7 +11,7 @@ use hotshard_format::{Fingerprint, MAX_KEY, MAX_KEYS};
 use hotshard_map::{Map, Settings};
 use hotshard_wire::prefetch::{claim, prefetch, prefetch_at};
 
-use crate::credit::{Credit, Loan};
+use crate::credit::{Account, Loan};
 
 /// The most bytes to prefetch at once.
 const CLAIM: usize = 1024;
@@ -38,6 +38,7 @@ pub struct Lookups {
     bytes: Vec<u8>,
     /// Shared with the clone that a caller keeps of a batch in flight.
     large: Vec<Arc<Vec<u8>>>,
+    large_bytes: usize,
     items: Vec<Item>,
     /// The keys that copies answered.
     copied: Vec<u16>,
@@ -60,7 +61,7 @@ pub struct Lookups {
 struct Allowance {
     values: usize,
     records: usize,
-    loan: Option<Box<Loan>>,
+    loan: Option<Loan>,
 }
 
 impl Allowance {
@@ -153,7 +154,7 @@ impl Lookups {
         self.items.clear();
         self.copied.clear();
         self.reserved.clear();
-        self.was_begun = false;
+        (self.was_begun, self.large_bytes) = (false, 0);
         (self.open, self.claimed, self.allowance, self.was_fetched) = (0, 0, None, false);
     }
 
@@ -191,13 +192,32 @@ impl Lookups {
         self.reserved.clear();
     }
 
-    /// Lets the batch go up to `most` bytes past its allowance, while `credit` has them. They are
+    /// Lets the batch go up to `most` bytes past its allowance, while `account` can draw them. They are
     /// given back with the next [`allow`](Self::allow), or when it is cleared.
     #[doc(hidden)]
-    pub fn lend(&mut self, credit: &Arc<Credit>, most: usize) {
+    pub fn lend(&mut self, account: &Arc<Account>, most: usize) {
         if let Some(allowance) = &mut self.allowance {
-            allowance.loan = Some(Box::new(Loan::new(credit.clone(), most)));
+            allowance.loan = Some(Loan::new(account.clone(), most));
         }
+    }
+
+    /// Gives its lender what is left of its allowance.
+    #[doc(hidden)]
+    pub fn refund(&mut self) {
+        if let Some(Allowance { values, records, loan: Some(loan) }) = &mut self.allowance {
+            loan.refund(std::mem::take(values));
+            *records = 0;
+            self.reserved.clear();
+        }
+    }
+
+    pub(crate) fn account(&self) -> Option<&Arc<Account>> {
+        Some(&self.allowance.as_ref()?.loan.as_ref()?.account)
+    }
+
+    /// The bytes of its keys and values.
+    pub(crate) fn held(&self) -> usize {
+        self.bytes.len() + self.large_bytes
     }
 
     /// Gives the key at `later` the answer at `earlier`, if they are the same key and both have one.
@@ -348,6 +368,7 @@ impl Lookups {
             Ok(Some(Content { kind, value, expires })) => {
                 let at = if value.len() >= LARGE {
                     self.large.push(Arc::new(value.to_vec()));
+                    self.large_bytes += value.len();
                     self.large.len() - 1
                 } else {
                     self.bytes.extend_from_slice(value);

@@ -1,9 +1,10 @@
 //! One client: reads its commands, starts their jobs, sends its replies, and decides when it ends.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hotshard_client::{Done, Job};
+use hotshard_client::{Account, Done, Job};
 
 use crate::backend::Backend;
 use crate::backlog::Backlog;
@@ -53,6 +54,7 @@ pub struct Connection {
     pub queued: bool,
     /// What the budget takes it to hold.
     counted: usize,
+    account: Arc<Account>,
     /// Whether it can do no more until its client reads.
     backed_up: bool,
     readable: bool,
@@ -82,18 +84,19 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(id: u32, stream: Stream, facts: &Facts, now: Instant) -> Self {
+    pub fn new(id: u32, stream: Stream, shared: &Shared<impl Backend>, now: Instant) -> Self {
         Self {
             id,
             stream,
             input: Input::default(),
             parser: Parser::default(),
-            session: Session::new(id, facts),
+            session: Session::new(id, &shared.facts),
             schedule: Schedule::default(),
             replies: Replies::default(),
             listed: false,
             queued: false,
             counted: 0,
+            account: Account::new(&shared.budget.credit),
             backed_up: false,
             readable: true,
             writable: true,
@@ -170,7 +173,7 @@ impl Connection {
             self.schedule.renew(now, share);
         }
         let Shared { backend, spares, budget, census, .. } = shared;
-        self.schedule.start(now, (share, &budget.credit), spares, |tag, job, deadline| match job {
+        self.schedule.start(now, (share, &self.account), spares, |tag, job, deadline| match job {
             Job::Count => census.ask(id | u64::from(tag), deadline),
             _ => backend.submit(id | u64::from(tag), job, deadline),
         });
@@ -322,8 +325,11 @@ impl Connection {
         self.replies.output.whole() > 0 || (!self.deaf && self.stream.has_unsent())
     }
 
-    fn count(&mut self, budget: &mut Budget) {
-        budget.count(self.id, &mut self.counted, self.replies.held() + self.schedule.held());
+    /// Tells the budget what it holds, and the node how much of that only an answer can free.
+    pub fn count(&mut self, budget: &mut Budget) {
+        let held = self.replies.held() + self.schedule.held();
+        self.account.set_waiting(held.saturating_sub(self.replies.output.whole()));
+        budget.count(self.id, &mut self.counted, held.saturating_sub(self.account.refunded()));
     }
 
     fn share(&mut self, budget: &mut Budget) -> Share {

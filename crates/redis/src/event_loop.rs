@@ -141,6 +141,9 @@ impl<B: Backend> EventLoop<B> {
     /// All deadlines of a turn count from `now`, so a pause in the middle of it extends none.
     fn turn(&mut self, now: Instant) {
         self.take_completions(now);
+        if self.shared.budget.credit.take_news() {
+            self.connections.values_mut().for_each(|one| one.count(&mut self.shared.budget));
+        }
         self.ration_bulk();
         for id in &self.listed {
             if let Some(connection) = self.connections.get_mut(id) {
@@ -232,7 +235,7 @@ impl<B: Backend> EventLoop<B> {
         let id = self.last_id;
         stream.register(self.poll.registry(), Token(id as usize))?;
         let has_waited = !self.paused.is_zero() && stream.begins_with_commands();
-        let mut connection = Connection::new(id, stream, &self.shared.facts, now);
+        let mut connection = Connection::new(id, stream, &self.shared, now);
         if has_waited {
             connection.woke(self.paused, now);
         }

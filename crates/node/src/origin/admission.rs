@@ -38,6 +38,10 @@ impl Pass {
         self.started.is_some()
     }
 
+    pub fn is_aside(self) -> bool {
+        self.is_aside
+    }
+
     pub fn is_under_way(self) -> bool {
         self.has_started() && !self.is_aside
     }
@@ -143,11 +147,6 @@ impl Admission {
         self.started += pass.weight;
         pass.started = Some(self.period);
         pass.weight
-    }
-
-    /// Whether more is under way than the window, which only jobs that have waited can cause.
-    pub fn is_crowded(&self) -> bool {
-        self.started > WINDOW
     }
 
     pub fn has_room_aside(&self) -> bool {

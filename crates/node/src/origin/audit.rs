@@ -18,7 +18,7 @@ impl Origin {
             running.is_some_and(|running| matches!(running.work, Work::Write(_)))
         };
         let mut to_send = FxHashSet::default();
-        for &request in self.soon.iter().chain(&self.parked).filter(|&&it| is_write(it)) {
+        for &request in self.soon.iter().chain(self.parked.iter()).filter(|&&it| is_write(it)) {
             assert!(to_send.insert(request), "a write is listed once");
         }
         for (id, running) in self.jobs.iter() {

@@ -104,6 +104,18 @@ impl LargeReads {
         }
     }
 
+    /// Stops counting the values of a job that waits for no read, since another bound has them.
+    pub fn set_aside(&mut self, job: u64) {
+        if self.batches.get(&job).is_some_and(|batch| batch.waiting.is_empty()) {
+            self.job_ended(job);
+        }
+    }
+
+    /// Whether no read can start until a batch gives up its values.
+    pub fn is_stuck(&self) -> bool {
+        self.waiting > 0 && self.in_flight == 0
+    }
+
     pub fn has_queue(&self) -> bool {
         self.waiting > 0
     }

@@ -7,6 +7,7 @@ mod hand_off;
 mod large_reads;
 mod lookup;
 mod orphans;
+mod parked;
 mod ring;
 mod scan;
 mod shared_reads;
@@ -32,15 +33,16 @@ use self::admission::{Admission, Pass, Quota};
 use self::hand_off::{HandOff, Locating};
 use self::large_reads::{LARGE, LargeReads};
 use self::orphans::Orphans;
+use self::parked::Parked;
 use self::ring::Ring;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
 use self::shedding::Shedding;
+use self::stalled::Stalls;
 use self::vouchers::Vouchers;
 use self::write::Writing;
 use crate::channel::scheduler::Jobs;
 use crate::context::Context;
-use crate::pace::Every;
 use crate::{Answer, Done, Job, Lookups, Ticket};
 
 /// A request's id is its job's id and then, in this many bits, its part of the job.
@@ -48,8 +50,6 @@ const PART_BITS: u32 = 14;
 /// How soon a request that was turned away is sent again, while its job is younger than `EAGER`.
 const RETRY: Duration = Duration::from_micros(200);
 const EAGER: Duration = Duration::from_millis(10);
-/// How often the others are.
-const PARKED: Duration = Duration::from_millis(15);
 
 /// The class of the live writes that may need space in the pool.
 const STORES: usize = 1;
@@ -88,13 +88,12 @@ pub struct Origin {
     admissions: [Admission; 3],
     quota: Quota,
     shedding: Shedding,
-    stall_search: Every,
+    stalls: Stalls,
     /// No job's deadline comes before this.
     next_deadline: Moment,
     soon: Vec<RequestId>,
     soon_at: Moment,
-    parked: Vec<RequestId>,
-    unpark: Every,
+    parked: Parked,
     shared: SharedReads,
     vouchers: Vouchers,
     large: LargeReads,
@@ -208,7 +207,7 @@ impl Origin {
     /// Starts the jobs that there is room for, and sends again what was turned away. Says whether
     /// there was any. `behind` says that this node's steward has left writes or relocations undone.
     pub fn start_round(&mut self, ctx: &mut Context, behind: bool) -> bool {
-        let mut any = false;
+        let (mut any, mut started) = (false, 0);
         self.set_stalled_aside(ctx);
         let queueing = || ctx.peers.queueing(ctx.now) + ctx.pool.queueing();
         self.shedding.watch(queueing, self.admissions[0].weight(), ctx.now);
@@ -225,22 +224,15 @@ impl Origin {
             while left > 0
                 && let Some(id) = self.admissions[class].next(ctx.now)
             {
-                (left, any) = (left.saturating_sub(self.start(ctx, id)), true);
+                let weight = self.start(ctx, id);
+                (left, started, any) = (left.saturating_sub(weight), started + weight, true);
             }
         }
         if !self.soon.is_empty() && ctx.now >= self.soon_at {
             any = true;
             std::mem::take(&mut self.soon).into_iter().for_each(|request| self.send(ctx, request));
         }
-        if !self.parked.is_empty()
-            && self
-                .unpark
-                .due(ctx.now, PARKED.max(Duration::from_micros(1) * self.parked.len() as u32))
-        {
-            std::mem::take(&mut self.parked)
-                .into_iter()
-                .for_each(|request| self.send(ctx, request));
-        }
+        self.send_parked(ctx, started);
         any
     }
 
@@ -254,12 +246,13 @@ impl Origin {
         if self.admissions.iter().any(Admission::can_start) {
             return Moment::default();
         }
-        if self.soon.is_empty() { Moment::NEVER } else { self.soon_at }
+        let soon = if self.soon.is_empty() { Moment::NEVER } else { self.soon_at };
+        soon.min(self.parked.wants_round()).min(self.next_stall_search())
     }
 
     /// Sends parked requests at the next poll, since what they wait for may have happened.
     pub fn nudge(&mut self) {
-        self.unpark.reset();
+        self.parked.nudge();
     }
 
     /// Returns the job's weight.

@@ -48,6 +48,8 @@ struct Limit {
     /// When the window began, or was last at its least.
     proved_from: Moment,
     refuses_writes: bool,
+    /// The most that was under way since the last step, when a batch came that need not fit the window.
+    bypassed: usize,
     /// The share of recent batches that were taken.
     share: f64,
     /// The part of a write that may be taken.
@@ -65,7 +67,11 @@ impl Shedding {
         let haste = within.max(LEAST_TARGET).as_secs_f64().recip();
         self.haste += (haste - self.haste) / RECENT;
         let is_hurried = haste * UNHURRIED >= self.haste;
-        let Some(limit) = self.limit.as_mut().filter(|_| is_hurried) else { return true };
+        let Some(limit) = &mut self.limit else { return true };
+        if !is_hurried {
+            limit.bypassed = limit.bypassed.max(under_way);
+            return true;
+        }
         let takes = under_way < limit.window;
         limit.share += (f64::from(u8::from(takes)) - limit.share) / RECENT;
         if !takes {
@@ -101,9 +107,14 @@ impl Shedding {
         self.stepped = now;
         let queueing = queueing();
         let before = std::mem::replace(&mut self.queueing, queueing);
+        let bypassed = self.limit.as_mut().map_or(0, |limit| std::mem::take(&mut limit.bypassed));
         if queueing <= target {
             self.too_long_since = None;
-            self.limit.iter_mut().for_each(|limit| limit.window += limit.window / 16);
+            if let Some(limit) = &mut self.limit {
+                // The queues have borne that much, and a smaller window would shut the hurried out.
+                limit.window = limit.window.max(bypassed);
+                limit.window += limit.window / 16;
+            }
         } else if self.is_on() && queueing < before {
             // The queues are draining, so the last step was enough.
         } else if now - *self.too_long_since.get_or_insert(now) >= PERSISTENCE || self.is_on() {
@@ -112,6 +123,7 @@ impl Shedding {
                 last_refusal: now,
                 proved_from: now,
                 refuses_writes: false,
+                bypassed: 0,
                 share: 1.0,
                 credit: 0.0,
             };
@@ -204,6 +216,19 @@ mod tests {
         origin.submit(ctx, Ticket(0), job, Moment::NEVER, true);
         assert!(origin.start_round(ctx, false), "the write was held back");
         assert!(origin.shedding.is_on());
+    }
+
+    #[test]
+    fn batches_that_can_wait_do_not_keep_the_others_out_once_the_queues_are_short() {
+        let mut shedding = Shedding::default();
+        run(&mut shedding, (0..500).map(|_| (20, 10)));
+        let refusals = (500..1500).filter(|&millis| {
+            let now = Moment::default() + Duration::from_millis(millis);
+            (0..4).for_each(|_| _ = shedding.takes_batch(150 * TIME, 4000, now));
+            shedding.watch(|| Duration::ZERO, 4000, now);
+            millis % 12 == 0 && !shedding.takes_batch(TIME, 4000, now)
+        });
+        assert!(refusals.count() <= 2);
     }
 
     #[test]

@@ -271,7 +271,8 @@ impl Reads {
     }
 
     /// Takes in the round that has ended.
-    pub fn round_answered(&mut self, lookups: Lookups) {
+    pub fn round_answered(&mut self, mut lookups: Lookups) {
+        lookups.allow(0);
         let Running { reads, bytes } = self.running.take().expect("a round is under way");
         let round = self.first_round + self.rounds.len();
         // The round had the first batch's time. Later ones may have more, and get their own round.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hotshard_client::{
-    Credit, Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, Outline, REQUEST_LIMIT, Write,
+    Account, Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, Outline, REQUEST_LIMIT, Write,
 };
 
 use super::{Due, Place, ROUND, Schedule, Spares, WINDOW, Work};
@@ -61,7 +61,7 @@ impl Schedule {
     pub fn start(
         &mut self,
         now: Instant,
-        (mut share, credit): (Share, &Arc<Credit>),
+        (mut share, account): (Share, &Arc<Account>),
         spares: &mut Spares,
         mut submit: impl FnMut(u32, Job, Instant),
     ) {
@@ -77,11 +77,9 @@ impl Schedule {
                 (true, true) => {
                     let room =
                         if share.favoured && next.is_first { usize::MAX } else { share.room };
-                    submit(
-                        ROUND,
-                        Job::Lookups(self.reads.start_round(room, spares.take())),
-                        deadline,
-                    );
+                    let mut lookups = self.reads.start_round(room, spares.take());
+                    lookups.lend(account, 0);
+                    submit(ROUND, Job::Lookups(lookups), deadline);
                 }
                 (true, false) => {
                     self.reads.give_up();
@@ -90,7 +88,7 @@ impl Schedule {
                 (false, fits) => {
                     self.ready.pop();
                     let may_write = fits && now + least <= deadline;
-                    if let Some(job) = self.start_step(next, (share, credit), may_write) {
+                    if let Some(job) = self.start_step(next, (share, account), may_write) {
                         submit(next.place as u32 % ROUND, job, deadline);
                     }
                 }
@@ -103,7 +101,7 @@ impl Schedule {
     fn start_step(
         &mut self,
         next: Next,
-        (share, credit): (Share, &Arc<Credit>),
+        (share, account): (Share, &Arc<Account>),
         may_write: bool,
     ) -> Option<Job> {
         let place = next.place;
@@ -121,9 +119,7 @@ impl Schedule {
                 };
                 let allowance = self.expected(keys).max(share.spare).min(share.room);
                 lookups.allow(allowance);
-                if next.due.firm {
-                    lookups.lend(credit, share.room - allowance);
-                }
+                lookups.lend(account, if next.due.firm { share.room - allowance } else { 0 });
                 if self.reads.start(place, allowance) {
                     return Some(Job::Lookups(lookups));
                 }

@@ -109,7 +109,7 @@ struct Fake {
 }
 
 impl Backend for Fake {
-    fn submit(&mut self, token: u64, job: Job, deadline: Instant) {
+    fn submit(&mut self, token: u64, mut job: Job, deadline: Instant) {
         let stalls = |key: &[u8]| key.starts_with(b"stalled");
         let mut state = self.state.lock().unwrap();
         state.jobs += 1;
@@ -121,6 +121,9 @@ impl Backend for Fake {
             Job::Write { key, .. } | Job::BulkWrite { key, .. } => stalls(key),
             _ => false,
         };
+        if stalled && let Job::Lookups(lookups) = &mut job {
+            lookups.refund();
+        }
         if let Job::Write { write, .. } | Job::BulkWrite { write, .. } = &job {
             state.may_return += most_returned(write.steps()).min(MAX_VALUE);
         }

@@ -45,6 +45,22 @@ fn stalled_writes_that_return_values_leave_room_for_other_clients() {
 }
 
 #[test]
+fn stalled_lookups_leave_their_allowances_to_other_clients() {
+    let rig = Rig::new();
+    let keys = store(&rig, 40, 20_000);
+    let mut crowd = Vec::from_iter((0..300).map(|_| rig.client()));
+    crowd.iter_mut().for_each(|client| _ = client.ask("GET k0"));
+    let before = rig.state().jobs;
+    for (nth, client) in (1..).zip(&mut crowd) {
+        client.send(format!("HS.MGET 1800000 stalled {keys}\n"));
+        rig.until(|rig| rig.state().jobs >= before + nth);
+    }
+    rig.state().keeps_deadlines = true;
+    let reply = rig.client().ask(&format!("HS.MGET 500000 stalled {keys}"));
+    assert_eq!(reply.matches("TRYAGAIN").count(), 1);
+}
+
+#[test]
 fn a_write_that_returns_more_than_expected_applies_once() {
     let rig = Rig::new();
     store(&rig, 1, 100_000);
