@@ -169,9 +169,19 @@ impl Table {
         self.unlist(place);
         // Or else each read of what is left would pass all the places that were emptied.
         if self.list.starts.len() > 4 * self.count + 64 {
-            *self = Self::of_stored(Fields::new(self.bytes()));
+            self.compact();
         }
         true
+    }
+
+    /// The values are copied only if that drops as many bytes, since a few fields can be most of a hash.
+    fn compact(&mut self) {
+        if self.list.end() > 2 * self.length {
+            *self = Self::of_stored(Fields::new(self.bytes()));
+        } else {
+            self.list.starts.retain(|start| *start != REMOVED);
+            self.index = None;
+        }
     }
 
     /// Those of the named fields that exist, encoded as a hash.
@@ -187,5 +197,24 @@ impl Table {
         let half = |(name, value, _)| if names { (name, &[][..]) } else { (&[][..], value) };
         FieldsBuf::from_iter(self.list.places().map(|place| half(self.list.field(place))))
             .into_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_fields_that_come_and_go_never_have_a_large_one_copied() {
+        let stored = FieldsBuf::from_iter([("a", "1".into()), ("large", "v".repeat(1_000_000))]);
+        let (mut table, mut end) = (Table::of_stored(stored.fields()), 0);
+        for name in (0..2500).map(|nth: u32| nth.to_string()) {
+            let small = FieldsBuf::from_iter([(&name, "1")]);
+            assert_eq!(table.set(small.fields(), true, usize::MAX), Some(1));
+            assert!(table.remove(name.as_bytes()) && table.list.starts.len() < 100);
+            assert!(table.list.end() > std::mem::replace(&mut end, table.list.end()));
+            assert_eq!(table.get(b"a"), Some(&b"1"[..]));
+        }
+        assert_eq!(table.bytes(), stored.fields().as_bytes());
     }
 }
