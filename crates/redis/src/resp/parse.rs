@@ -39,7 +39,7 @@ pub enum Malformed {
 /// A well-formed command that is past a limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Oversized {
-    #[error("a request has at most 10,000 keys")]
+    #[error("a request has at most 10,000 keys, and a command 20,001 words")]
     Words,
     #[error("a value is at most 1 MiB, and a key at most 4 KiB")]
     Word,
