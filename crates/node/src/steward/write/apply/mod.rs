@@ -172,6 +172,12 @@ impl<'a> State<'a> {
         Some(seen.result())
     }
 
+    /// Whether a step may store something, and is no repeat.
+    pub fn would_store(&mut self, write: &Write) -> bool {
+        let mut storing = write.steps().iter().filter(|step| step.stores());
+        storing.any(|step| step.id().and_then(|id| self.ids.find(id)).is_none())
+    }
+
     /// Applies a write, unless it is a repeat. One that fails changes nothing but the ids.
     pub fn apply(&mut self, write: Write, terms: Terms) -> Result<Outcome, Error> {
         if let Some(result) = self.repeat(&write) {
@@ -182,9 +188,11 @@ impl<'a> State<'a> {
         }
         let (id, existed) = (write.id(), self.value.is_some());
         let mut outcome = Outcome { existed, kind: self.kind, ..Outcome::default() };
+        // A list's steps say for themselves whether they change anything, and repeats do not.
+        let is_list = matches!(write, Write::Atomic(_));
         let applied = self.change(write, terms, &mut outcome);
         self.value.take_if(|value| self.kind == Kind::Hash && value.len() == 0);
-        self.changed |= applied == Ok(true) || id.is_some();
+        self.changed |= applied == Ok(true) && !is_list || id.is_some();
         self.expire(terms.wall);
         let result = applied.map(|applied| Outcome { applied, ..outcome });
         if let Some(id) = id {

@@ -311,3 +311,17 @@ fn a_list_that_would_return_more_than_its_own_limit_changes_nothing() {
     assert_eq!((state.apply(list(300), TERMS), state.changed), (Err(Error::ListTooLong), false));
     assert!(state.apply(list(400), TERMS).unwrap().applied);
 }
+
+#[test]
+fn a_list_that_only_repeats_and_reads_needs_no_room() {
+    let spend = |id| Write::SpendOnce { amount: 1, id: WriteId::new([id]).unwrap() };
+    let list =
+        |id| Write::Atomic(vec![Write::ReturnAtMost(1000), spend(1), spend(id), Write::Inspect]);
+    let mut state = holding("9", None);
+    assert!(state.would_store(&list(2)));
+    state.apply(list(2), TERMS).unwrap();
+    assert!(!state.would_store(&list(2)) && state.would_store(&list(3)));
+    state.changed = false;
+    state.apply(list(2), TERMS).unwrap();
+    assert!(!state.changed);
+}

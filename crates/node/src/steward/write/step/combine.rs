@@ -212,7 +212,12 @@ impl WriteStep<'_> {
         write: Write,
     ) -> Result<Outcome, Error> {
         if self.ctx.map.globals.space == Space::Full && write.stores() {
-            return state.repeat(&write).unwrap_or(Err(Error::OutOfMemory));
+            if let Some(result) = state.repeat(&write) {
+                return result;
+            }
+            if state.would_store(&write) {
+                return Err(Error::OutOfMemory);
+            }
         }
         if *lost && !state.changed && !is_blind(&write) {
             return Err(Error::DataLoss);
