@@ -118,7 +118,9 @@ impl MemberWatch {
             let is_stuck = view.awake - since
                 >= RECOVERER_PATIENCE * (1 << stage.reassigned.min(4))
                 && view.awake - self.began >= OWN_WATCH
-                || row.recoverer.is_some_and(|id| view.group.left_out(id).is_some());
+                || row.recoverer.is_some_and(|id| {
+                    view.group.left_out(id).is_some() || view.group.is_cut_from_pool(id)
+                });
             let could_take_over = |id| {
                 let member = view.map.members.get(&id);
                 Some(id) != row.recoverer && member.is_some_and(|it| it.applicant.index_budget > 0)

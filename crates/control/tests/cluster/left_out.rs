@@ -73,3 +73,36 @@ fn one_that_gives_its_lease_up_is_evicted_before_that_would_run_out() {
     cluster.control().received(LinkId(0), message, now);
     cluster.within(ms(50), |c| !c.map().members.contains_key(&id));
 }
+
+/// Its shards may go to a node that is cut off next, and both stalls must fit in 2 s.
+#[test]
+fn one_whose_cut_stalls_its_shards_is_evicted_in_under_half_of_the_time_allowed() {
+    let names = |role: &str| Vec::from_iter((0..4).map(|nth| format!("{role}-{nth}")));
+    // The model's nodes report a peer at once, where a real one waits 400 ms.
+    let cuts = [(names("server"), vec![], 890), (vec![], names("node").split_off(1), 490)];
+    for (blind_to, deaf_to, millis) in cuts {
+        let mut cluster = Cluster::formed(&Shape::default());
+        cluster.run(ms(2000));
+        let id = cluster.nodes[0].id.unwrap();
+        (cluster.nodes[0].blind_to, cluster.nodes[0].deaf_to) = (blind_to, deaf_to);
+        cluster.within(ms(millis), |c| c.map().members[&id].state == MemberState::Evicting);
+    }
+}
+
+/// Links that heal together come back one by one.
+#[test]
+fn a_steward_is_not_evicted_for_a_node_whose_links_are_coming_back() {
+    let mut cluster = Cluster::formed(&Shape { nodes: 2, ..Shape::default() });
+    cluster.nodes[0].blind_to = vec!["server-0".into(), "server-1".into()];
+    cluster.nodes[0].deaf_to = vec!["node-1".into()];
+    cluster.nodes[1].blind_to = vec!["server-2".into()];
+    cluster.run(ms(8000));
+    let evictions = cluster.status().evictions;
+    cluster.nodes[0].blind_to.clear();
+    cluster.run(ms(150));
+    cluster.nodes[1].blind_to.clear();
+    cluster.run(ms(550));
+    cluster.nodes[0].deaf_to.clear();
+    cluster.run(ms(3000));
+    assert_eq!(cluster.status().evictions, evictions);
+}

@@ -27,6 +27,9 @@ use probation::Failures;
 
 /// How long a member stays out of the group before it is left out.
 const CONFIRM: Duration = Duration::from_millis(500);
+/// The same for one that is cut from a peer or from the pool. Its shards are stalled meanwhile, and
+/// their next steward may be cut off in turn.
+const CONFIRM_STALL: Duration = Duration::from_millis(350);
 /// Links that heal together are all in use again this long after the first. A node gives an attempt
 /// to connect 700 ms, pauses for 100 ms, and says so in its next report.
 const REDIAL: Duration = Duration::from_millis(900);
@@ -39,11 +42,13 @@ pub(crate) const LASTING: Duration = REDIAL.saturating_add(CONFIRM);
 pub(crate) const OUTDONE: Duration = RENEWAL.saturating_mul(2);
 
 // All links that were cut together are suspected before anyone is left out for the first of them.
-const _: () = assert!(CONFIRM.as_millis() > PING.as_millis() + RENEWAL.as_millis());
+const _: () = assert!(CONFIRM_STALL.as_millis() > PING.as_millis() + RENEWAL.as_millis());
 // One renewal does not carry a member through its trial.
 const _: () = assert!(CONFIRM.as_millis() > SUSPECT.as_millis());
 // The lead changes hands before the old leader evicts those that it cannot hear.
 const _: () = assert!(OUTDONE.as_millis() < CONFIRM.as_millis());
+// Two cuts in a row leave a quarter of a second each for the report and the recovery.
+const _: () = assert!(2 * (SUSPECT.as_millis() + CONFIRM_STALL.as_millis()) <= 1500);
 // Suspicion, its report, its confirmation and the lease leave a quarter of 2 s for the recovery.
 const _: () = assert!(
     SUSPECT.as_millis() + RENEWAL.as_millis() + CONFIRM.as_millis() + LEASE.as_millis() <= 1500
@@ -100,6 +105,8 @@ struct Entry {
     /// Since when it has been out of the group without a break, and the present reason.
     out: Option<(Awake, Reason)>,
     is_left_out: bool,
+    /// It misses several servers that the group uses, and has under two left to append to.
+    is_cut_from_pool: bool,
     /// Until when it gets no work, because coordinators have only just begun to hear it again. That
     /// may be old renewals, which a healed link delivers although the node has long closed it.
     on_trial_until: Option<Awake>,
@@ -116,6 +123,10 @@ impl Entry {
 
     fn is_guest(&self) -> bool {
         self.reach.as_ref().is_some_and(|(_, reach)| reach.is_guest)
+    }
+
+    fn misses(&self, server: ServerId) -> bool {
+        self.reach.as_ref().is_some_and(|(_, reach)| reach.silent_servers.contains(&server))
     }
 
     /// The longest that it has recently been too busy, or too paused, to attend to its links.
@@ -177,6 +188,11 @@ impl Group {
     /// Why a member is out of the group, if that is beyond doubt.
     pub fn left_out(&self, id: Incarnation) -> Option<Reason> {
         self.entries.get(&id).filter(|entry| entry.is_left_out)?.out.map(|(_, reason)| reason)
+    }
+
+    /// Whether a member says that it can do no work in the pool, though others can.
+    pub fn is_cut_from_pool(&self, id: Incarnation) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.is_cut_from_pool)
     }
 
     /// Whether it is beyond doubt who is in the group.
@@ -258,6 +274,11 @@ impl Group {
             let before = entry.out.filter(|(_, reason)| *reason != Reason::Silent);
             let since = before.map_or(now, |(since, _)| since);
             entry.out = out.get(id).map(|reason| (since, *reason));
+            entry.is_cut_from_pool = self.unused.as_ref().is_some_and(|unused| {
+                let used = state.map.servers.keys().filter(|id| !unused.contains(id));
+                let missed = used.clone().filter(|id| entry.misses(**id)).count();
+                missed >= 2 && used.count() < missed + 2
+            });
         }
         self.confirm(now);
         self.serve_probations(state, now);
@@ -401,7 +422,9 @@ impl Group {
     fn due(&self, id: Incarnation, now: Awake) -> Option<Awake> {
         let entry = &self.entries[&id];
         let (since, reason) = entry.out?;
-        let confirmed = since + CONFIRM + 2 * entry.stall(now);
+        let stalls_shards = matches!(reason, Reason::Peer(_)) || entry.is_cut_from_pool;
+        let confirm = if stalls_shards { CONFIRM_STALL } else { CONFIRM };
+        let confirmed = since + confirm + 2 * entry.stall(now);
         let due = match reason {
             Reason::Silent | Reason::NoSteward => return None,
             // It may still have to connect, or find itself in the map.
@@ -411,7 +434,14 @@ impl Group {
                 Some((_, reach)) => since + CONFIRM + 2 * reach.stall,
                 None => since + CONFIRM + REDIAL,
             },
-            Reason::Peer(other) => confirmed + 2 * self.entries[&other].stall(now),
+            Reason::Peer(other) => {
+                let rival = &self.entries[&other];
+                // One that was left out and has just regained a server may be about to regain this link.
+                let is_healing =
+                    !rival.has_shards && self.returning_until.keys().any(|(_, by)| *by == other);
+                let due = confirmed + 2 * rival.stall(now);
+                if is_healing { due.max(since + REDIAL) } else { due }
+            }
             // A server is reported sooner than a peer, but is given as long in all.
             Reason::Server(server) => {
                 (confirmed + PING).max(self.excused_until(id, server).min(since + SWAMPED))

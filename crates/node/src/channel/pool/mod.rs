@@ -248,6 +248,10 @@ impl<T: Token> Pool<T> {
         for at in (0..self.servers.len()).rev() {
             let row = map.servers.get(&self.servers[at].id);
             let up = row.is_some_and(|row| row.up);
+            // One that was reported while it was down must answer before it counts as regained.
+            if let server @ Server { up: false, ready: false, .. } = &mut self.servers[at] {
+                server.heard = Moment::default();
+            }
             if std::mem::replace(&mut self.servers[at].up, up) && !up || row.is_none() {
                 self.close(at, now, links);
             }
@@ -491,3 +495,6 @@ fn grace<T>(server: &Server<T>) -> Duration {
 pub fn word_at(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(*bytes.first_chunk().expect("a word was read"))
 }
+
+#[cfg(test)]
+mod tests;
