@@ -39,7 +39,7 @@ fn was_woken(mut poll: mio::Poll) -> bool {
 
 fn call(shared: &Arc<Shared>, mailbox: &Arc<Mailbox>, token: u64) -> loom::thread::JoinHandle<()> {
     let (shared, mailbox) = (shared.clone(), mailbox.clone());
-    let (began, deadline) = (Moment(0), Moment::NEVER);
+    let (began, deadline) = (Moment(0), Moment::NEVER.into());
     let request = Request { job: Job::Count, began, deadline, token, mailbox };
     spawn(move || shared.submit([request].into_iter()))
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
 use hotshard_link::clock::boot_nanos;
-use hotshard_node::{Done, Job, Lookups, Ticket};
+use hotshard_node::{Deadline, Done, Job, Lookups, Ticket};
 use slab::Slab;
 
 use crate::mailbox::Mailbox;
@@ -27,7 +27,7 @@ const LEFT: Duration = Duration::from_millis(500);
 pub(crate) struct Request {
     pub job: Job,
     pub began: Moment,
-    pub deadline: Moment,
+    pub deadline: Deadline,
     pub token: u64,
     pub mailbox: Arc<Mailbox>,
 }
@@ -42,7 +42,7 @@ impl Request {
 
     /// When its wait for a turn ends, if that begins now.
     fn held_until(&self, now: Moment) -> Moment {
-        let time = self.deadline - now;
+        let time = self.deadline.at - now;
         now + HOLD.min(time - LEFT.min(time * 3 / 5))
     }
 
@@ -94,14 +94,14 @@ pub(crate) struct Running {
     kind: Kind,
     large_bytes: usize,
     began: Moment,
-    deadline: Moment,
+    deadline: Deadline,
     token: u64,
     mailbox: Arc<Mailbox>,
 }
 
 impl Running {
     fn end_at_deadline(self) {
-        thread::sleep(self.deadline - Moment(boot_nanos()));
+        thread::sleep(self.deadline.at - Moment(boot_nanos()));
         self.mailbox.deliver([(self.token, self.kind.failure(Error::Unknown))]);
     }
 }
@@ -124,7 +124,7 @@ pub(crate) struct Jobs {
 impl Jobs {
     /// Gives the next job that may start its ticket. `is_prompt` says that the node starts writes soon.
     /// It refuses them otherwise, and each refusal would give the next its turn to be refused.
-    pub fn start_next(&mut self, now: Moment, is_prompt: bool) -> Option<(Ticket, Job, Moment)> {
+    pub fn start_next(&mut self, now: Moment, is_prompt: bool) -> Option<(Ticket, Job, Deadline)> {
         let has_room = is_prompt && self.running_bytes < MOST_RUNNING;
         let request = self.next_held(now, has_room).or_else(|| self.next_arrived(now, has_room))?;
         let large_bytes = request.large_bytes();
@@ -208,7 +208,8 @@ impl Jobs {
     /// Takes out of those the batches that have open keys and time left.
     pub fn take_unfinished(&mut self, now: Moment) -> Vec<Request> {
         let is_open = |(job, done): &mut (Running, Done)| {
-            now < job.deadline && matches!(done, Done::Lookups(lookups) if lookups.unanswered() > 0)
+            now < job.deadline.at
+                && matches!(done, Done::Lookups(lookups) if lookups.unanswered() > 0)
         };
         let again = |(Running { began, deadline, token, mailbox, .. }, done)| match done {
             Done::Lookups(lookups) => {
@@ -252,7 +253,7 @@ impl Jobs {
         }
         self.deliver_all();
         if !writes.is_empty() {
-            writes.sort_unstable_by_key(|job| job.deadline);
+            writes.sort_unstable_by_key(|job| job.deadline.at);
             thread::spawn(|| writes.into_iter().for_each(Running::end_at_deadline));
         }
     }
@@ -276,7 +277,7 @@ mod tests {
             Request {
                 job,
                 began: start,
-                deadline: start + within,
+                deadline: (start + within).into(),
                 token: 0,
                 mailbox: mailbox.clone(),
             }

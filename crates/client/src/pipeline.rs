@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use hotshard_format::time::{LEAST_WRITE_TIME, Moment};
 use hotshard_format::write::Error;
 use hotshard_link::clock;
+use hotshard_node::Deadline;
 use hotshard_node::{Done, Job};
 
 use crate::alarm::Alarm;
@@ -93,18 +94,29 @@ impl Pipeline {
 
     /// Queues a job until the next flush. It ends after `within` at the latest, or after
     /// [`REQUEST_LIMIT`](crate::REQUEST_LIMIT) if that is shorter, and its result carries `token`.
-    /// A write gets at least [`LEAST_WRITE_TIME`], so that it is final when it ends.
+    /// A write gets at least [`LEAST_WRITE_TIME`], so that it is final when it ends. It takes effect
+    /// in its time or never, but if its steward has not answered by then, it waits for up to the limit
+    /// to learn which.
     #[inline]
     pub fn submit(&mut self, token: u64, job: Job, within: Duration) {
         let now = Moment(clock::boot_nanos());
         let job = self.begin(job, now);
-        self.queue(token, job, now, within);
+        self.queue(token, job, now, (within, crate::REQUEST_LIMIT));
     }
 
     /// As [`submit`](Self::submit), but nothing moves `deadline`, not even a pause of this thread. A
-    /// write that has less than [`LEAST_WRITE_TIME`] left ends with [`Error::TryAgain`].
+    /// write that has less than [`LEAST_WRITE_TIME`] left ends with [`Error::TryAgain`], and one whose
+    /// steward fails ends with [`Error::Unknown`] unless it has the time for a recovery.
     #[inline]
     pub fn submit_by(&mut self, token: u64, job: Job, deadline: Instant) {
+        self.submit_until(token, job, deadline, deadline);
+    }
+
+    /// As [`submit_by`](Self::submit_by), but a write that its steward has not answered by `deadline`
+    /// waits until `in_doubt` to learn what became of it.
+    #[doc(hidden)]
+    #[inline]
+    pub fn submit_until(&mut self, token: u64, job: Job, deadline: Instant, in_doubt: Instant) {
         // In this order, time that passes between the two readings only shortens the job's life.
         let now = Moment(clock::boot_nanos());
         let within = deadline.saturating_duration_since(Instant::now());
@@ -112,7 +124,12 @@ impl Pipeline {
         if job.is_write() && within < LEAST_WRITE_TIME {
             return self.answered.push((token, Done::Write(Err(Error::TryAgain))));
         }
-        self.queue(token, job, now, within);
+        self.queue(
+            token,
+            job,
+            now,
+            (within, within + in_doubt.saturating_duration_since(deadline)),
+        );
     }
 
     #[inline]
@@ -125,14 +142,25 @@ impl Pipeline {
     }
 
     #[inline]
-    fn queue(&mut self, token: u64, mut job: Job, now: Moment, within: Duration) {
+    fn queue(
+        &mut self,
+        token: u64,
+        mut job: Job,
+        now: Moment,
+        (within, in_doubt): (Duration, Duration),
+    ) {
         if let Job::Lookups(lookups) = &mut job
             && self.store.shared().prepare(lookups, clock::at(now))
         {
             return self.answered.push((token, Done::Lookups(std::mem::take(lookups))));
         }
-        let least = if job.is_write() { LEAST_WRITE_TIME } else { Duration::ZERO };
-        let deadline = now + within.clamp(least, crate::REQUEST_LIMIT);
+        let after = |span: Duration, least| now + span.clamp(least, crate::REQUEST_LIMIT);
+        let deadline = if job.is_write() {
+            let [at, in_doubt] = [within, in_doubt].map(|span| after(span, LEAST_WRITE_TIME));
+            Deadline { at, in_doubt }
+        } else {
+            after(within, Duration::ZERO).into()
+        };
         self.unsent.push(Request {
             job,
             began: now,
@@ -144,14 +172,14 @@ impl Pipeline {
 
     /// Hands the queued jobs to the node. Jobs that are never flushed never run.
     pub fn flush(&mut self) {
-        if self.unsent.is_empty() {
-            return;
+        let has_jobs = !self.unsent.is_empty();
+        if has_jobs {
+            for Request { job, began, deadline, token, .. } in &mut self.unsent {
+                *token = self.flights.begin(*token, GiveUp::of(job, *began, deadline.in_doubt));
+            }
+            self.store.shared().submit(self.unsent.drain(..));
         }
-        for Request { job, began, deadline, token, .. } in &mut self.unsent {
-            *token = self.flights.begin(*token, GiveUp::of(job, *began, *deadline));
-        }
-        self.store.shared().submit(self.unsent.drain(..));
-        if self.is_armed {
+        if self.is_armed && has_jobs {
             self.set_alarm();
         }
     }

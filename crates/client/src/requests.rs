@@ -231,7 +231,8 @@ impl Store {
 
     fn send(&self, job: Job, began: Moment, deadline: Moment) -> Arc<Mailbox> {
         let mailbox = Arc::<Mailbox>::default();
-        let request = Request { job, began, deadline, token: 0, mailbox: mailbox.clone() };
+        let request =
+            Request { job, began, deadline: deadline.into(), token: 0, mailbox: mailbox.clone() };
         self.shared().submit(iter::once(request));
         mailbox
     }

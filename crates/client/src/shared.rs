@@ -85,7 +85,7 @@ impl Shared {
     /// Hands requests to the engine. It is not woken for those that its next round will take.
     pub fn submit(&self, mut requests: impl Iterator<Item = Request>) {
         let taken = Vec::from_iter(requests.by_ref().take(self.queue.room()));
-        if let Some(deadline) = taken.iter().map(|request| request.deadline).min()
+        if let Some(deadline) = taken.iter().map(|request| request.deadline.at).min()
             && self.queue.add(taken, start_by(Moment(boot_nanos()), deadline))
         {
             self.wake();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hotshard_format::ids::ShardId;
 use hotshard_format::peer::Cursor;
 use hotshard_format::record::Kind;
-use hotshard_format::time::UnixMillis;
+use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_format::write::{Error, Outcome, Write};
 
 use crate::Lookups;
@@ -13,6 +13,23 @@ use crate::Lookups;
 /// The driver's name for a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Ticket(pub u64);
+
+/// When a job must end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Deadline {
+    /// A write takes effect by then or never.
+    pub at: Moment,
+    /// A write that its steward has not answered by then waits until this to learn what became of
+    /// it. If the steward has failed, only its recovery can tell.
+    pub in_doubt: Moment,
+}
+
+impl From<Moment> for Deadline {
+    #[inline]
+    fn from(at: Moment) -> Self {
+        Self { at, in_doubt: at }
+    }
+}
 
 /// One request.
 #[derive(Debug)]

@@ -39,7 +39,7 @@ pub use config::{Config, Phase, Status, Tuning};
 pub use copies::Copies;
 pub use credit::{Account, Credit};
 pub use fetcher::{Fetch, Fetcher, Located};
-pub use job::{Done, Entry, Job, Page, Ticket};
+pub use job::{Deadline, Done, Entry, Job, Page, Ticket};
 pub use lookups::{Answer, Lookups};
 pub use node::Node;
 pub use trouble::Trouble;

@@ -7,6 +7,10 @@ use hotshard_client::{Done, Job, Pipeline, Store, UnixMillis};
 /// A [`Pipeline`], whose methods these are, and what its store says of itself.
 pub trait Backend {
     fn submit(&mut self, token: u64, job: Job, deadline: Instant);
+    /// The same for a write that may wait until `in_doubt` for a steward that has not answered.
+    fn submit_until(&mut self, token: u64, job: Job, deadline: Instant, _in_doubt: Instant) {
+        self.submit(token, job, deadline);
+    }
     fn flush(&mut self);
     fn drain(&mut self, out: &mut Vec<(u64, Done)>);
     fn arm(&mut self) -> bool;
@@ -62,8 +66,12 @@ impl Embedded {
 
 impl Backend for Embedded {
     fn submit(&mut self, token: u64, job: Job, deadline: Instant) {
+        self.submit_until(token, job, deadline, deadline);
+    }
+
+    fn submit_until(&mut self, token: u64, job: Job, deadline: Instant, in_doubt: Instant) {
         self.submitted = true;
-        self.pipeline.submit_by(token, job, deadline);
+        self.pipeline.submit_until(token, job, deadline, in_doubt);
     }
 
     fn flush(&mut self) {

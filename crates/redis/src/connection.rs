@@ -173,10 +173,11 @@ impl Connection {
             self.schedule.renew(now, share);
         }
         let Shared { backend, spares, budget, census, .. } = shared;
-        self.schedule.start(now, (share, &self.account), spares, |tag, job, deadline| match job {
+        let submit = |tag: u32, job, deadline, in_doubt| match job {
             Job::Count => census.ask(id | u64::from(tag), deadline),
-            _ => backend.submit(id | u64::from(tag), job, deadline),
-        });
+            _ => backend.submit_until(id | u64::from(tag), job, deadline, in_doubt),
+        };
+        self.schedule.start(now, (share, &self.account), spares, submit);
         self.count(budget);
         if !self.starved && !self.schedule.has_room() {
             self.waiting.held(now);

@@ -7,10 +7,10 @@ use hotshard_format::record::Kind;
 use hotshard_format::time::{Now, REQUEST_LIMIT};
 use hotshard_format::write::{Error, Write};
 use hotshard_history::{Action, FINAL_AFTER, History, Operation, Reply};
-use hotshard_node::{Answer, Done, Job, Lookups, Page, Phase, Ticket};
+use hotshard_node::{Answer, Deadline, Done, Job, Lookups, Page, Phase, Ticket};
 
 use crate::dice::{MICRO, MILLI, Nanos};
-use crate::host::Host;
+use crate::host::{Host, Hosts};
 use crate::node::Input;
 use crate::report::Check;
 use crate::translate;
@@ -33,6 +33,8 @@ pub struct Ledger {
     pub errors: u64,
     /// For each node, the call of the newest job that failed although it had all the time it could ask.
     pub last_failed: BTreeMap<usize, Nanos>,
+    /// The times at which all nodes were asked for every key, each with when the first had them all.
+    pub probes: BTreeMap<Nanos, Option<Nanos>>,
     /// What the newest count found.
     pub count: Option<u64>,
     /// The scan that is under way.
@@ -43,8 +45,12 @@ struct Open {
     node: usize,
     call: Nanos,
     deadline: Nanos,
+    /// Until when a write may wait to learn what became of it.
+    in_doubt: Nanos,
     /// A short deadline, or a node that is not serving, explains any refusal or unknown outcome.
     excused: bool,
+    /// Its deadline is short but its time in doubt is not, which explains only a refusal.
+    may_be_refused: bool,
     write: Option<Sent>,
     /// Until the caller's thread has handed it to the node.
     with_caller: Option<(Job, Now)>,
@@ -64,6 +70,17 @@ pub struct Scan {
 impl World {
     /// Calls node `n`. The caller's thread reads the clock, and is then held up for `stall`.
     pub(crate) fn call(&mut self, n: usize, job: Job, within: Nanos, stall: Nanos) {
+        self.call_until(n, job, (within, within), stall);
+    }
+
+    /// The same, with more time for a write that is in doubt.
+    pub(crate) fn call_until(
+        &mut self,
+        n: usize,
+        job: Job,
+        (within, in_doubt): (Nanos, Nanos),
+        stall: Nanos,
+    ) {
         let Some(phase) = self.phase(n) else { return };
         let (ticket, now) = (self.ledger.jobs.len(), self.clock(Host::Node(n)));
         let write = match &job {
@@ -75,11 +92,14 @@ impl World {
         };
         self.trace_job(n, ticket, &job);
         self.ledger.open += 1;
+        let after = |span| self.clocks[n].when(now.moment + Duration::from_nanos(span));
         self.ledger.jobs.push(Some(Open {
             node: n,
             call: self.now(),
-            deadline: self.clocks[n].when(now.moment + Duration::from_nanos(within)),
-            excused: within < PATIENT || stall > 0 || phase != Phase::Serving,
+            deadline: after(within),
+            in_doubt: after(in_doubt),
+            excused: in_doubt < PATIENT || stall > 0 || phase != Phase::Serving,
+            may_be_refused: within < PATIENT,
             write,
             with_caller: Some((job, now)),
         }));
@@ -93,19 +113,26 @@ impl World {
         let Some(open) = &mut self.ledger.jobs[ticket] else { return };
         let (mut job, now) = open.with_caller.take().expect("a caller goes on once");
         let (n, ticket) = (open.node, Ticket(ticket as u64));
-        let deadline = self.clocks[n].read(open.deadline).moment;
+        let [at, in_doubt] =
+            [open.deadline, open.in_doubt].map(|it| self.clocks[n].read(it).moment);
         open.deadline = open.deadline.max(self.queue.now());
         if let (Job::Lookups(lookups), Some(process)) = (&mut job, &self.nodes[n]) {
             process.copies.prepare(lookups, now);
         }
-        self.give_node(n, Input::Job(ticket, job, deadline));
+        self.give_node(n, Input::Job(ticket, job, Deadline { at, in_doubt }));
     }
 
     /// A node's jobs end by its own clock, which is about to stand still.
     pub(crate) fn prolong_jobs(&mut self, n: usize, span: Nanos) {
         for open in self.ledger.jobs.iter_mut().flatten().filter(|open| open.node == n) {
             open.deadline += span;
+            open.in_doubt += span;
         }
+    }
+
+    pub(crate) fn is_probe(&self, ticket: Ticket) -> bool {
+        let open = self.ledger.jobs[ticket.0 as usize].as_ref();
+        open.is_some_and(|open| self.ledger.probes.contains_key(&open.call))
     }
 
     /// A thread that has the job does nothing for this long.
@@ -132,6 +159,8 @@ impl World {
                 if let Err(error) = result {
                     self.note_error(&open, ticket, error);
                 }
+                let is_late = self.now() > open.deadline + GRACE && result != Err(Error::Unknown);
+                self.tally.add("writes answered past their deadlines", is_late.into());
                 let action = translate::action(&sent.write);
                 let reply = translate::reply(&action, result);
                 self.write_ended(&open, self.now(), sent, action, reply);
@@ -153,7 +182,10 @@ impl World {
     /// A job's deadline, or the first time after it at which its node could take a turn.
     fn due(&self, open: &Open) -> Nanos {
         let busy_until = self.nodes[open.node].as_ref().map_or(0, |process| process.held_up_until);
-        open.deadline.max(busy_until).max(self.paused_until(Host::Node(open.node)))
+        open.deadline
+            .max(open.in_doubt)
+            .max(busy_until)
+            .max(self.paused_until(Host::Node(open.node)))
     }
 
     fn note_error(&mut self, open: &Open, ticket: Ticket, error: Error) {
@@ -166,9 +198,14 @@ impl World {
             _ => ("DATALOSS", false),
         };
         self.tally.add(name, 1);
+        let is_bystander = || !open.excused && !self.was_cut_off(Host::Node(open.node));
+        let harms_bystander = error == Error::Unknown && is_bystander();
+        self.tally.add("UNKNOWN on nodes that were not cut off", harms_bystander.into());
         self.ledger.errors += 1;
         self.judge_losses();
-        let hurried = open.excused || self.phase(open.node) != Some(Phase::Serving);
+        let hurried = open.excused
+            || open.may_be_refused && error == Error::TryAgain
+            || self.phase(open.node) != Some(Phase::Serving);
         let excused = for_lack_of_time && hurried
             || error == Error::TooManyIds && self.setup.node_memory < ROOM_FOR_IDS;
         if !excused {
@@ -183,6 +220,15 @@ impl World {
         }
     }
 
+    /// Whether it has ever been cut from all servers or all other nodes.
+    fn was_cut_off(&self, node: Host) -> bool {
+        [Hosts::SERVERS, Hosts::NODES].into_iter().any(|role| {
+            let mut others =
+                self.setup.hosts().iter().filter(|it| role.contains(*it) && *it != node);
+            others.all(|other| self.net.cut_until(node, other) > 0)
+        })
+    }
+
     fn write_ended(&mut self, open: &Open, end: Nanos, sent: Sent, action: Action, reply: Reply) {
         self.workload.write_ended(&sent.key, (reply == Reply::Unknown).then_some(end));
         self.tally.add("atomic lists", matches!(reply, Reply::Steps(_)).into());
@@ -194,6 +240,13 @@ impl World {
         let is_refused = |answer| answer == Answer::Unavailable(Error::TryAgain);
         let early = self.now() + MILLI < open.deadline && lookups.answers().any(is_refused);
         self.tally.add("lookups refused early", early.into());
+        let is_read = |index| lookups.content(index).is_ok();
+        if let Some(end) = self.ledger.probes.get_mut(&open.call)
+            && lookups.len() >= self.workload.load.keys
+            && (0..lookups.len()).all(is_read)
+        {
+            end.get_or_insert(self.queue.now());
+        }
         for index in 0..lookups.len() {
             match lookups.content(index) {
                 Ok(found) => {

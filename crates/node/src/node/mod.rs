@@ -31,7 +31,7 @@ use crate::steward::Steward;
 use crate::sweep::Sweeper;
 use crate::trouble::{Loss, Stewards, Trouble};
 use crate::wall::WallClocks;
-use crate::{Config, Copies, Io, Job, LinkId, Phase, Status, Ticket};
+use crate::{Config, Copies, Deadline, Io, Job, LinkId, Phase, Status, Ticket};
 
 /// The longest time between polls, which is what drives the slow timers.
 const TICK: Duration = Duration::from_millis(10);
@@ -119,7 +119,7 @@ impl Node {
 
     /// Takes a job, which will end through [`Io::complete`] by its deadline, and within 2 s. A
     /// write with much less than [`hotshard_format::time::LEAST_WRITE_TIME`] is refused.
-    pub fn submit(&mut self, ticket: Ticket, job: Job, deadline: Moment, now: Now) {
+    pub fn submit(&mut self, ticket: Ticket, job: Job, deadline: Deadline, now: Now) {
         if let Job::Write { key, .. } | Job::BulkWrite { key, .. } = &job {
             self.copies.written(key, self.ctx.counters.writes);
         }

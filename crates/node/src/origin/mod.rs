@@ -43,7 +43,7 @@ use self::vouchers::Vouchers;
 use self::write::Writing;
 use crate::channel::scheduler::Jobs;
 use crate::context::Context;
-use crate::{Answer, Done, Job, Lookups, Ticket};
+use crate::{Answer, Deadline, Done, Job, Lookups, Ticket};
 
 /// A request's id is its job's id and then, in this many bits, its part of the job.
 const PART_BITS: u32 = 14;
@@ -69,6 +69,15 @@ struct Running {
     pass: Pass,
     locating: Locating,
     work: Work,
+}
+
+impl Running {
+    fn ends(&self) -> Moment {
+        match &self.work {
+            Work::Write(writing) if writing.steward.is_some() => writing.in_doubt,
+            _ => self.deadline,
+        }
+    }
 }
 
 enum Work {
@@ -130,10 +139,11 @@ impl Origin {
         ctx: &mut Context,
         ticket: Ticket,
         job: Job,
-        deadline: Moment,
+        deadline: impl Into<Deadline>,
         open: bool,
     ) {
-        let deadline = deadline.min(ctx.now + REQUEST_LIMIT);
+        let Deadline { at, in_doubt } = deadline.into();
+        let [deadline, in_doubt] = [at, in_doubt.max(at)].map(|it| it.min(ctx.now + REQUEST_LIMIT));
         let (mut oversized, patience) = (None, job.patience());
         let (weight, work) = match job {
             Job::Lookups(lookups) if lookups.unanswered() == 0 => {
@@ -157,7 +167,8 @@ impl Origin {
                 // Deletes must not wait with the puts for the space that they would free.
                 let may_yield = write.stores() || ctx.map.globals.space != Space::Tight;
                 let weight = 4 + (key.len() + write.payload()) / 512;
-                (weight, Work::Write(Writing::new(key, write, patience * u32::from(may_yield))))
+                let patience = patience * u32::from(may_yield);
+                (weight, Work::Write(Writing::new(key, write, patience, in_doubt)))
             }
             Job::Scan { cursor, count } => (256, Work::Scan(Scanning::page(cursor, count))),
             Job::Count => (256, Work::Scan(Scanning::count())),
@@ -319,6 +330,7 @@ impl Origin {
         let (id, part) = split(request);
         let Some(running) = self.jobs.get_mut(id) else { return };
         running.work.unsend(part);
+        self.next_deadline = self.next_deadline.min(running.deadline);
         ctx.counters.retries += 1;
         if ctx.now - running.arrived >= EAGER {
             return self.parked.push(request);
@@ -348,10 +360,10 @@ impl Origin {
         let mut next = Moment::NEVER;
         let mut late = Vec::new();
         for (id, running) in self.jobs.iter_mut() {
-            if running.deadline <= ctx.now {
+            if running.ends() <= ctx.now {
                 late.push(id);
             } else {
-                next = next.min(running.deadline);
+                next = next.min(running.ends());
             }
         }
         for id in late {
@@ -449,11 +461,12 @@ impl Origin {
     /// waits for its deadline, as if it had gone to a steward that nobody knows.
     pub fn evicted(&mut self, ctx: &mut Context, stewards: &[Incarnation]) {
         for (_, running) in self.jobs.iter_mut() {
-            if let Work::Write(Writing { steward: Some(steward), .. }) = &mut running.work {
+            if let Work::Write(Writing { steward: Some(steward), in_doubt, .. }) = &mut running.work
+            {
                 *steward = Incarnation::default();
-                if !upheld(Rule::UnknownAtDeadline) {
-                    (running.deadline, self.next_deadline) = (ctx.now, ctx.now);
-                }
+                *in_doubt =
+                    if upheld(Rule::UnknownAtDeadline) { running.deadline } else { ctx.now };
+                self.next_deadline = self.next_deadline.min(*in_doubt);
             }
         }
         self.orphans = Orphans::default();

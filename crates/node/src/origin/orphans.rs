@@ -1,6 +1,6 @@
 //! Writes whose steward was evicted before it replied.
 //!
-//! Once the recovery is done, the decided tail says what became of each: if its reply is there it
+//! Once its tail is decided, that says what became of each: if its reply is there it
 //! was applied, and if not it never will be and may go to the new steward.
 
 use std::collections::BTreeMap;
@@ -39,7 +39,7 @@ impl Origin {
         self.orphans.0.retain(|&steward, left| {
             // With no tail to go by, the writes end as unknown at their deadlines.
             let Some(recovery) = ctx.map.recoveries.get(&steward) else { return false };
-            let Some(tail) = recovery.tail.as_ref().filter(|_| recovery.done) else { return true };
+            let Some(tail) = &recovery.tail else { return true };
             if tail.lost {
                 return false;
             }
@@ -65,8 +65,8 @@ impl Origin {
             unapplied.extend(left.into_iter().flat_map(|left| left.requests));
         }
         for request in unapplied {
-            // After the deadline the steward was free to forget a reply, so absence proves nothing.
-            if self.jobs.get(split(request).0).is_some_and(|running| ctx.now < running.deadline) {
+            // After that the steward was free to forget a reply, so absence proves nothing.
+            if self.jobs.get(split(request).0).is_some_and(|running| ctx.now < running.ends()) {
                 self.retry(ctx, request);
                 self.nudge();
             }

@@ -24,6 +24,9 @@ const LEAST_LEFT: Duration = PAIR_LEASE.saturating_mul(2);
 /// Nor is it sent again with less than this, or than half of its time. That is kept back for an
 /// overloaded steward to commit or refuse it, so that it ends as not applied and not as unknown.
 const MARGIN: Duration = Duration::from_millis(400);
+/// About how long it takes to evict a steward that is cut off, and to recover it. Faults come together, so
+/// for a while after an eviction, a write is sent again only if it could wait for another.
+const SETTLING: Duration = Duration::from_millis(1000);
 
 pub struct Writing {
     key: Vec<u8>,
@@ -34,12 +37,14 @@ pub struct Writing {
     pub patience: u16,
     /// It was sent before, or had to wait.
     delayed: bool,
+    /// See [`Deadline::in_doubt`](crate::Deadline::in_doubt).
+    pub in_doubt: Moment,
 }
 
 impl Writing {
-    pub fn new(key: Vec<u8>, write: Write, patience: Duration) -> Self {
+    pub fn new(key: Vec<u8>, write: Write, patience: Duration, in_doubt: Moment) -> Self {
         let patience = patience.as_millis().try_into().unwrap_or(u16::MAX);
-        Self { key, write, steward: None, patience, delayed: false }
+        Self { key, write, steward: None, patience, delayed: false, in_doubt }
     }
 
     pub fn fingerprint(&self, settings: &Settings) -> Fingerprint {
@@ -56,7 +61,8 @@ impl Writing {
         (arrived, deadline): (Moment, Moment),
     ) -> Result<bool, Error> {
         let (left, margin) = (deadline - ctx.now, ((deadline - arrived) / 2).min(MARGIN));
-        if left < LEAST_LEFT || std::mem::replace(&mut self.delayed, true) && left < margin {
+        let is_delayed = std::mem::replace(&mut self.delayed, true);
+        if left < LEAST_LEFT || is_delayed && left < margin {
             return Err(Error::TryAgain);
         }
         if ctx.map.shards.is_empty() {
@@ -66,6 +72,10 @@ impl Writing {
         let Some(end) = ctx.peers.least_clock(steward, deadline) else { return Ok(false) };
         let end = if steward == ctx.me { end + ctx.missed.total() } else { end };
         let Some(session) = ctx.peers.responsive(steward, ctx.now) else { return Ok(false) };
+        let settling = ((self.in_doubt - arrived) * 3 / 5).min(SETTLING);
+        if is_delayed && !ctx.map.recoveries.is_empty() && self.in_doubt - ctx.now < settling {
+            return Err(Error::TryAgain);
+        }
         if session.is_swamped(ctx.now) {
             return if self.write.payload() >= Job::LARGE_WRITE {
                 Ok(false)

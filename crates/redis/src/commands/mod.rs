@@ -149,7 +149,7 @@ impl Context<'_> {
     fn add_write(&mut self, key: &[u8], write: Write) {
         match self.recording() {
             Some(transaction) => transaction.add_step(write),
-            None => self.schedule.write(key, write, self.deadlines.write),
+            None => self.schedule.write(key, write, self.now, self.deadlines.write),
         }
     }
 

@@ -103,6 +103,8 @@ enum Work {
         is_large: bool,
         /// The first place of its command, if that has several writes.
         command: Option<Place>,
+        /// Until when it may wait for a steward that has not answered by its deadline.
+        in_doubt: Instant,
     },
     /// `found` gathers the pages so far.
     Scan {
@@ -205,15 +207,22 @@ impl Schedule {
         }
     }
 
-    /// Adds a write, which takes effect by `deadline` or never.
-    pub fn write(&mut self, key: &[u8], write: Write, deadline: Instant) {
+    /// Adds a write, which takes effect by `deadline` or never. What it waited before it was `taken`
+    /// has shortened that, but leaves it the whole time to learn its fate.
+    pub fn write(&mut self, key: &[u8], write: Write, taken: Instant, deadline: Instant) {
         self.close_batch();
         let hash = self.hasher.hash_one(key);
         let writer = self.writers.insert(hash, self.end());
         let blockers = self.reads.before_write(hash).into_iter().chain(writer);
         let weight = 2 + write.payload() / WEIGHT_BYTES;
-        let work =
-            Work::Write { hash, group: Vec::new(), alone: false, is_large: false, command: None };
+        let work = Work::Write {
+            hash,
+            group: Vec::new(),
+            alone: false,
+            is_large: false,
+            command: None,
+            in_doubt: taken + REQUEST_LIMIT,
+        };
         let job = Job::Write { key: key.to_vec(), write };
         self.push(job, work, Due { at: deadline, firm: true }, weight, blockers);
     }

@@ -57,13 +57,13 @@ impl Schedule {
     }
 
     /// Hands every job that may run now to `submit`, with a tag for [`Schedule::complete`] and its
-    /// deadline.
+    /// deadline, and the end of its time in doubt.
     pub fn start(
         &mut self,
         now: Instant,
         (mut share, account): (Share, &Arc<Account>),
         spares: &mut Spares,
-        mut submit: impl FnMut(u32, Job, Instant),
+        mut submit: impl FnMut(u32, Job, Instant, Instant),
     ) {
         self.close_batch();
         while let Some(next) = self.next() {
@@ -79,7 +79,7 @@ impl Schedule {
                         if share.favoured && next.is_first { usize::MAX } else { share.room };
                     let mut lookups = self.reads.start_round(room, spares.take());
                     lookups.lend(account, 0);
-                    submit(ROUND, Job::Lookups(lookups), deadline);
+                    submit(ROUND, Job::Lookups(lookups), deadline, deadline);
                 }
                 (true, false) => {
                     self.reads.give_up();
@@ -89,7 +89,11 @@ impl Schedule {
                     self.ready.pop();
                     let may_write = fits && now + least <= deadline;
                     if let Some(job) = self.start_step(next, (share, account), may_write) {
-                        submit(next.place as u32 % ROUND, job, deadline);
+                        let in_doubt = match self.peek(next.place).work {
+                            Work::Write { in_doubt, .. } => in_doubt,
+                            _ => deadline,
+                        };
+                        submit(next.place as u32 % ROUND, job, deadline, in_doubt);
                     }
                 }
             }

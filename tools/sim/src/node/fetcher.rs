@@ -56,10 +56,11 @@ impl NodeProcess {
 
 impl World {
     /// Now and then the fetcher's thread is kept off its core, for long enough that slots go stale.
+    /// A probe measures the cluster, so it is spared.
     pub(super) fn hand_off(&mut self, node: usize, fetch: Fetch) {
         let Some(copies) = self.nodes[node].as_ref().map(|it| it.copies.clone()) else { return };
         let mut delay = self.dice.between(MICRO, self.setup.reaction);
-        if self.dice.percent(3) {
+        if self.dice.percent(3) && !fetch.batches.iter().any(|batch| self.is_probe(batch.ticket)) {
             delay = self.dice.spread(MILLI, 3 * SECOND / 2);
             fetch.batches.iter().for_each(|batch| self.hold_up(batch.ticket, delay));
         }
@@ -79,7 +80,7 @@ impl World {
         match done {
             Done::Lookups(lookups) if lookups.unanswered() > 0 => {
                 self.tally.add("batches that a fetcher gave back", 1);
-                self.give_node(n, Input::Job(ticket, Job::Lookups(lookups), deadline));
+                self.give_node(n, Input::Job(ticket, Job::Lookups(lookups), deadline.into()));
             }
             done => self.job_ended(ticket, done),
         }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Counters;
-use hotshard_node::{Config, Copies, Done, Fetch, Fetcher, Io, Job, LinkId, Node, Phase, Ticket};
+use hotshard_node::{
+    Config, Copies, Deadline, Done, Fetch, Fetcher, Io, Job, LinkId, Node, Phase, Ticket,
+};
 use hotshard_wire::{Identity, Role, frame};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -21,7 +23,7 @@ use crate::world::World;
 
 pub enum Input {
     Packet(SocketId, Packet),
-    Job(Ticket, Job, Moment),
+    Job(Ticket, Job, Deadline),
     Fetch(Fetch),
     Leave,
 }

@@ -286,6 +286,8 @@ impl World {
         let stall = if self.dice.percent(1) { self.dice.spread(10 * MICRO, SECOND) } else { 0 };
         let patience = if self.workload.bulk_nodes.contains(&n) { within } else { 0 };
         let job = job.yielding(Duration::from_nanos(patience));
-        self.call(n, job, within, stall);
+        // As a pipeline does, unless its caller fixes the deadline.
+        let waits = job.is_write() && within % 4 > 0;
+        self.call_until(n, job, (within, if waits { PATIENT } else { within }), stall);
     }
 }

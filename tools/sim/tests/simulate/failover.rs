@@ -2,7 +2,7 @@
 
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, at, crash, plan};
+use crate::script::{assert_passes, at, crash, cut, on, plan};
 
 /// Reading its open segment from the start would take 3 s.
 #[test]
@@ -27,4 +27,38 @@ fn a_recovery_reads_only_the_end_of_a_long_segment() {
         plan
     });
     assert_eq!(tally.counts.get("UNKNOWN"), None);
+}
+
+/// The eviction comes after every deadline.
+#[test]
+fn writes_with_short_deadlines_learn_their_fate() {
+    let tally = assert_passes(10, |seed| {
+        let mut plan = plan(seed);
+        (plan.load.hurried_percent, plan.load.write_percent, plan.load.rate) = (100, 100, 2000);
+        let death = Fault::Crash { down: SECOND, silent: true };
+        plan.scenes = vec![on(500, Cue::Swap, &[(0, Who::Subject, death)])];
+        plan
+    });
+    assert!(tally.counts["writes answered past their deadlines"] >= 10, "{:#?}", tally.counts);
+}
+
+/// The second cut hits an heir or the recoverer, at about the time of the first one's eviction.
+#[test]
+fn two_cuts_in_a_row_leave_no_write_of_other_nodes_unknown() {
+    let tally = assert_passes(48, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.nodes, plan.setup.servers, plan.setup.shards) = (5, 4, 20);
+        (plan.load.hurried_percent, plan.load.span) = (0, 3 * SECOND);
+        let scene = |millis, node, from| {
+            let others = if from % 2 == 0 { Hosts::SERVERS } else { Hosts::NODES };
+            at(
+                millis,
+                Who::Host(Host::Node(node)),
+                &[(0, Who::Subject, cut(others, Way::Both, 3000))],
+            )
+        };
+        plan.scenes = vec![scene(500, 0, seed), scene(1100 + seed / 4 * 40, 1, seed / 2)];
+        plan
+    });
+    assert_eq!(tally.counts.get("UNKNOWN on nodes that were not cut off"), None);
 }

@@ -1,7 +1,10 @@
 //! What a bidder can still do, and is told, while much of the cluster is gone.
 
-use hotshard_client::{Error, Expiry, Write};
-use hotshard_cluster::Role;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use hotshard_client::{Done, Error, Expiry, Job, REQUEST_LIMIT, Write};
+use hotshard_cluster::{Role, Signal};
 
 use crate::support::{Local, eventually};
 
@@ -33,4 +36,43 @@ fn a_node_is_in_trouble_while_a_shard_has_no_steward() {
     local.cluster.restart(Role::Node, 0).unwrap();
     eventually("the trouble ends", || store.status().trouble.is_none());
     eventually("a key is stored", || store.put("key", "1").wait().is_ok());
+}
+
+/// The eviction comes after their deadlines, so only waiting for it can tell what became of them.
+#[test]
+fn short_writes_to_a_steward_that_stops_wait_for_their_answers() {
+    let local = Local::start();
+    let store = local.embed();
+    let keys = Vec::from_iter((0..64).map(|key| format!("views:{key}")));
+    for key in &keys {
+        eventually("the key is stored", || store.put(key, "0").wait().is_ok());
+    }
+    local.cluster.signal(Role::Node, 0, Signal::STOP).unwrap();
+    let (mut pipeline, began) = (store.pipeline(|| {}).shared(), Instant::now());
+    for (token, key) in (0..).zip(&keys) {
+        let job = Job::Write { key: key.clone().into(), write: Write::Increment(1) };
+        pipeline.submit(token, job, Duration::from_millis(10));
+    }
+    pipeline.flush();
+    let mut ends = Vec::new();
+    while ends.len() < keys.len() {
+        thread::sleep(Duration::from_millis(1));
+        pipeline.drain(&mut ends);
+        let is_unknown = |(_, end): &(u64, Done)| matches!(end, Done::Write(Err(Error::Unknown)));
+        // A host that is short of CPU time can keep the recovery from ending, or get this node evicted.
+        if ends.iter().any(is_unknown) && began.elapsed() < REQUEST_LIMIT {
+            eventually("this node's own eviction shows", || store.status().counters.rejoins > 0);
+        }
+    }
+    local.cluster.signal(Role::Node, 0, Signal::CONT).unwrap();
+    for (token, end) in ends {
+        let expected = match end {
+            Done::Write(Ok(_)) => "1",
+            Done::Write(Err(Error::TryAgain)) => "0",
+            _ => continue,
+        };
+        eventually("the key agrees with its answer", || {
+            store.get(&keys[token as usize]).wait() == Ok(Some(expected.into()))
+        });
+    }
 }
