@@ -1,6 +1,8 @@
 //! Cuts a fixed set of links, and checks that the cluster settles on a group that serves every key.
 
-use hotshard_map::MemberState;
+use std::collections::BTreeMap;
+
+use hotshard_map::{Extent, MemberState};
 use hotshard_node::Phase;
 
 use crate::dice::{Dice, MILLI, Nanos, SECOND};
@@ -12,12 +14,24 @@ use crate::world::World;
 
 /// The time that the cluster has to settle, and for how long it is then watched.
 const SETTLING: Nanos = 2 * SECOND;
-/// The servers that the cuts alone give up are down by this time.
-const VERDICT: Nanos = 1500 * MILLI;
 const WATCH: Nanos = 3 * SECOND;
+/// From this long after the cut, no lease from before it is left to serve a key by.
+const FIRST_PROBE: Nanos = 500 * MILLI;
 /// The time after a heal in which links are dialled again.
 const REDIALS: Nanos = 2 * SECOND;
 const STEP: Nanos = 100 * MILLI;
+
+/// What must stay as it is: the evictions so far, the leader, and the servers that are up.
+type Arrangement = (u64, Option<usize>, Hosts);
+
+/// What has been seen since the cut.
+#[derive(Default)]
+struct Vigil {
+    /// For each set of servers, when it last had all replicas of something, and which were up then.
+    homes: BTreeMap<u64, (Nanos, u64)>,
+    /// When every node was asked for every key, and by when one had to answer.
+    probes: Vec<(Nanos, Nanos)>,
+}
 
 /// Links that are cut together, each as a sender and the hosts that stop hearing it.
 #[derive(Clone, Debug, Default)]
@@ -97,19 +111,16 @@ impl World {
         let calm = REDIALS + self.dice.between(0, SECOND / 2);
         self.run_for(calm)?;
         self.trace(format_args!("PHASE links are cut: {cuts:?}"));
-        let (evictions, mut settled) = (self.evictions(), self.settle_under(cuts)?);
+        let (evictions, mut vigil) = (self.evictions(), Vigil::default());
+        let mut settled = self.settle_under(cuts, &mut vigil)?;
         let (serving, settled_at) = loop {
             let settled_at = self.now();
-            if let Some(serving) = self.watch(&settled)? {
+            if let Some(serving) = self.watch(&settled, &mut vigil)? {
                 break (serving, settled_at);
             }
-            let changed = self.arrangement();
-            let earlier = std::mem::replace(&mut settled, self.settle_under(cuts)?);
-            if !self.gave_up_another(earlier.2, settled.2) {
-                self.fail(Check::Progress, format!("{earlier:?} changed to {changed:?}"));
-                return self.run_for(0);
-            }
+            settled = self.settle_again(cuts, &settled, &mut vigil)?;
         };
+        self.check_probes(&vigil);
         let group = self.check_group(serving, settled_at);
         self.tally.add("nodes left out", (self.setup.nodes - group.iter().count()) as u64);
         self.tally.add("evictions for cuts", self.evictions() - evictions);
@@ -123,28 +134,97 @@ impl World {
         self.run_for(0)
     }
 
-    /// Cuts the links for long enough to settle and be watched, and waits for the first.
-    fn settle_under(&mut self, cuts: &Cuts) -> Result<(u64, Option<usize>, Hosts), Failure> {
+    /// Cuts the links for long enough to settle and be watched.
+    fn keep_cut(&mut self, cuts: &Cuts) {
         let span = SETTLING + WATCH + PATIENT;
         for &(host, others) in &cuts.0 {
             self.inflict(host, Fault::Cut { others, way: Way::Out, span });
         }
-        self.run_for(VERDICT)?;
-        let before = self.arrangement().2;
-        self.run_for(SETTLING - VERDICT)?;
-        let settled = self.arrangement();
-        if self.gave_up_another(before, settled.2) { self.settle_under(cuts) } else { Ok(settled) }
     }
 
-    /// Once repair has emptied a server that was given up, the data is within reach of more nodes, and
-    /// a second server may be given up for their sake. That has to settle too.
-    fn gave_up_another(&mut self, before: Hosts, after: Hosts) -> bool {
-        let (before, after) = (before.iter().count(), after.iter().count());
-        let did = before < self.setup.servers && after < before;
-        if did {
-            self.tally.add("second servers given up", 1);
+    fn settle_under(&mut self, cuts: &Cuts, vigil: &mut Vigil) -> Result<Arrangement, Failure> {
+        self.keep_cut(cuts);
+        let due = self.now() + SETTLING;
+        for step in 0..SETTLING / STEP {
+            if step == FIRST_PROBE / STEP {
+                self.probe_keys(due, vigil);
+            }
+            self.step(STEP, vigil)?;
         }
-        did
+        Ok(self.arrangement())
+    }
+
+    /// The one change that may follow. Once repair has left no data on only a server that was given up
+    /// and a second one, the second may be given up too, to admit more nodes. That has the same time to
+    /// settle, counted from the repair, and every key must be served throughout.
+    fn settle_again(
+        &mut self,
+        cuts: &Cuts,
+        earlier: &Arrangement,
+        vigil: &mut Vigil,
+    ) -> Result<Arrangement, Failure> {
+        self.keep_cut(cuts);
+        let (mut latest, mut changed_at) = (self.arrangement(), self.now());
+        for _ in 0..SETTLING / STEP {
+            self.probe_keys(self.now() + SETTLING, vigil);
+            self.step(STEP, vigil)?;
+            if std::mem::replace(&mut latest, self.arrangement()) != latest {
+                changed_at = self.now();
+            }
+        }
+        let (_, _, up) = latest;
+        let given_up = vigil.homes.iter().filter(|(homes, _)| *homes & up.0 == 0);
+        let follows_repair = given_up.map(|(_, last)| *last).max().is_some_and(|(at, were_up)| {
+            let before = were_up.count_ones() as usize;
+            (up.iter().count() + 1..self.setup.servers).contains(&before)
+                && changed_at <= at + STEP + SETTLING
+        });
+        if !follows_repair {
+            self.fail(Check::Progress, format!("{earlier:?} changed to {latest:?}"));
+        }
+        self.tally.add("second servers given up", 1);
+        self.run_for(0).map(|()| latest)
+    }
+
+    fn step(&mut self, span: Nanos, vigil: &mut Vigil) -> Result<(), Failure> {
+        self.run_for(span)?;
+        let (map, (_, _, up)) = (self.map(), self.arrangement());
+        let host = |it: Extent| Hosts::only(Host::parse(&map.servers[&it.server].address));
+        let segments = map.all_segments().map(|(_, row)| row.replicas.clone());
+        let tables = map.shards.iter().map(|row| row.tables.all_replicas().collect());
+        let homes =
+            segments.chain(tables).filter_map(|it| it.into_iter().map(host).reduce(Hosts::and));
+        vigil.homes.extend(homes.map(|homes| (homes.0, (self.now(), up.0))));
+        Ok(())
+    }
+
+    /// Asks every node for every key. One of them must have answered by `due`.
+    fn probe_keys(&mut self, due: Nanos, vigil: &mut Vigil) {
+        vigil.probes.push((self.now(), due));
+        self.ledger.probes.insert(self.now(), None);
+        for n in 0..self.setup.nodes {
+            let all_keys = self.workload.lookups(0..self.workload.load.keys);
+            self.call(n, all_keys, PATIENT, 0);
+        }
+    }
+
+    fn check_probes(&mut self, vigil: &Vigil) {
+        let is_late =
+            |(call, due): &&(Nanos, Nanos)| self.ledger.probes[call].is_none_or(|end| end > *due);
+        if let Some((call, _)) = vigil.probes.iter().find(is_late)
+            && !self.may_lack_records()
+        {
+            let call = *call as f64 / 1e9;
+            self.fail(
+                Check::Progress,
+                format!("no node served every key in time from {call:.6} s"),
+            );
+        }
+    }
+
+    /// The only good replica of a damaged record may be on a server that was given up, or nowhere.
+    fn may_lack_records(&self) -> bool {
+        self.tally.counts.contains_key("logs damaged") && self.lacks_a_key()
     }
 
     pub(crate) fn hand_over_lead(&mut self, from: usize, successors: &[u64]) {
@@ -171,8 +251,7 @@ impl World {
         control.status(self.clock(Host::Coordinator(leader)))
     }
 
-    /// What must stay as it is: the evictions so far, the leader, and the servers that are up.
-    fn arrangement(&self) -> (u64, Option<usize>, Hosts) {
+    fn arrangement(&self) -> Arrangement {
         let up = self.map().servers.values().filter(|row| row.up);
         let up = up.map(|row| Hosts::only(Host::parse(&row.address))).fold(Hosts(0), Hosts::and);
         (self.evictions(), self.raft.leader, up)
@@ -180,7 +259,12 @@ impl World {
 
     /// Asks for every key through one node after another. Returns the nodes that served throughout,
     /// or `None` as soon as the arrangement changes.
-    fn watch(&mut self, settled: &(u64, Option<usize>, Hosts)) -> Result<Option<Hosts>, Failure> {
+    fn watch(
+        &mut self,
+        settled: &Arrangement,
+        vigil: &mut Vigil,
+    ) -> Result<Option<Hosts>, Failure> {
+        self.probe_keys(self.now() + SETTLING, vigil);
         let mut serving = Hosts::NODES;
         for step in 0..(WATCH + PATIENT) / STEP {
             for n in (0..self.setup.nodes).filter(|n| self.phase(*n) != Some(Phase::Serving)) {
@@ -191,7 +275,7 @@ impl World {
                 self.call(step as usize % self.setup.nodes, all_keys, PATIENT, 0);
             }
             // The last step ends just before the links heal.
-            self.run_for(STEP - 1)?;
+            self.step(STEP - 1, vigil)?;
             if self.arrangement() != *settled {
                 return Ok(None);
             }
@@ -208,12 +292,10 @@ impl World {
         let group = group.map(Hosts::only).fold(Hosts(0), Hosts::and);
         let holders = members.filter(|(_, node)| node.shards_owned + node.shards_pooled > 0);
         let holders = holders.map(|(host, _)| Hosts::only(host)).fold(Hosts(0), Hosts::and);
-        // The only good replica of a damaged record may be on a server that was given up, or nowhere.
-        let lacks_a_key = self.tally.counts.contains_key("logs damaged") && self.lacks_a_key();
         let fault = (0..self.setup.nodes).find_map(|n| {
             let host = Host::Node(n);
             let failed = self.ledger.last_failed.get(&n).is_some_and(|call| *call >= since);
-            let failed = failed && !lacks_a_key;
+            let failed = failed && !self.may_lack_records();
             let fault = match (group.contains(host), self.fits_in(host, group.and(up))) {
                 (true, false) => "is in the group, but does not reach all that it needs",
                 (true, true) if failed || !serving.contains(host) => "is in the group, but failed",
