@@ -179,13 +179,14 @@ impl Pipeline {
             }
             self.store.shared().submit(self.unsent.drain(..));
         }
-        if self.is_armed && has_jobs {
+        if self.is_armed && (has_jobs || !self.answered.is_empty()) {
             self.set_alarm();
         }
     }
 
     fn set_alarm(&mut self) {
-        let due = self.flights.next_due();
+        // A job that ended without the node has rung no mailbox.
+        let due = if self.answered.is_empty() { self.flights.next_due() } else { Some(Moment(0)) };
         // One whose time has come may have rung before the mailbox was armed.
         let ahead =
             self.alarm.as_ref().map(|alarm| alarm.at).filter(|at| at.0 > clock::boot_nanos());

@@ -375,3 +375,20 @@ fn a_loop_that_drives_both_to_flush_and_to_sleep_does_sleep() {
     }
     assert!(rounds < 5000, "{rounds} rounds for one result");
 }
+
+#[test]
+fn an_armed_pipeline_is_woken_for_a_job_that_ends_without_the_node() {
+    let (store, _coordinator) = lonely();
+    let (sender, woken) = mpsc::channel();
+    let mut pipeline = store.pipeline(move || _ = sender.send(()));
+    let late_write = Job::Write { key: vec![], write: Write::Increment(1) };
+    for job in [late_write, Job::Lookups(Lookups::new())] {
+        assert!(pipeline.arm());
+        pipeline.submit_by(1, job, Instant::now());
+        pipeline.flush();
+        woken.recv_timeout(LONG).unwrap();
+        let mut results = Vec::new();
+        pipeline.drain(&mut results);
+        assert_eq!(results.len(), 1);
+    }
+}
