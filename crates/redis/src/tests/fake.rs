@@ -154,7 +154,11 @@ impl Backend for Fake {
     }
 
     fn arm(&mut self) -> bool {
-        std::thread::yield_now();
+        // On a busy host each yield costs a time slice, which jobs that are due cannot spare.
+        let now = Instant::now();
+        if self.state.lock().unwrap().paused || self.running.iter().all(|job| job.2 > now) {
+            std::thread::yield_now();
+        }
         self.running.is_empty()
     }
 
