@@ -202,6 +202,10 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
             view.map.unwritten_shards().count() as u64,
             "shards take no writes until their first tables are set up",
         ),
+        (
+            view.map.unchecked_shards().count() as u64,
+            "shards have tables that are still being upgraded; those need both their memory servers, so start or `hotshard remove` any that is down",
+        ),
         (status.under_replicated, "segments and tables are short of a replica"),
         (status.unreadable, "segments and tables have no replica that can be read"),
         (status.lost, "segments and tables are lost; `hotshard accept-loss` goes on without them"),

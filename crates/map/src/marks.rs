@@ -48,6 +48,11 @@ impl Map {
         self.has_checks(shard) && !self.is_marked(Mark::Unwritten(shard))
     }
 
+    pub fn unchecked_shards(&self) -> impl Iterator<Item = ShardId> {
+        let all = self.additions.marks.iter();
+        all.map_while(|mark| if let Mark::Unchecked(id) = *mark { Some(id) } else { None })
+    }
+
     #[inline]
     pub fn unwritten_shards(&self) -> impl Iterator<Item = ShardId> {
         let from = self.additions.marks.range(Mark::Unwritten(ShardId(0))..);

@@ -16,9 +16,9 @@ use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
 
-use crate::damage::{read_region, run};
+use crate::damage::{problems, read_region, run};
 use crate::support::{Content, Local, PATIENCE, PROGRAM, eventually, fails, succeeds};
-use crate::tables::{flip_every_bit, one_shard, table, tables_alike};
+use crate::tables::{flip, flip_every_bit, one_shard, table, tables_alike};
 
 const NODES: usize = 3;
 const SERVERS: usize = 3;
@@ -296,6 +296,46 @@ fn ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss() {
     });
     assert_eq!(local.redis(1).mget(&["counter", "deleted", "key:1"]), Ok([Some(IDS), None, None]));
     assert_eq!(local.redis(1).hget("profile", "likes"), Ok("cars".to_owned()));
+}
+
+/// An unused slot of an earlier release is all zeros, so only the other table tells it from a wiped one.
+#[test]
+#[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
+fn zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away() {
+    for (policy, is_wiped) in [("planner", true), ("pooled", true), ("pooled", false)] {
+        let mut local = released_cluster_with(policy, |spec| {
+            one_shard(spec);
+            spec.nodes = NODES;
+        });
+        let content = local.fill(500);
+        let (cells, used) = tables_alike(&local, content.len());
+        (0..NODES).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
+        (0..COORDINATORS).for_each(|id| local.cluster.kill(Role::Coordinator, id).unwrap());
+        flip(&local, 0, used.iter().filter(|_| is_wiped).map(|&at| (at, cells[at])));
+        local.cluster.signal(Role::MemoryServer, 1, Signal::STOP).unwrap();
+        install(&local);
+        everything_but_the_pool().for_each(|(role, nth)| local.cluster.restart(role, nth).unwrap());
+        eventually("the shard has a new steward", || {
+            let status = local.cluster.status();
+            status.is_ok_and(|it| it["evictions"] == NODES && it["shards_recovering"] == 0)
+        });
+        assert!(problems(&local).contains("still being upgraded"));
+        let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
+        let keys = Vec::from_iter(content.keys());
+        let read = || client.get_connection()?.mget::<_, Vec<Option<Vec<u8>>>>(&keys);
+        for _ in 0..2 {
+            assert!(read().iter().flatten().all(Option::is_some), "a key is absent");
+        }
+        match is_wiped {
+            true => local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap(),
+            false => drop(succeeds(&mut local.command("remove memory-server-1"))),
+        }
+        eventually("the keys are served", || {
+            read().is_ok_and(|values| {
+                values.iter().map(Option::as_ref).eq(content.values().map(Some))
+            })
+        });
+    }
 }
 
 #[test]

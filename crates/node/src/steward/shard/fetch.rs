@@ -182,6 +182,9 @@ impl ShardState {
                 return (!self.read(ctx, other, fetch)).then_some(Fetched::Failed);
             }
             (None, Some(_)) if needs_both => return Some(Fetched::Failed),
+            (None, None) if self.needs_stale_table(ctx, &runs, bytes) => {
+                return Some(Fetched::Failed);
+            }
             (None, _) => vec![(tables[0], bytes)],
         };
         if self.are_only_unwritten(ctx, &runs, &opinions) {
@@ -192,6 +195,17 @@ impl ShardState {
         self.unproven.insert(number, Unproven { born, runs, opinions, were_here: here });
         ctx.proofs.hold(Held::Fetch(Box::new(Fetch { proof: Some(number), ..fetch })), ctx.now);
         None
+    }
+
+    /// Whether the only current table has cells of an older format here, while a stale one may return.
+    /// Such a cell has no check, and a wiped one is the same as an unused one.
+    fn needs_stale_table(&self, ctx: &Context, runs: &[Range<u32>], bytes: &[u8]) -> bool {
+        let mut buckets = bytes.chunks(BUCKET_BYTES as usize).zip(runs.iter().cloned().flatten());
+        let is_old = |cell: Cell| cell.sound().is_none() && !cell.has_a_check();
+        !ctx.map.has_checks(self.id)
+            && !ctx.shard(self.id).tables.stale.is_empty()
+            && buckets
+                .any(|(bytes, at)| !self.index.has_bucket(at) && Cell::all_in(bytes).any(is_old))
     }
 
     /// Whether the buckets are plain but for cells that were never written, and differ only by
