@@ -169,7 +169,7 @@ impl Steward {
         self.log.append(ctx);
         self.log.poll(ctx, self.shards.ids.len());
         self.review(ctx);
-        self.loader.poll(ctx, &mut self.shards);
+        self.loader.poll(ctx, &mut self.shards, &mut self.writes.queues);
         self.renewer.poll(ctx, &mut self.shards);
         self.rebuilder.poll(ctx, &mut self.shards, &mut self.loader.bulk, &mut self.reshaper);
         self.reshaper.poll(ctx, &mut self.shards, self.log.finished);
@@ -232,7 +232,9 @@ impl Steward {
         for _ in 0..self.shards.ids.len().div_ceil(10) {
             self.evictor = (self.evictor + 1) % self.shards.ids.len();
             if let Some(shard) = self.shards.get_mut(self.shards.ids[self.evictor]) {
-                shard.cache.evict(ctx, shard.id, pressed);
+                if !shard.is_restoring() {
+                    shard.cache.evict(ctx, shard.id, pressed);
+                }
                 shard.histories.sweep(ctx, &self.writes.ids);
             }
         }

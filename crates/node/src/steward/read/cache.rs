@@ -156,6 +156,10 @@ impl Cache {
         }
     }
 
+    pub fn tags(&self) -> impl Iterator<Item = u32> {
+        self.entries.keys().copied()
+    }
+
     pub fn recount(&self) -> u64 {
         self.entries.values().map(Cached::bytes).sum()
     }

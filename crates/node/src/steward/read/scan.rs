@@ -86,7 +86,9 @@ pub fn scan(
     cursor: Cursor,
     count: u32,
 ) {
-    let Some(shard) = shards.get(cursor.shard()).filter(|_| may_list(ctx, log)) else {
+    let Some(shard) =
+        shards.get(cursor.shard()).filter(|it| may_list(ctx, log) && !it.is_restoring())
+    else {
         return asker.turn_away(ctx, Unreadable::ForNow);
     };
     let (request, buckets) = (asker.request, shard.index.buckets());
@@ -113,7 +115,7 @@ pub fn survey(ctx: &mut Context, (shards, log): (&Shards, &Log), asker: Asker, a
         return;
     }
     let is_empty = |&id: &ShardId| {
-        let settled = shards.get(id).filter(|shard| !shard.has_exposed_changes());
+        let settled = shards.get(id).filter(|it| !it.has_exposed_changes() && !it.is_restoring());
         settled.is_some_and(|shard| {
             shard.index.tally.of_table() == Some(0) && !shard.index.has_lost_slots()
         })

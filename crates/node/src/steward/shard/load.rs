@@ -2,13 +2,15 @@
 //! load: one whose buckets are not here yet fetches just those.
 
 use hotshard_format::ids::{BatchNumber, ShardId};
+use hotshard_format::slot::buckets_of;
+use rustc_hash::FxHashSet;
 
 use super::index::PAGE_BYTES;
 use super::{ShardState, Shards};
 use crate::context::Context;
 use crate::pace::Pace;
 use crate::steward::Waiter;
-use crate::steward::read::cache::Cache;
+use crate::steward::write::key_queue::KeyQueues;
 
 /// The default pace of loading and rebuilding tables, in bytes a second.
 const BULK_RATE: u64 = 200 << 20;
@@ -53,7 +55,7 @@ impl Loader {
 
     /// Queues the shard's load if its whole index is wanted, and else drops what is not needed.
     pub fn review(&mut self, shard: &mut ShardState, finished: BatchNumber) {
-        if !shard.loading.keep && shard.rebuild.is_none() {
+        if !shard.loading.keep && shard.rebuild.is_none() && shard.loading.slotless.is_none() {
             shard.index.shed(finished);
             shard.loading.cursor = 0;
         } else if shard.index.keys().is_none() {
@@ -72,7 +74,7 @@ impl Loader {
         self.in_flight -= 1;
     }
 
-    pub fn poll(&mut self, ctx: &mut Context, shards: &mut Shards) {
+    pub fn poll(&mut self, ctx: &mut Context, shards: &mut Shards, queues: &mut KeyQueues) {
         while self.in_flight < LOADS_IN_FLIGHT
             && let Some(&id) = self.queue.last()
         {
@@ -83,9 +85,7 @@ impl Loader {
                 let page = (shard.loading.cursor..shard.index.pages())
                     .find(|&page| !shard.index.has_page(page))?;
                 if shard.loading.forfeit {
-                    // A cached value would outlive its slot.
-                    shard.cache.recall_all(ctx, id);
-                    shard.cache = Cache::default();
+                    restore_cached(shard, queues);
                     shard.index.install_page(page, &[]);
                 } else {
                     shard.fetch_page(ctx, page, Waiter::Load).ok()?;
@@ -102,4 +102,23 @@ impl Loader {
             self.bulk.spend(ctx.last_pool_round, bytes, bulk_rate(ctx));
         }
     }
+}
+
+/// Has each cached record whose slot was lost with the tables written anew. That comes before any write
+/// of its key, and lookups are answered from the cache meanwhile, so the key is never absent.
+fn restore_cached(shard: &mut ShardState, queues: &mut KeyQueues) {
+    if shard.loading.slotless.is_some() {
+        return;
+    }
+    let mut slotless = FxHashSet::default();
+    for tag in Vec::from_iter(shard.cache.tags()) {
+        for bucket in buckets_of(tag, shard.index.buckets()) {
+            shard.index.install_bucket(bucket, &[]);
+        }
+        if shard.index.find(tag).is_some_and(|found| found.iter().all(|it| it.1.is_lost())) {
+            slotless.insert(tag);
+            queues.ask_upkeep(shard, tag);
+        }
+    }
+    shard.loading.slotless = Some(slotless);
 }

@@ -85,6 +85,8 @@ struct Loading {
     cursor: u32,
     /// The tables are lost, and an operator has accepted that. What is not in memory is taken for empty.
     forfeit: bool,
+    /// From when that has begun: the tags whose cached records have no slot yet.
+    slotless: Option<FxHashSet<u32>>,
 }
 
 /// What writes have shown of the room in the tables.
@@ -193,6 +195,17 @@ impl ShardState {
         self.renewal.forfeits |= self.epoch == epoch && ctx.map.is_marked(Mark::LostSlots(self.id));
     }
 
+    /// Whether keys that were only cached have yet to get their slots in forfeit tables.
+    pub fn is_restoring(&self) -> bool {
+        self.loading.slotless.as_ref().is_some_and(|tags| !tags.is_empty())
+    }
+
+    /// Whether this tag's cached record is one of those.
+    #[inline]
+    pub fn is_slotless(&self, tag: u32) -> bool {
+        self.loading.slotless.as_ref().is_some_and(|tags| tags.contains(&tag))
+    }
+
     /// An empty slot for a new record with this tag, and its position.
     pub fn vacancy(&mut self, tag: u32) -> Option<(u32, Slot)> {
         let vacancy =
@@ -228,6 +241,7 @@ impl ShardState {
         self.exposed -= u32::from(logged.exposed);
         if logged.old.is_empty() {
             self.unpublished.reserved.remove(&logged.position);
+            self.loading.slotless.iter_mut().for_each(|tags| _ = tags.remove(&logged.new.tag()));
         }
         if let Some(rebuild) = &mut self.rebuild {
             rebuild.mirror(logged.position, logged.old, logged.new);

@@ -371,7 +371,8 @@ impl Rebuilder {
             shard.fill.crowded |= image.draft.buckets >= shard.index.buckets();
             shard.fill.sparse = Default::default();
         }
-        Some(image.overflowed || image.is_sent() && image.dirty.len() <= LEFT_AT_FREEZE)
+        let is_ready = image.is_sent() && image.dirty.len() <= LEFT_AT_FREEZE;
+        Some(image.overflowed || is_ready && !shard.is_restoring())
     }
 
     /// No rebuild is left without a poll.

@@ -125,6 +125,7 @@ impl Reshaper {
             let index = image.unwrap_or_else(|| Index::new(row.tables.buckets));
             self.retired.add(std::mem::replace(&mut shard.index, index));
             (shard.born, shard.loading.cursor, shard.loading.forfeit) = (row.tables.born, 0, false);
+            shard.loading.slotless = None;
             (shard.fill.crowded, shard.fill.full, shard.fill.sparse) = Default::default();
             shard.renewal.begin_again();
             shard.latest = Default::default();

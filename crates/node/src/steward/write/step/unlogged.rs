@@ -22,7 +22,9 @@ impl WriteStep<'_> {
     }
 
     pub(super) fn has_unlogged_read(&self) -> bool {
-        !self.ctx.map.globals.space.has_room() && self.next_read(0).is_some()
+        !self.ctx.map.globals.space.has_room()
+            && self.next_read(0).is_some()
+            && !self.shard.is_slotless(self.id.of.tag())
     }
 
     /// Answers those reads. All else that the queue has to do goes on waiting.

@@ -9,6 +9,7 @@ use hotshard_map::{SegmentState, Space};
 use zerocopy::IntoBytes;
 
 use super::{Applied, Known, Pause, WriteStep};
+use crate::owned_record::OwnedRecord;
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::State;
@@ -22,6 +23,9 @@ fn unasked() -> Applied {
 impl WriteStep<'_> {
     /// The most that upkeep adds to the log, or `None` if there is nothing to relocate or expire.
     pub(super) fn plan_upkeep(&mut self, found: &Candidates) -> Option<usize> {
+        if let Some(record) = self.slotless_record() {
+            return Some(record.get().length() + MOST_FRAMING);
+        }
         let is_due =
             |slot: Slot| slot.is_expiring() || self.is_in_victim(slot) || self.is_forfeit(slot);
         if !found.iter().any(|&(_, slot)| is_due(slot) || self.sheds_ids()) {
@@ -29,6 +33,11 @@ impl WriteStep<'_> {
             return None;
         }
         found.iter().map(|(_, slot)| slot.size() as usize + MOST_FRAMING).max()
+    }
+
+    fn slotless_record(&self) -> Option<&OwnedRecord> {
+        let tag = self.id.of.tag();
+        self.shard.is_slotless(tag).then(|| Some(&self.shard.cache.get(tag)?.record))?
     }
 
     /// Whether a record is written again only to be rid of its ids.
@@ -58,6 +67,11 @@ impl WriteStep<'_> {
         &mut self,
         known: impl ExactSizeIterator<Item = Known<'r>>,
     ) -> Result<(), Pause> {
+        if let Some(record) = self.slotless_record().cloned() {
+            let (position, old) = self.shard.vacancy(self.id.of.tag()).ok_or(Pause::Stalled)?;
+            self.log(position, old, Some(record.get()), Change::Relocation, unasked());
+            return Ok(());
+        }
         let is_alone = known.len() == 1;
         for (position, slot, record) in known {
             let end = record.and_then(End::of);
