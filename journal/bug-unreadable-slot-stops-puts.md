@@ -27,6 +27,10 @@ A page of a table was taken in whole or not at all, and the cleaner must visit e
 - *Going by tags, and not by keys.* The slot's record would be freed if a readable slot shared its tag.
 - *Going by the updates' positions alone.* Those from before a change of size have others, and nothing says which they are.
 
+## What went wrong on the way
+
+At first a request was refused only if no other slot had its tag. The simulator's colliding keys then got `DATALOSS` in seeds 293 and 836. Now each reader and writer refuses once it has failed to find its own key.
+
 ## The test
 
 `a_slot_that_only_an_absent_server_has_costs_no_other_key_and_no_put` in `crates/cli/tests/operations/tables.rs` writes the pool over, and then either lets the server return or gives it up.
@@ -36,4 +40,3 @@ A page of a table was taken in whole or not at all, and the cleaner must visit e
 - While a slot is awaited, its steward reads every victim whole, and a segment or two stay for it and for each deleted key of its bucket. Those are not repaired meanwhile.
 - Its shard keeps the stale table. So it has one current table, cannot grow, and keeps 25 bytes of log for each change, which in the end can fill a pool.
 - Beyond about 4,096 such slots in a shard, cleaning stops as before. With many fewer, a small pool may still have most of its segments spared.
-- A key that shares its 32-bit tag with a readable one is treated as if the slot were lost.

@@ -150,6 +150,13 @@ impl Slot {
         !self.is_empty() && self.field(SIZE) == 0
     }
 
+    /// Whether it stands for a slot that cannot be read until a stale table is back. That is a lost slot
+    /// with no version, and no table ever holds it.
+    #[inline]
+    pub fn is_awaited(self) -> bool {
+        self.is_lost() && self.version() == 0
+    }
+
     /// This slot, for a record that only the steward reads.
     #[inline]
     pub fn hidden(self) -> Self {

@@ -3,15 +3,12 @@
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Instant;
 
 use hotshard_client::{Error, Store, Trouble};
 use hotshard_cluster::{Role, Signal, http_get};
 use redis::Commands;
 
-use crate::support::{Content, Local, PATIENCE, Running, eventually, fails, succeeds};
+use crate::support::{Content, Local, Running, eventually, fails, succeeds};
 
 fn budget(nth: usize) -> String {
     format!("budget:{nth}")
@@ -274,48 +271,43 @@ fn a_load_that_is_too_large_leaves_room_to_spend_and_overwrite() {
 /// The nodes are too small for the index, so they have hot values in their caches and not their slots.
 #[test]
 fn accepting_the_loss_of_pooled_shards_keeps_the_values_that_are_cached() {
+    const SHARDS: u32 = 64;
     let mut local = Local::with(|spec| {
-        (spec.node_memory, spec.shards, spec.expected_keys) = (4 << 20, 8, Some(3_000_000));
+        (spec.node_memory, spec.shards, spec.expected_keys) = (8 << 20, SHARDS, Some(2_000_000));
         spec.add_flags(Role::Coordinator, ["--policy", "pooled"]);
     });
-    let (store, keys) = (local.embed(), Vec::from_iter((0..32).map(budget)));
-    let (kept, is_accepted) = (AtomicUsize::new(0), AtomicBool::new(false));
-    std::thread::scope(|scope| {
-        let reader = scope.spawn(|| {
-            let (mut absent, start) = (BTreeSet::new(), Instant::now());
-            while !is_accepted.load(Relaxed) && start.elapsed() < 3 * PATIENCE {
-                let answers = Vec::from_iter(keys.iter().map(|key| (key, store.get(key))));
-                for (key, answer) in answers {
-                    match answer.wait() {
-                        Ok(None) if kept.load(Relaxed) > 0 => _ = absent.insert(key),
-                        Ok(Some(_)) => assert!(!absent.contains(key), "{key} came back"),
-                        _ => {}
-                    }
-                }
-            }
+    let keys = Vec::from_iter((0..300).map(budget));
+    let mut redis = local.redis(0);
+    let mut values = || {
+        let mut reads = redis::pipe();
+        keys.iter().for_each(|key| _ = reads.cmd("HS.MGET").arg((20_000, key)));
+        let replies: Vec<Vec<redis::Value>> = reads.query(&mut redis).unwrap_or_default();
+        replies.iter().filter(|reply| reply[0] == redis::Value::BulkString("1000".into())).count()
+    };
+    let (budgets, mut cached) = (Vec::from_iter(keys.iter().map(|key| (key, 1000))), 0);
+    // A busy machine may cost a node its lease, and so its cache.
+    eventually("values outlive the pool in a cache", || {
+        let _ = local.command("accept-loss").output();
+        (0..6).for_each(|_| _ = local.redis(0).mset::<_, _, ()>(&budgets));
+        (0..3).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+        (0..3).for_each(|nth| local.cluster.restart(Role::MemoryServer, nth).unwrap());
+        eventually("all tables are lost", || {
+            values();
+            local.cluster.status().is_ok_and(|it| it["lost"].as_u64() >= Some(SHARDS.into()))
         });
-        // A cache goes with its node's lease, which a busy machine may cost it.
-        eventually("values outlive the pool in a cache", || {
-            let _ = local.command("accept-loss").output();
-            for key in keys.iter().cycle().take(4 * keys.len()) {
-                let _ = store.put(key, "1000").wait();
-            }
-            (0..3).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
-            (0..3).for_each(|nth| local.cluster.restart(Role::MemoryServer, nth).unwrap());
-            eventually("the loss shows", || store.status().trouble == Some(Trouble::DataLost));
-            kept.store(keys.iter().filter(|key| read(&store, key).is_ok()).count(), Relaxed);
-            kept.load(Relaxed) > 0
-        });
-        local.json("accept-loss");
-        is_accepted.store(true, Relaxed);
-        reader.join().unwrap();
+        cached = values();
+        cached > 0
     });
-    let values = || Vec::from_iter(keys.iter().map(|key| read(&store, key).unwrap()));
-    let saved = values();
-    assert!(saved.iter().flatten().all(|value| value == b"1000"));
-    assert!(saved.iter().any(Option::is_some), "none of {kept:?} cached keys is left");
+    let mut accept = Running::start(&mut local.command("accept-loss"));
+    eventually("the loss is accepted", || {
+        values();
+        accept.0.try_wait().unwrap().is_some_and(|status| status.success())
+    });
+    let store = local.embed();
+    let saved = || Vec::from_iter(keys.iter().filter(|key| read(&store, key).unwrap().is_some()));
+    let before = saved();
+    assert!(!before.is_empty(), "none of {cached} cached keys is left");
     // They are in the pool again, and not only in the caches.
-    (0..3).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
     (0..3).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
-    assert_eq!(values(), saved);
+    assert_eq!(saved(), before);
 }

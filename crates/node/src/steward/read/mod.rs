@@ -15,7 +15,6 @@ use hotshard_format::time::Moment;
 
 use self::sketch::Sketch;
 use super::log::Log;
-use super::shard::index::is_awaited;
 use super::shard::{STRIDE, ShardState, Shards};
 use super::write::key_queue::KeyQueues;
 use super::{Asker, Waiter};
@@ -159,7 +158,8 @@ impl Reads {
             return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
         };
         found.retain(|(_, slot)| slot.is_visible() || slot.is_lost());
-        if found.iter().all(|(_, slot)| slot.is_lost()) && found.iter().any(|it| is_awaited(it.1)) {
+        if found.iter().all(|(_, slot)| slot.is_lost()) && found.iter().any(|it| it.1.is_awaited())
+        {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
         let reply = match found[..] {

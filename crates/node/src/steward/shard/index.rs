@@ -29,13 +29,6 @@ const SLOTS: u32 = BUCKET_SLOTS as u32;
 /// The slots that have one tag, each with its position in the table.
 pub type Candidates = SmallVec<[(u32, Slot); 1]>;
 
-/// Whether it stands for a slot that cannot be read until a stale table is back. That is a lost slot
-/// with no version, and no table ever holds it.
-#[inline]
-pub fn is_awaited(slot: Slot) -> bool {
-    slot.is_lost() && slot.version() == 0
-}
-
 /// The tags fill one cache line, so a search reads the other three only where a tag matches.
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(64))]
@@ -126,7 +119,7 @@ pub struct Index {
     pub tally: Tally,
     /// Single buckets whose pages are not here.
     loose: FxHashMap<u32, Resident<Box<Bucket>>>,
-    /// Those of the `lost` that are only [awaited](is_awaited).
+    /// Those of the `lost` that are only [awaited](Slot::is_awaited).
     awaited: BTreeSet<u32>,
     /// How often a slot has come to be awaited.
     pub awaitings: u32,
@@ -201,7 +194,7 @@ impl Index {
         self.has_lost_slots()
             && self.find(tag).is_some_and(|found| {
                 found.iter().all(|(_, slot)| slot.is_lost())
-                    && found.iter().any(|&(_, slot)| is_awaited(slot))
+                    && found.iter().any(|&(_, slot)| slot.is_awaited())
             })
     }
 
@@ -223,9 +216,9 @@ impl Index {
         } else {
             return;
         }
-        let is_new = is_awaited(slot) && self.awaited.insert(position);
+        let is_new = slot.is_awaited() && self.awaited.insert(position);
         self.awaitings += u32::from(is_new);
-        if is_new || !is_awaited(slot) && self.awaited.remove(&position) {
+        if is_new || !slot.is_awaited() && self.awaited.remove(&position) {
             self.count_page(page_of(position));
         }
     }

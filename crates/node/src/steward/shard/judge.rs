@@ -50,7 +50,7 @@ pub struct Case<'a> {
     pub are_all: bool,
     /// Two flipped bits may be searched for now.
     pub may_search: bool,
-    /// If only a stale table can tell, the slot may be [awaited](super::index::is_awaited).
+    /// If only a stale table can tell, the slot may be [awaited](Slot::is_awaited).
     pub may_await: bool,
 }
 

@@ -9,7 +9,6 @@ use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
 
 use super::ShardState;
-use super::index::is_awaited;
 use super::judge::Case;
 use crate::context::Context;
 use crate::damage::Bounds;
@@ -94,7 +93,7 @@ impl<'a> Reconciling<'a> {
             let right = Cell::of(slot);
             *new = *right.as_bytes();
             for (&cell, (flawed, rewritten)) in cells.iter().zip(&mut marked) {
-                if cell != right && !is_awaited(slot) && self.is_flawed(bucket, cell) {
+                if cell != right && !slot.is_awaited() && self.is_flawed(bucket, cell) {
                     *flawed |= 1 << at;
                     *rewritten |= u32::from(self.rewrites(position, slot, cell)) << at;
                 }
@@ -116,7 +115,7 @@ impl<'a> Reconciling<'a> {
         let (bucket, buckets) = (position / BUCKET_SLOTS as u32, index.buckets());
         let here = index.has_bucket(bucket).then(|| index.slots(bucket));
         let here = here.and_then(|mut slots| slots.nth(position as usize % BUCKET_SLOTS));
-        if let Some(slot) = here.filter(|&slot| !is_awaited(slot)) {
+        if let Some(slot) = here.filter(|&slot| !slot.is_awaited()) {
             index.note_loss(position, slot);
             return Some(slot);
         }

@@ -1,4 +1,4 @@
-//! Finds the victims of a cleaning round that an [awaited](super::index::is_awaited) slot may point at,
+//! Finds the victims of a cleaning round that an [awaited](Slot::is_awaited) slot may point at,
 //! so that all others can be freed.
 //!
 //! A live record's batch has an update with its slot. So the record is one whose update could sit in

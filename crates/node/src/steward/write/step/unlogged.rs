@@ -32,6 +32,7 @@ impl WriteStep<'_> {
         &mut self,
         known: impl Iterator<Item = Known<'r>> + Clone,
     ) -> Result<(), Pause> {
+        let any_awaited = known.clone().any(|(_, slot, _)| slot.is_awaited());
         let (records, mut from) = (known.map(|(.., record)| record), 0);
         let queued = self.queue.writes().len();
         while let Some(nth) = self.next_read(from).filter(|_| self.ctx.may_answer()) {
@@ -54,7 +55,7 @@ impl WriteStep<'_> {
                 own.map(|it| State::of(it, forgetting_time(self.ctx))).unwrap_or_default();
             state.expire(wall);
             let queued = self.queue.remove_write(nth).expect("it was there a moment ago");
-            if !self.has_room_for_reply(&queued, &state, 0) {
+            if own.is_none() && any_awaited || !self.has_room_for_reply(&queued, &state, 0) {
                 queued.asker.turn_away(self.ctx, Unreadable::ForNow);
                 continue;
             }

@@ -9,6 +9,7 @@ use hotshard_map::{SegmentState, Space};
 use zerocopy::IntoBytes;
 
 use super::{Applied, Known, Pause, WriteStep};
+use crate::channel::pool::Unreadable;
 use crate::owned_record::OwnedRecord;
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
@@ -139,8 +140,12 @@ impl WriteStep<'_> {
     ) -> Result<(), Pause> {
         let chore = self.queue.chore();
         let any_lost = known.clone().any(|(.., record)| record.is_none());
+        let any_awaited = known.clone().any(|(_, slot, _)| slot.is_awaited());
         let is_own = |record: Record<'_>| record.role == Role::Chunk && record.key == chore.key;
         let own = known.find(|(.., record)| record.is_some_and(is_own));
+        if own.is_none() && any_awaited {
+            return Err(Pause::TurnAway(Unreadable::ForNow));
+        }
         let Some(Need::Write(ids)) = self.shard.histories.need(chore) else {
             let ids = own.and_then(|(.., record)| Some(Seen::all_in(record?.value)));
             self.ctx.counters.id_chunks_read += 1;
