@@ -188,16 +188,6 @@ impl Index {
         self.awaited.range(buckets.start * SLOTS..buckets.end * SLOTS).next().is_some()
     }
 
-    /// Whether the tag has no slot, unless an awaited one is its own.
-    #[inline]
-    pub fn awaits(&self, tag: u32) -> bool {
-        self.has_lost_slots()
-            && self.find(tag).is_some_and(|found| {
-                found.iter().all(|(_, slot)| slot.is_lost())
-                    && found.iter().any(|&(_, slot)| slot.is_awaited())
-            })
-    }
-
     /// Puts what has been found out in place of a slot that was awaited.
     pub fn settle(&mut self, position: u32, slot: Slot) {
         match self.has_bucket(position / SLOTS) {

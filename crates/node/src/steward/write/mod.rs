@@ -21,7 +21,7 @@ use self::ids::{Done, Ids};
 use self::key_queue::{KeyQueue, KeyQueues, Wait};
 use self::queue_table::QueueId;
 use self::step::{Pause, WriteStep, longest_entry};
-use self::work::{Fresh, Key, Queued, Task};
+use self::work::{Fresh, Key, Queued};
 use super::Asker;
 use super::log::Log;
 use super::log::write_back::WriteBack;
@@ -174,11 +174,6 @@ fn take_steps(
             while queue.pop_chore().is_some() {}
             return None;
         };
-        if task != Task::Upkeep && shard.index.awaits(id.of.tag()) {
-            turn_away(ctx, queue, Unreadable::ForNow);
-            give_up_other_work(ctx, shard, ids, queue);
-            return None;
-        }
         let (log, sketch) = (&mut *parts.log, &mut parts.reads.sketch);
         match (WriteStep { ctx, shard, log, sketch, ids, timers, queue, id }).step(task, fresh) {
             Ok(()) => queue.give_pass_back(),

@@ -72,6 +72,9 @@ impl WriteStep<'_> {
         let is_own = |record: Record<'_>| record.key == &key[..] && record.role != Role::Chunk;
         let all = known.clone();
         let own = known.find(|(.., record)| record.is_some_and(is_own));
+        if own.is_none() && all.clone().any(|(_, slot, _)| slot.is_awaited()) {
+            return Err(Pause::TurnAway(Unreadable::ForNow));
+        }
         let (mut state, place) = match own {
             Some((position, slot, Some(mut record))) => {
                 if !upheld(Rule::PutKeepsIds) && is_blind(&self.queue.writes()[0].write) {
