@@ -34,6 +34,7 @@ At first a request was refused only if no other slot had its tag. The simulator'
 ## The test
 
 `a_slot_that_only_an_absent_server_has_costs_no_other_key_and_no_put` in `crates/cli/tests/operations/tables.rs` writes the pool over, and then either lets the server return or gives it up.
+At first it passed with nothing spared, because the record lay in a segment that was kept for the stale table anyway.
 
 ## What it costs, and what it does not cover
 

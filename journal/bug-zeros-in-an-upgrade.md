@@ -27,6 +27,7 @@ No fix can both serve from one old table and be right. Take a key that was delet
 ## The test
 
 `zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away` in `crates/cli/tests/operations/upgrade.rs`, against both releases.
+At first it passed without the fix, because it killed the old nodes, and the replay of their logs filled the wiped slots again.
 
 ## What it costs, and what it does not cover
 

@@ -328,8 +328,12 @@ fn a_slot_that_only_an_absent_server_has_costs_no_other_key_and_no_put() {
             holders.len() == 2
         });
         let mut content = local.fill(500);
-        content.extend((0..40).map(|nth| (format!("large:{nth}").into_bytes(), vec![0; 1])));
-        let () = local.redis(0).mset(&Vec::from_iter(&content)).unwrap();
+        // These seal the record's segment, which would else be kept as a part of the stale table's log.
+        for nth in 0..40 {
+            let (key, value) = (format!("large:{nth}").into_bytes(), vec![0; 300_000]);
+            eventually("a put is stored", || local.redis(0).set::<_, _, ()>(&key, &value).is_ok());
+            content.insert(key, value);
+        }
         let (node, (damaged, at, cell), away) = (0, holders[0], holders[1].0);
         // No node has the slot in memory when the damage comes, nor can it ask the other table.
         (0..2).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());

@@ -7,6 +7,7 @@ use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use hotshard_cluster::{COORDINATORS, Cluster, Role, Signal, Spec};
@@ -309,22 +310,28 @@ fn zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away() {
         });
         let content = local.fill(500);
         let (cells, used) = tables_alike(&local, content.len());
-        (0..NODES).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
-        (0..COORDINATORS).for_each(|id| local.cluster.kill(Role::Coordinator, id).unwrap());
+        // A killed steward's log would be replayed, which fills the slots again.
+        for (role, index) in everything_but_the_pool() {
+            local.cluster.signal(role, index, Signal::TERM).unwrap();
+            assert!(local.cluster.wait_exit(role, index, PATIENCE).is_some());
+        }
         flip(&local, 0, used.iter().filter(|_| is_wiped).map(|&at| (at, cells[at])));
         local.cluster.signal(Role::MemoryServer, 1, Signal::STOP).unwrap();
         install(&local);
         everything_but_the_pool().for_each(|(role, nth)| local.cluster.restart(role, nth).unwrap());
         eventually("the shard has a new steward", || {
             let status = local.cluster.status();
-            status.is_ok_and(|it| it["evictions"] == NODES && it["shards_recovering"] == 0)
+            status.is_ok_and(|it| it["nodes"] == NODES && it["shards_recovering"] == 0)
         });
+        eventually("its table is stale", || local.json("status")["shards_stale"] == 1);
         assert!(problems(&local).contains("still being upgraded"));
         let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
         let keys = Vec::from_iter(content.keys());
         let read = || client.get_connection()?.mget::<_, Vec<Option<Vec<u8>>>>(&keys);
-        for _ in 0..2 {
-            assert!(read().iter().flatten().all(Option::is_some), "a key is absent");
+        let start = Instant::now();
+        while start.elapsed() < Duration::from_secs(3) {
+            let answer = read();
+            assert!(answer.iter().flatten().all(Option::is_some), "a key is absent");
         }
         match is_wiped {
             true => local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap(),
