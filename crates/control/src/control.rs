@@ -155,6 +155,7 @@ impl Control {
             cluster: self.shared.state.map.settings.cluster,
             wall: now.wall,
             clock: Moment::default() + (now.moment - self.shared.leases.started),
+            started: self.shared.leases.started,
         }
     }
 

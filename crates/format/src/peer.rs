@@ -26,6 +26,8 @@ pub struct Head {
     pub clock: U64,
     /// Its wall clock at that time, or zero.
     pub wall: U64,
+    /// The time by which it judged expiry then, or zero.
+    pub judging: U64,
     /// The end of the receiver's pair lease, on the receiver's clock; or zero.
     pub lease_until: U64,
     /// The time between the sender's rounds in microseconds, while it paces them; else zero.

@@ -63,6 +63,12 @@ pub enum Rule {
     ProofForWrites,
     /// Memory servers that show no clock give no proof, and their tables are not read directly.
     ShownClock,
+    /// Grants are a proof only once a witness from before has shown the time.
+    OldWitness,
+    /// A write waits for the clock of a memory server, even if grants are its proof.
+    TimeFromPool,
+    /// A reader leaves a key to its steward if it has expired by a peer's time.
+    PeersTime,
     /// A steward answers no read of a key whose logged write is past its limit.
     AwaitOverdue,
     /// A direct read needs a pair lease from the shard's steward.

@@ -116,6 +116,8 @@ pub struct Grant {
     /// For how long this process has run by its boot clock, read after the renewal came. The boot
     /// clock itself could leap ahead when the coordinator moves to another host.
     pub clock: Moment,
+    /// When it started, which tells it from the processes that had its id before.
+    pub started: Moment,
 }
 
 /// The planner's wish for a shard, sent to its steward, who reshapes it if the epoch still matches.

@@ -19,6 +19,7 @@ use crate::large_replies::LargeReplies;
 use crate::proof::Proofs;
 use crate::purpose::{Purpose, Reader};
 use crate::turn::Turn;
+use crate::wall::PeersTime;
 
 pub struct Context {
     pub config: Config,
@@ -33,6 +34,7 @@ pub struct Context {
     pub expiry_from: NotBehind,
     /// What this host's wall clock shows, right or wrong.
     pub own_wall: UnixMillis,
+    pub peers_time: PeersTime,
     /// Zero while the node is not a member.
     pub me: Incarnation,
     pub seat: Seat,
@@ -61,6 +63,12 @@ pub struct Context {
 }
 
 impl Context {
+    /// A reader leaves a key that has expired by this time to its steward.
+    #[inline]
+    pub fn doubted_from(&self) -> NotAhead {
+        NotAhead(self.wall.0.max(self.peers_time.latest()))
+    }
+
     pub fn new(config: Config) -> Self {
         Self {
             scheduler: Scheduler::new(config.tuning.gather),
@@ -72,6 +80,7 @@ impl Context {
             wall: NotAhead::default(),
             expiry_from: NotBehind::default(),
             own_wall: UnixMillis::default(),
+            peers_time: PeersTime::default(),
             me: Incarnation::default(),
             seat: Seat::default(),
             lease: Moment::default(),

@@ -203,7 +203,7 @@ impl Fetcher {
 
     fn take_records(&mut self, sent: &Sent, mut results: &[u8], now: Now) {
         let checksums = self.checksums.as_ref().expect("a fetch came before its replies");
-        let wall = self.copies.wall(now);
+        let wall = self.copies.doubted_from(now);
         let number = |read: &Read| sent.first + u64::from(read.batch);
         for (index, read) in sent.reads.iter().enumerate() {
             if let Some(later) = sent.reads.get(index + AHEAD)

@@ -10,8 +10,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, NotAhead, NotBehind, Now, UnixMillis, less_drift, plus_drift};
 use hotshard_map::Grant;
+
+use crate::channel::missed_time::Stop;
 
 /// How long a peer's frame may have been on its way, since a link that is silent for longer is dropped.
 const LONGEST_DELAY: Duration = Duration::from_secs(1);
@@ -25,19 +28,58 @@ struct Reading {
     wall: UnixMillis,
     asked: Moment,
     arrived: Moment,
+    /// The least and the most that our boot clock has missed since.
+    frozen: Duration,
+    unseen: Duration,
 }
 
 impl Reading {
+    fn new(wall: UnixMillis, [asked, arrived]: [Moment; 2]) -> Self {
+        Self { wall, asked, arrived, frozen: Duration::ZERO, unseen: Duration::ZERO }
+    }
+
     /// The least that its clock shows now.
     #[inline]
     fn least(&self, now: Moment) -> UnixMillis {
-        UnixMillis(self.wall.0.saturating_add(less_drift(now - self.arrived).as_millis() as u64))
+        UnixMillis(
+            self.wall
+                .0
+                .saturating_add(less_drift(now - self.arrived + self.frozen).as_millis() as u64),
+        )
     }
 
     /// The most, given that it was rounded down.
     #[inline]
     fn most(&self, now: Moment) -> UnixMillis {
-        UnixMillis(self.wall.0.saturating_add(plus_drift(now - self.asked).as_millis() as u64 + 1))
+        UnixMillis(
+            self.wall
+                .0
+                .saturating_add(plus_drift(now - self.asked + self.unseen).as_millis() as u64 + 1),
+        )
+    }
+}
+
+/// The latest time by which a peer has lately judged expiry.
+///
+/// A reader's own clocks may have stood still unnoticed. But each of its reads has a frame from the key's
+/// steward, who had a proof of the time.
+#[derive(Debug, Default)]
+pub struct PeersTime {
+    latest: UnixMillis,
+    heard: Moment,
+}
+
+impl PeersTime {
+    #[inline]
+    pub fn heard(&mut self, judging: UnixMillis, now: Moment) {
+        if judging >= self.latest || now - self.heard > LONGEST_DELAY {
+            (self.latest, self.heard) = (judging, now);
+        }
+    }
+
+    #[inline]
+    pub fn latest(&self) -> UnixMillis {
+        if upheld(Rule::PeersTime) { self.latest } else { UnixMillis(0) }
     }
 }
 
@@ -45,6 +87,9 @@ impl Reading {
 pub struct WallClocks {
     /// The newest of each coordinator, by its id.
     readings: BTreeMap<u64, Reading>,
+    voters: u8,
+    /// Whether a majority has been heard since the last freeze. Until then the node has no lease.
+    renewed: bool,
     /// A majority's clocks show no less than the first's least, and no more than the second's most.
     bounds: Option<[Reading; 2]>,
     /// From each other member's newest frame.
@@ -66,21 +111,36 @@ impl WallClocks {
         else {
             return;
         };
-        self.readings.insert(grant.coordinator, Reading { wall: grant.wall, asked, arrived: now });
+        self.readings.insert(grant.coordinator, Reading::new(grant.wall, [asked, now]));
+        self.voters = grant.voters;
+        self.bound(now);
+    }
+
+    fn bound(&mut self, now: Moment) {
         let mut all = Vec::from_iter(self.readings.values().copied());
-        let last_of_majority = usize::from(grant.voters / 2);
+        let last_of_majority = usize::from(self.voters / 2);
+        let fresh = all.iter().filter(|reading| reading.asked >= self.thawed);
+        self.renewed = fresh.count() > last_of_majority;
         all.sort_by_key(|reading| Reverse(reading.least(now)));
         let floor = all.get(last_of_majority).copied();
         all.sort_by_key(|reading| reading.most(now));
         self.bounds = floor.map(|floor| [floor, all[last_of_majority]]);
     }
 
-    /// Takes note that the boot clock has missed this much. So has the wall clock, unless it has leapt.
-    /// What the coordinators showed before is as far behind.
-    pub fn stood_still(&mut self, missed: Duration, now: Moment) {
-        (self.readings, self.bounds, self.thawed) = (BTreeMap::new(), None, now);
-        if self.leapt.is_none_or(|at| now - at > LONGEST_DELAY) {
-            self.frozen = Some((now, missed + self.frozen.unwrap_or_default().1));
+    /// Takes note that the boot clock has missed time. So has the wall clock, unless it has leapt.
+    ///
+    /// What the others showed before is as far behind. It is kept, since a wrong coordinator may be among
+    /// the first to be heard again, and only the rest can outvote it.
+    pub fn stood_still(&mut self, Stop { missed, frozen, since }: Stop, now: Moment) {
+        let others = self.peers.values_mut().chain(&mut self.departed);
+        for reading in self.readings.values_mut().chain(others) {
+            reading.unseen += missed;
+            reading.frozen += frozen;
+        }
+        self.thawed = now;
+        self.bound(now);
+        if !frozen.is_zero() && self.leapt.is_none_or(|at| at < since && now - at > LONGEST_DELAY) {
+            self.frozen = Some((now, frozen + self.frozen.unwrap_or_default().1));
         }
     }
 
@@ -98,7 +158,7 @@ impl WallClocks {
     /// The peer read its clock after it had a frame that left at `asked`.
     pub fn heard(&mut self, peer: Incarnation, wall: UnixMillis, [asked, arrived]: [Moment; 2]) {
         let asked = asked.max(Moment(arrived.0.saturating_sub(LONGEST_DELAY.as_nanos() as u64)));
-        self.peers.insert(peer, Reading { wall, asked, arrived });
+        self.peers.insert(peer, Reading::new(wall, [asked, arrived]));
     }
 
     pub fn forget(&mut self, peer: Incarnation) {
@@ -108,11 +168,13 @@ impl WallClocks {
     #[inline]
     pub fn read(&self, now: Now) -> (NotAhead, NotBehind) {
         let Now { moment, wall } = now;
-        // Without grants since a freeze the node has no lease, so it ends no key's life. It only asks the
-        // steward about one that seems to have expired.
-        if let (Some((_, missed)), None) = (self.frozen, self.bounds) {
-            let mended = UnixMillis(wall.0 + missed.as_millis() as u64);
-            return (NotAhead(mended), NotBehind(mended));
+        // Without a lease the node ends no key's life. It only asks the steward about one that seems to
+        // have expired, so the latest time is the safe one.
+        if !self.renewed {
+            let mended = wall.0 + self.frozen.unwrap_or_default().1.as_millis() as u64;
+            let floor = self.bounds.map(|[floor, _]| floor.least(moment)).unwrap_or_default();
+            let latest = UnixMillis(mended).max(floor);
+            return (NotAhead(latest), NotBehind(latest));
         }
         let theirs = match &self.bounds {
             Some([floor, _]) if wall < floor.least(moment) => floor,
@@ -206,15 +268,51 @@ mod tests {
             clocks.follow_own(now);
             clocks.read(now).0.0.0 as i64 - wall(millis, 0).0 as i64
         };
-        clocks.stood_still(Duration::from_secs(3), at(NOW));
+        clocks.stood_still(stop(3000, NOW), at(NOW));
         assert_eq!(judged(&mut clocks, NOW, [-3000, 0]), 0);
         assert_eq!(judged(&mut clocks, NOW + 100, [-3000, HOUR]), 0);
         // Once the clock has been set right, the freeze explains nothing any more.
         assert_eq!(judged(&mut clocks, NOW + 200, [0, 0]), 0);
         assert_eq!(judged(&mut clocks, NOW + 300, [0, HOUR]), 0);
         // Nor does one in which the wall clock ran on.
-        clocks.stood_still(Duration::from_secs(3), at(NOW + 300));
+        clocks.stood_still(stop(3000, NOW + 300), at(NOW + 300));
         assert_eq!(judged(&mut clocks, NOW + 400, [0, HOUR]), 0);
+    }
+
+    fn stop(millis: u64, since: u64) -> Stop {
+        let missed = Duration::from_millis(millis);
+        Stop { missed, frozen: missed, since: at(since) }
+    }
+
+    fn grant(clocks: &mut WallClocks, coordinator: u64, millis: u64, error: i64) {
+        let (lease_from, wall) = (Some(at(millis)), wall(millis, error));
+        let grant = Grant { lease_from, coordinator, voters: 3, wall, ..Grant::default() };
+        clocks.granted(&grant, at(millis));
+    }
+
+    #[test]
+    fn a_wrong_coordinator_that_is_heard_first_after_a_freeze_hides_no_wrong_clock() {
+        for error in [HOUR, -HOUR] {
+            let mut clocks = WallClocks::default();
+            (0..).zip([error, 0, 0]).for_each(|(id, error)| grant(&mut clocks, id, NOW, error));
+            clocks.stood_still(stop(100, NOW), at(NOW + 1));
+            (0..).zip([error, 100]).for_each(|(id, error)| grant(&mut clocks, id, NOW + 2, error));
+            let (judging, setting) =
+                clocks.read(Now { moment: at(NOW + 2), wall: wall(NOW + 2, error) });
+            assert!(judging.0 <= wall(NOW + 2, 100) && setting.0 >= wall(NOW + 2, 100));
+        }
+    }
+
+    #[test]
+    fn a_wall_clock_that_was_set_right_long_before_the_freeze_is_noticed_stands() {
+        let mut clocks = WallClocks::default();
+        clocks.follow_own(Now { moment: at(NOW), wall: wall(NOW, 0) });
+        clocks.follow_own(Now { moment: at(NOW + 1), wall: wall(NOW + 1, 5000) });
+        clocks.stood_still(stop(5000, NOW), at(NOW + 1500));
+        (0..3).for_each(|id| grant(&mut clocks, id, NOW + 1501, HOUR));
+        let now = Now { moment: at(NOW + 1501), wall: wall(NOW + 1501, 5000) };
+        clocks.follow_own(now);
+        assert_eq!(clocks.read(now).0.0, now.wall);
     }
 
     fn delays() -> impl Strategy<Value = [u64; 3]> {

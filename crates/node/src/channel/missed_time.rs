@@ -5,6 +5,9 @@
 //! those has run further than ours, the difference is added to the clock that limits are set and judged by.
 //! That clock thus keeps up with the fastest of them, and is within the same bounds of drift.
 //!
+//! A witness shows only the freezes after its first reading. So it counts once an older one has been
+//! heard since, or no write from before can be left.
+//!
 //! Deadlines stay on the boot clock. One that came early would end a write before its limit.
 
 use std::collections::BTreeMap;
@@ -31,17 +34,37 @@ const FREEZE: Duration = PAIR_LEASE.checked_div(2).unwrap();
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Witness {
     Server(ServerId),
-    Coordinator(u64),
+    /// Its id, and when its process started.
+    Coordinator(u64, Moment),
+}
+
+struct Lead {
+    /// The most that the mended clock is known to have been ahead of the witness's, in nanoseconds.
+    nanos: i128,
+    /// When its first reading came, and when its last was asked for.
+    first: Moment,
+    last: Moment,
+}
+
+/// What a reading has shown, if that is more than the drift of a moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stop {
+    pub missed: Duration,
+    /// The part of that which drift cannot explain.
+    pub frozen: Duration,
+    /// It began no earlier.
+    pub since: Moment,
 }
 
 #[derive(Default)]
 pub struct MissedTime {
     total: Duration,
-    /// The part of that which drift cannot explain.
-    frozen: Duration,
-    /// For each witness, the most that the mended clock is known to have been ahead of its own, in
-    /// nanoseconds, and when its last reading was asked for.
-    leads: BTreeMap<Witness, (i128, Moment)>,
+    leads: BTreeMap<Witness, Lead>,
+    /// When the first reading of all came. Those that follow at once have no write before them either.
+    began: Option<Moment>,
+    /// When the latest reading was asked for, of any witness that counts and of a memory server that does.
+    shown: Moment,
+    shown_by_pool: Moment,
     /// On the boot clock: the last step, and the end of all requests that began before the last freeze was noticed.
     stepped: Moment,
     doubted_until: Moment,
@@ -57,8 +80,30 @@ impl MissedTime {
         self.total
     }
 
-    pub fn frozen(&self) -> Duration {
-        self.frozen
+    /// Every freeze up to this moment has been noticed.
+    #[inline]
+    pub fn known_until(&self) -> Moment {
+        if upheld(Rule::MissedTime) && upheld(Rule::OldWitness) {
+            self.shown
+        } else {
+            Moment::NEVER
+        }
+    }
+
+    /// Whether a memory server has shown the time since `moment`, or not all of them are known to show it.
+    #[inline]
+    pub fn was_shown_by_pool(&self, moment: Moment, map: &Map) -> bool {
+        moment <= self.shown_by_pool
+            || !map.servers.keys().all(|id| self.leads.contains_key(&Witness::Server(*id)))
+            || !upheld(Rule::TimeFromPool)
+    }
+
+    fn counts(&self, witness: Witness, now: Moment) -> bool {
+        self.leads.get(&witness).is_some_and(|lead| {
+            lead.first <= self.shown
+                || lead.first + REQUEST_LIMIT <= now
+                || self.began.is_some_and(|began| lead.first <= began + 2 * WATCH)
+        })
     }
 
     /// Whether a pair lease may have been given or used on the word of a clock that had stood still.
@@ -69,35 +114,53 @@ impl MissedTime {
 
     /// Whether a reply from this server would show a freeze. Up to release 0.2.0 a server shows no clock.
     #[inline]
-    pub fn is_shown_by(&self, server: ServerId) -> bool {
-        self.leads.contains_key(&Witness::Server(server))
+    pub fn is_shown_by(&self, server: ServerId, now: Moment) -> bool {
+        self.counts(Witness::Server(server), now)
             || !upheld(Rule::MissedTime)
             || !upheld(Rule::ShownClock)
     }
 
-    /// Takes in a clock that was read between two of our moments. Says whether it shows a freeze.
-    pub fn heard(&mut self, witness: Witness, clock: Moment, [asked, now]: [Moment; 2]) -> bool {
+    /// Takes in a clock that was read between two of our moments.
+    pub fn heard(
+        &mut self,
+        witness: Witness,
+        clock: Moment,
+        [asked, now]: [Moment; 2],
+    ) -> Option<Stop> {
         if clock == Moment::default() || !upheld(Rule::MissedTime) {
-            return false;
+            return None;
+        }
+        self.began.get_or_insert(now);
+        if let Witness::Coordinator(id, _) = witness
+            && !self.leads.contains_key(&witness)
+        {
+            self.leads
+                .retain(|it, _| !matches!(it, Witness::Coordinator(other, _) if *other == id));
         }
         let lead_at = |moment: Moment| i128::from((moment + self.total).0) - i128::from(clock.0);
         let (least, most) = (lead_at(asked), lead_at(now));
-        let (lead, last) = self.leads.entry(witness).or_insert((i128::MIN, asked));
-        let unheard = now - std::mem::replace(last, asked);
-        let missed = Duration::from_nanos(lead.saturating_sub(most).try_into().unwrap_or(0));
+        let lead =
+            self.leads.entry(witness).or_insert(Lead { nanos: i128::MIN, first: now, last: asked });
+        let since = std::mem::replace(&mut lead.last, asked);
+        let missed = Duration::from_nanos(lead.nanos.saturating_sub(most).try_into().unwrap_or(0));
         if asked > self.stepped {
-            *lead = least.max(*lead);
+            lead.nanos = least.max(lead.nanos);
         }
         if missed >= LEAST_STEP {
             (self.total, self.stepped) = (self.total + missed, now);
         }
-        if missed >= FREEZE + (plus_drift(unheard) - unheard) {
-            self.frozen += missed;
+        if self.counts(witness, now) {
+            self.shown = self.shown.max(asked);
+            if let Witness::Server(_) = witness {
+                self.shown_by_pool = self.shown_by_pool.max(asked);
+            }
         }
-        if missed >= FREEZE {
-            self.doubted_until = now + REQUEST_LIMIT;
+        if missed < FREEZE {
+            return None;
         }
-        missed >= FREEZE
+        self.doubted_until = now + REQUEST_LIMIT;
+        let is_drift = missed < FREEZE + (plus_drift(now - since) - (now - since));
+        Some(Stop { missed, frozen: if is_drift { Duration::ZERO } else { missed }, since })
     }
 
     /// Reads a server's clock ahead of a direct read, which rests on a pair lease.
@@ -142,17 +205,17 @@ mod tests {
     }
 
     const FIRST: Witness = Witness::Server(ServerId(1));
-    const SECOND: Witness = Witness::Coordinator(1);
+    const SECOND: Witness = Witness::Coordinator(1, Moment(0));
 
     #[test]
     fn a_freeze_counts_once_however_many_show_it() {
         let mut missed = MissedTime::default();
-        assert!(!missed.heard(FIRST, at(50_000), [at(100), at(101)]));
-        assert!(!missed.heard(SECOND, at(7), [at(100), at(101)]));
-        assert!(missed.heard(FIRST, at(52_050), [at(150), at(151)]));
+        assert!(missed.heard(FIRST, at(50_000), [at(100), at(101)]).is_none());
+        assert!(missed.heard(SECOND, at(7), [at(100), at(101)]).is_none());
+        assert!(missed.heard(FIRST, at(52_050), [at(150), at(151)]).is_some());
         // This one was read before the freeze, and comes after it.
-        assert!(!missed.heard(SECOND, at(47), [at(140), at(152)]));
-        assert!(!missed.heard(SECOND, at(2_067), [at(160), at(161)]));
+        assert!(missed.heard(SECOND, at(47), [at(140), at(152)]).is_none());
+        assert!(missed.heard(SECOND, at(2_067), [at(160), at(161)]).is_none());
         assert_eq!(missed.total(), Duration::from_millis(1999));
         assert!(missed.was_frozen_lately(at(1900)) && !missed.was_frozen_lately(at(2000)));
     }
@@ -161,8 +224,8 @@ mod tests {
     fn a_slow_reply_neither_shows_a_freeze_nor_hides_one() {
         let mut missed = MissedTime::default();
         missed.heard(FIRST, at(100), [at(100), at(100)]);
-        assert!(!missed.heard(FIRST, at(3000), [at(200), at(3000)]));
-        assert!(missed.heard(FIRST, at(3500), [at(3000), at(3000)]));
+        assert!(missed.heard(FIRST, at(3000), [at(200), at(3000)]).is_none());
+        assert!(missed.heard(FIRST, at(3500), [at(3000), at(3000)]).is_some());
         assert_eq!(missed.total(), Duration::from_millis(500));
     }
 
@@ -170,13 +233,10 @@ mod tests {
     fn what_a_fast_clock_gains_while_it_is_not_heard_is_no_freeze_of_the_wall_clock() {
         let mut missed = MissedTime::default();
         missed.heard(FIRST, at(100), [at(100), at(100)]);
-        missed.heard(FIRST, at(16_300), [at(15_100), at(15_100)]);
-        assert_eq!(
-            (missed.total(), missed.frozen()),
-            (Duration::from_millis(1200), Duration::ZERO)
-        );
-        missed.heard(FIRST, at(17_370), [at(15_170), at(15_170)]);
-        assert_eq!(missed.frozen(), Duration::from_secs(1));
+        let stop = missed.heard(FIRST, at(16_300), [at(15_100), at(15_100)]).unwrap();
+        assert_eq!((missed.total(), stop.frozen), (Duration::from_millis(1200), Duration::ZERO));
+        let stop = missed.heard(FIRST, at(17_370), [at(15_170), at(15_170)]).unwrap();
+        assert_eq!(stop.frozen, Duration::from_secs(1));
     }
 
     #[test]

@@ -21,6 +21,7 @@ pub struct Copies {
     wall_ahead: AtomicI64,
     /// The time that has [passed](hotshard_map::Passed) for every node.
     passed: AtomicU64,
+    doubted_from: AtomicU64,
     pub(crate) sampler: Sampler,
 }
 
@@ -40,12 +41,22 @@ impl Copies {
         NotAhead(UnixMillis(own.max(self.passed.load(SeqCst))))
     }
 
+    /// The same, or the time of a peer if that is later.
+    #[inline]
+    pub(crate) fn doubted_from(&self, now: Now) -> NotAhead {
+        NotAhead(self.wall(now).0.max(UnixMillis(self.doubted_from.load(Relaxed))))
+    }
+
     pub(crate) fn follow_passed(&self, time: UnixMillis) {
         self.passed.store(time.0, SeqCst);
     }
 
     /// Tells callers' threads what the node has made of this reading of its clocks.
-    pub(crate) fn follow_wall(&self, now: Now, judging: NotAhead) {
+    pub(crate) fn follow_wall(&self, now: Now, judging: NotAhead, doubted_from: NotAhead) {
+        let later = if doubted_from.0 > judging.0 { doubted_from.0.0 } else { 0 };
+        if self.doubted_from.load(Relaxed) != later {
+            self.doubted_from.store(later, Relaxed);
+        }
         let ahead = now.wall.0.wrapping_sub(judging.0.0).cast_signed();
         if self.wall_ahead.load(Relaxed) != ahead {
             self.wall_ahead.store(ahead, Relaxed);

@@ -44,7 +44,11 @@ impl Node {
             ToNode::Grant(grant) => {
                 self.met_other_cluster &= grant.lease_from.is_none();
                 if let Some(asked) = grant.lease_from.filter(|asked| *asked <= self.ctx.now) {
-                    self.clock_heard(Witness::Coordinator(grant.coordinator), grant.clock, asked);
+                    self.clock_heard(
+                        Witness::Coordinator(grant.coordinator, grant.started),
+                        grant.clock,
+                        asked,
+                    );
                 }
                 let lease = self.coordinators.granted(which, grant, self.ctx.now);
                 if !self.departure.has_given_up(self.ctx.me) {

@@ -31,6 +31,7 @@ impl Node {
             let (wall, between) = (head.wall.get(), [session.confirmed_left, self.ctx.now]);
             self.wall_clocks.heard(peer.incarnation, UnixMillis(wall), between);
         }
+        self.ctx.peers_time.heard(UnixMillis(head.judging.get()), self.ctx.now);
         let periods = [head.period, head.needed_period].map(|micros| micros.get().into());
         self.ctx.scheduler.heard(periods.map(Duration::from_micros), self.ctx.now);
         let mut stride = ArrayVec::new();

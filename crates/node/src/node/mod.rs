@@ -7,6 +7,7 @@ mod from_pool;
 mod proving;
 mod report;
 mod rounds;
+mod untimed;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +41,7 @@ const TICK: Duration = Duration::from_millis(10);
 #[derive(Default)]
 struct Life {
     steward: Steward,
+    untimed: untimed::Untimed,
     recoverer: Recoverer,
     sweeper: Sweeper,
     /// The barrier version that the leader was last told.
@@ -240,7 +242,10 @@ impl Node {
         if steward.is_stranded(ctx) {
             self.departure.start_over(ctx);
         }
-        let is_idle = steward.is_idle() && self.origin.is_idle() && ctx.proofs.is_empty();
+        let is_idle = steward.is_idle()
+            && self.origin.is_idle()
+            && ctx.proofs.is_empty()
+            && self.life.untimed.is_empty();
         self.departure.poll(ctx, steward.has_shards(), is_idle);
         if self.departure.takes_jobs() {
             ctx.peers.renew(ctx.now);
@@ -266,6 +271,7 @@ impl Node {
             now: self.ctx.now,
             missed: self.ctx.missed.total(),
             wall: self.ctx.own_wall,
+            judging: self.ctx.wall,
             lease: if withheld { Moment::default() } else { self.ctx.lease },
             period: self.ctx.scheduler.own_period(self.ctx.now),
             needed_period: self.ctx.scheduler.needed_period(),

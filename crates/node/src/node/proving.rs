@@ -2,7 +2,7 @@
 
 use hotshard_format::ids::{MapVersion, ServerId};
 use hotshard_format::peer::Message;
-use hotshard_format::time::Moment;
+use hotshard_format::time::{LEASE, Moment, less_drift};
 
 use super::Node;
 use crate::Io;
@@ -13,7 +13,12 @@ use crate::proof::{Held, HeldWrite};
 impl Node {
     pub(super) fn release_proven(&mut self) {
         let (ctx, steward) = (&mut self.ctx, &mut self.life.steward);
-        while let Some(held) = ctx.proofs.next_proven(ctx.lease) {
+        let granted = ctx.lease.min(ctx.missed.known_until() + less_drift(LEASE));
+        // A proof from the pool comes with a server's clock. After one from grants, that is still to be read.
+        while let Some((held, untimed_until)) =
+            (ctx.proofs.next_proven(Moment::default()).map(|held| (held, Moment::default())))
+                .or_else(|| Some((ctx.proofs.next_proven(granted)?, ctx.now)))
+        {
             match held {
                 Held::Lookup(asker, of) => steward.lookup(asker, of),
                 Held::Scan(asker, cursor, count) => steward.scan(ctx, asker, cursor, count),
@@ -26,11 +31,17 @@ impl Node {
                     ctx.peers.send(peer, &Message::Vouched(number, word));
                 }
                 Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, true),
-                Held::Write(asker, held) => {
-                    let HeldWrite { limit, patience, key, write } = *held;
-                    steward.write(ctx, asker, (limit, patience), &key, write);
-                }
+                Held::Write(asker, held) => self.life.untimed.hold(asker, held, untimed_until),
             }
+        }
+        while let Some((asker, held)) = self.life.untimed.next_timed(ctx) {
+            let HeldWrite { limit, patience, key, write } = *held;
+            steward.write(ctx, asker, (limit, patience), &key, write);
+        }
+        while !(ctx.may_answer() && steward.has_shards())
+            && let Some((asker, _)) = self.life.untimed.next()
+        {
+            asker.turn_away(ctx, Unreadable::ForNow);
         }
         while !(ctx.may_answer() && steward.has_shards())
             && let Some(held) = ctx.proofs.next()
@@ -49,11 +60,9 @@ impl Node {
     /// A lease that was counted on a clock that stood still may have ended, so it is asked for anew.
     pub(super) fn clock_heard(&mut self, witness: Witness, clock: Moment, asked: Moment) {
         let ctx = &mut self.ctx;
-        let before = ctx.missed.frozen();
-        if ctx.missed.heard(witness, clock, [asked, ctx.now]) {
-            let missed = ctx.missed.frozen() - before;
-            tracing::warn!(?missed, "this host's clock may have stood still");
-            self.wall_clocks.stood_still(missed, ctx.now);
+        if let Some(stop) = ctx.missed.heard(witness, clock, [asked, ctx.now]) {
+            tracing::warn!(missed = ?stop.frozen, "this host's clock may have stood still");
+            self.wall_clocks.stood_still(stop, ctx.now);
             ctx.missed.dropped_lease = ctx.missed.dropped_lease.max(std::mem::take(&mut ctx.lease));
             if ctx.is_member() {
                 self.coordinators.restart_lease(ctx.now);
@@ -64,9 +73,10 @@ impl Node {
     /// Lookups wait for what this sends, so it leaves at once.
     pub(super) fn seek_proof(&mut self, io: &mut impl Io) {
         let (ctx, steward) = (&mut self.ctx, &self.life.steward);
-        let has_clock = |servers: &[ServerId]| servers.iter().any(|id| ctx.missed.is_shown_by(*id));
+        let has_clock =
+            |servers: &[ServerId]| servers.iter().any(|id| ctx.missed.is_shown_by(*id, ctx.now));
         let witnesses = |pool: &_| steward.witnesses(pool).filter(|servers| has_clock(servers));
-        if ctx.proofs.probe(&mut ctx.pool, ctx.now, witnesses) {
+        if ctx.proofs.probe(&mut ctx.pool, ctx.now, witnesses) | self.life.untimed.ask(ctx) {
             ctx.pool.send_all(ctx.now, &mut ctx.counters, io);
         }
         if ctx.proofs.appeal_due() <= ctx.now {

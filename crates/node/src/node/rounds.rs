@@ -18,7 +18,7 @@ impl Node {
     /// Runs the timers and gives out all output. Returns when to call it again at the latest.
     pub fn poll(&mut self, now: Now, io: &mut impl Io) -> Moment {
         self.set_time(now);
-        self.copies.follow_wall(now, self.ctx.wall);
+        self.copies.follow_wall(now, self.ctx.wall, self.ctx.doubted_from());
         self.origin.poll(&mut self.ctx);
         let began = self.round_due() <= self.ctx.now && self.start_round();
         self.deliver_own();
@@ -112,6 +112,7 @@ impl Node {
             .min(self.origin.wake())
             .min(peers.due)
             .min(self.ctx.proofs.appeal_due())
+            .min(self.life.untimed.due())
             .min(self.pool_round_due(peers))
     }
 

@@ -54,7 +54,7 @@ pub fn ask(
     let (shard, shown) = (&ctx.map.shards[of.shard().index()], ctx.shown());
     let primary = shard.tables.replicas.first().filter(|primary| {
         !shard.placement.owned
-            && ctx.missed.is_shown_by(primary.server)
+            && ctx.missed.is_shown_by(primary.server, ctx.now)
             && ctx.map.has_checks(of.shard())
             && (ctx.peers.allows_direct_read(shard.placement.steward, shown)
                 || !upheld(Rule::DirectLease))
@@ -329,7 +329,7 @@ impl Origin {
             let rest = self.candidates.remove(&request).unwrap_or_default();
             return self.found_among(ctx, request, rest);
         }
-        if !record.has_expired(ctx.wall) {
+        if !record.has_expired(ctx.doubted_from()) {
             lookups.set_content(part, Ok(Some(record.content())));
             if lookups.unanswered() == 0 {
                 self.all_answered(request);

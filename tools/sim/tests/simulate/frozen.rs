@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, assert_reaches, at, cut, on, plan, server};
+use crate::script::{assert_passes, assert_reaches, at, crash, cut, on, plan, server};
 
 const LONG: u64 = 1500;
 
@@ -104,6 +104,51 @@ pub fn frozen_among_old_servers(seed: u64) -> Plan {
 #[test]
 fn servers_without_a_clock_hide_no_freeze() {
     assert_reaches(&["UNKNOWN"], 48, frozen_among_old_servers);
+}
+
+/// The coordinators restart during the freeze, and the servers show no clock or answer late.
+pub fn frozen_while_coordinators_restart(seed: u64) -> Plan {
+    let mut plan = frozen_past_limits(seed);
+    plan.setup.old_servers = plan.setup.servers;
+    let pauses = plan.scenes[0].acts.iter_mut().filter(|act| matches!(act.2, Fault::Pause(_)));
+    pauses.for_each(|act| act.2 = crash(450));
+    plan
+}
+
+/// The coordinators are frozen with it, and answer before the pool does.
+pub fn frozen_with_coordinators(seed: u64) -> Plan {
+    let mut plan = frozen_past_limits(12 * (seed / 6) + seed % 6);
+    let acts = &mut plan.scenes[0].acts;
+    let pauses = acts.iter_mut().filter(|act| matches!(act.2, Fault::Pause(_)));
+    pauses.for_each(|act| (act.0, act.2) = (MILLI, Fault::Freeze(700 * MILLI)));
+    let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::In, span: 730 * MILLI };
+    acts.push((0, Who::Subject, hold));
+    plan
+}
+
+#[test]
+fn coordinators_that_restart_or_are_frozen_too_hide_no_freeze() {
+    assert_reaches(&["UNKNOWN"], 24, frozen_while_coordinators_restart);
+    assert_reaches(&["UNKNOWN"], 24, frozen_with_coordinators);
+}
+
+/// It is not evicted, and wakes to answers from the stewards before it hears another clock. With one
+/// server left, they cannot delete what has expired.
+pub fn frozen_reader_of_expired_keys(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.guest, plan.setup.fetchers) = (true, seed.is_multiple_of(2));
+    (plan.load.keys, plan.load.rate, plan.load.expiring_percent) = (100, 1500, 100);
+    (plan.setup.servers, plan.load.write_percent, plan.load.span) = (2, 40, 1500 * MILLI);
+    let stops = [(0, Who::Subject, Fault::Freeze(220 * MILLI))];
+    let guest = Who::Host(Host::Node(plan.setup.nodes - 1));
+    plan.scenes = Vec::from_iter([500, 850, 1200].map(|millis| at(millis, guest, &stops)));
+    plan.scenes.push(at(400, server(0), &[(0, Who::Subject, Fault::Pause(1100 * MILLI))]));
+    plan
+}
+
+#[test]
+fn a_frozen_reader_serves_no_expired_key_of_another_node() {
+    assert_reaches(&["expirations"], 24, frozen_reader_of_expired_keys);
 }
 
 #[test]

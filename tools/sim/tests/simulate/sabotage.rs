@@ -7,7 +7,8 @@ use hotshard_sim::*;
 use crate::clocks::ahead_with_no_room;
 use crate::frozen::{
     frozen_among_old_servers, frozen_before_own_writes, frozen_direct_reader, frozen_giver,
-    frozen_owner, frozen_past_expiry, frozen_past_limits, lost_invalidation,
+    frozen_owner, frozen_past_expiry, frozen_past_limits, frozen_reader_of_expired_keys,
+    frozen_while_coordinators_restart, frozen_with_coordinators, lost_invalidation,
 };
 use crate::ids::{
     busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
@@ -169,6 +170,9 @@ rules! {
     write_limit: WriteLimit, late_writes;
     missed_time: MissedTime, frozen_past_limits;
     shown_clock: ShownClock, frozen_among_old_servers;
+    old_witness: OldWitness, frozen_while_coordinators_restart;
+    time_from_pool: TimeFromPool, frozen_with_coordinators;
+    peers_time: PeersTime, frozen_reader_of_expired_keys;
     proof_for_writes: ProofForWrites, frozen_before_own_writes;
     await_overdue: AwaitOverdue, late_appends(Policy::Static);
     direct_lease: DirectLease, late_appends(Policy::Pooled);

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::peer::{Head, Message};
-use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_format::time::{Moment, NotAhead, UnixMillis};
 use hotshard_wire::frame;
 use zerocopy::IntoBytes;
 
@@ -65,6 +65,7 @@ pub struct Terms {
     /// What the clock that is shown is ahead of `now`.
     pub missed: Duration,
     pub wall: UnixMillis,
+    pub judging: NotAhead,
     /// The end of the node's own lease, or zero if it gives no pair leases.
     pub lease: Moment,
     /// See [`crate::channel::scheduler::Scheduler`].
@@ -309,6 +310,7 @@ impl Session {
             confirmed: self.received.into(),
             clock: shown.0.into(),
             wall: terms.wall.0.into(),
+            judging: terms.judging.0.0.into(),
             lease_until: self.leases.give(terms.now, terms.lease).0.into(),
             period: (terms.period.as_micros() as u16).into(),
             needed_period: (terms.needed_period.as_micros() as u16).into(),

@@ -217,7 +217,7 @@ impl Origin {
             Ok(record) => record,
             Err(why) => return self.page_unreadable(ctx, request, why),
         };
-        if record.has_expired(ctx.wall) {
+        if record.has_expired(ctx.doubted_from()) {
             reading.doubted.push(record.key.to_vec());
         } else {
             let (key, value) = (record.key.to_vec(), record.value.to_vec());
