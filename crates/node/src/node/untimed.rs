@@ -46,17 +46,14 @@ impl Untimed {
         if self.is_empty() { Moment::NEVER } else { self.asked + BETWEEN_READINGS }
     }
 
-    /// Reads the clocks of two prompt servers, if that is due. Says whether it was.
+    /// Reads the clocks of the prompt servers, since any one will do, if that is due. Says whether it was.
     pub fn ask(&mut self, ctx: &mut Context) -> bool {
         if self.due() > ctx.now {
             return false;
         }
         self.asked = ctx.now;
-        let mut wanted = 2;
         for &id in ctx.map.servers.keys() {
-            if wanted > 0 && ctx.pool.is_healthy(id) && read_clock(&mut ctx.pool, id, ctx.now) {
-                wanted -= 1;
-            }
+            let _ = ctx.pool.is_healthy(id) && read_clock(&mut ctx.pool, id, ctx.now);
         }
         true
     }
