@@ -45,18 +45,18 @@ struct Carrying {
 
 impl Log {
     pub(super) fn move_trim(&mut self, ctx: &mut Context) {
+        let mark = if upheld(Rule::TrimAfterWriteBack) { self.finished } else { self.committed };
         if let Some(mut next) = self.next_trim.take() {
             next.receipts.retain(|receipt| ctx.peers.awaits_origin(receipt, ctx.now));
             if next.receipts.is_empty()
                 || !upheld(Rule::TrimAfterReplies)
-                || self.carry(ctx, &mut next)
+                || self.carry(ctx, &mut next, mark)
             {
                 self.trim = next.mark;
             } else {
                 self.next_trim = Some(next);
             }
         }
-        let mark = if upheld(Rule::TrimAfterWriteBack) { self.finished } else { self.committed };
         if self.next_trim.is_none() && self.trim < mark {
             let (receipts, mut reviewing) =
                 (ctx.peers.receipts(ctx.now + REMEMBER), Every::default());
@@ -67,7 +67,8 @@ impl Log {
     }
 
     /// Logs the unconfirmed replies again if that pays, and says whether all of them are committed.
-    fn carry(&mut self, ctx: &mut Context, next: &mut NextTrim) -> bool {
+    /// Those are all that are out by then, so the trim mark can pass everything before `mark`.
+    fn carry(&mut self, ctx: &mut Context, next: &mut NextTrim, mark: BatchNumber) -> bool {
         let segment = u64::from(ctx.map.settings.segment_bytes);
         if self.logged - next.logged >= PATIENT_SEGMENTS * segment {
             next.reviewing.hasten(TRIM_EVERY);
@@ -76,9 +77,11 @@ impl Log {
             && self.segments.any_awaits(self.trim)
             && next.reviewing.due(ctx.now, PATIENCE)
         {
-            let unlogged = unconfirmed_replies(ctx, &next.receipts);
+            let receipts = ctx.peers.receipts(ctx.now + REMEMBER);
+            let unlogged = unconfirmed_replies(ctx, &receipts);
             let bytes = unlogged.iter().map(most_bytes).sum::<usize>() as u64;
             if bytes <= (segment / 8).max((self.logged - next.logged) / 2) {
+                (next.mark, next.receipts) = (mark, receipts);
                 next.carrying = Some(Carrying { unlogged, end: BatchNumber(0) });
             }
         }
