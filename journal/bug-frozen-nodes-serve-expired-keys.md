@@ -41,3 +41,5 @@ After a freeze, a node's shards wait for one round trip to the coordinators.
 ## What is left
 
 A frozen node that is not evicted, and reads another node's shard, judges the record's expiry by its own clocks until it notices the freeze. That takes up to 70 ms, and the key's steward has usually deleted it by then.
+
+That [has been fixed since](bug-frozen-reader-serves-expired-keys.md). Dropping the grants [brought a worse bug](bug-first-grants-hide-a-wrong-clock.md), so they are now kept and moved on.

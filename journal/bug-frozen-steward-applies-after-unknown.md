@@ -47,4 +47,5 @@ Each write waits for one more round trip to the pool, or to the coordinators whi
 
 ## What is left
 
-An `UNKNOWN` is still not final if the steward and both servers that prove it are frozen together while the origin runs on, or if those servers are of an older release. Only the protocol with no clock would cover that.
+An `UNKNOWN` is still not final if the steward and both servers that prove it are frozen together while the origin runs on. Only the protocol with no clock would cover that.
+[Servers of an older release](bug-old-servers-hide-a-freeze.md) and [restarted coordinators](bug-restarted-coordinators-hide-a-freeze.md) also hid a freeze, and have been fixed since.

@@ -24,6 +24,7 @@ the steward was recovered through A, and others now write through A and a third 
 | B's fence is proof, and a recovery must raise it | If B is the one that is away, a dead node's keys cannot be read until B is back. Today either server will do. |
 | B's fence is proof, and only writes wait for it | With two servers they wait anyway. But an operator who adds a third, to write again while B is away, would get no writes on those shards. Reads of hashes and of expired keys go through the same queues. |
 | B's fence and [B's clock](bug-frozen-steward-applies-after-unknown.md) are proof, while the lease holds by that clock | It is fast and small. But it answers stale reads if the steward and B are frozen together, as two virtual machines on one host can be. No read depends on a clock today. |
+| The steward first records in the map that B is its only witness | B and the steward may then die together, and A's keys must still be served. The heir could apply a write that only A has, which the old steward does not show. Lookups would also wait until that entry is committed. |
 | B and all other nodes are proof | One dead node brings the wait back, and a recovery by nodes that joined later would need B as in the first option. |
 
 The third is what we would build if a wrong answer in that case were thought better than the wait. We did not think so.
