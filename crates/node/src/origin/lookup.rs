@@ -248,7 +248,8 @@ impl Origin {
             return;
         }
         if slot.is_lost() {
-            return self.unreadable(ctx, request, Unreadable::Lost);
+            let why = if slot.is_awaited() { Unreadable::ForNow } else { Unreadable::Lost };
+            return self.unreadable(ctx, request, why);
         }
         if !lookups.reserve(part, slot.size()) {
             if lookups.unanswered() == 0 {
@@ -281,7 +282,7 @@ impl Origin {
             // The lost record may be another key's, so the slots that are left still count.
             Unreadable::Lost => match self.candidates.remove(&request) {
                 Some(mut rest) if rest.iter().any(|slot| !slot.is_lost()) => {
-                    rest.push(Slot::LOST);
+                    rest.push(Slot::LOST.after(Slot::LOST));
                     self.found_among(ctx, request, rest);
                 }
                 _ => self.answer(request, Answer::Unavailable(Error::DataLoss)),

@@ -158,10 +158,6 @@ impl Reads {
             return fetched.unwrap_or_else(|why| asker.turn_away(ctx, why));
         };
         found.retain(|(_, slot)| slot.is_visible() || slot.is_lost());
-        if found.iter().all(|(_, slot)| slot.is_lost()) && found.iter().any(|it| it.1.is_awaited())
-        {
-            return asker.turn_away(ctx, Unreadable::ForNow);
-        }
         let reply = match found[..] {
             [] => Message::Absent(asker.request),
             [(_, slot)] => {
