@@ -32,4 +32,4 @@ Reading the fence word along with the buckets was considered, and is not enough:
 
 One more round trip for each fetch that finds damage or reads a table of an older format. Damage that passes the check and raises a version slightly now costs the key, where the other table used to mend it.
 
-A write-back that finds a cell beyond correction still replaces it on the word of the lease (`follow_up` in `steward/log/write_back.rs`). A thawed steward could thus put an older slot over its heir's, if that very cell is damaged too.
+Write-backs had [the same mistake](bug-thawed-write-back-replaces-damage.md).

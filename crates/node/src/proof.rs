@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
+use hotshard_format::cell::Cell;
 use hotshard_format::ids::ServerId;
 use hotshard_format::peer::Cursor;
 use hotshard_format::rules::{Rule, upheld};
@@ -23,7 +24,7 @@ use crate::channel::missed_time::read_clock;
 use crate::channel::pool::Pool;
 use crate::channel::session::Peer;
 use crate::purpose::Purpose;
-use crate::steward::{Asker, Fetch};
+use crate::steward::{Asker, Fetch, Swap};
 
 /// How long the pool may take before the coordinators are asked too.
 const PATIENCE: Duration = Duration::from_millis(2);
@@ -40,6 +41,8 @@ pub enum Held {
     Write(Asker, Box<HeldWrite>),
     /// Buckets that look damaged, as a successor's slots would too.
     Fetch(Box<Fetch>),
+    /// A write-back, and the damage that it found where a successor's slot may have been.
+    Swap(Box<(Swap, Cell)>),
 }
 
 pub struct HeldWrite {

@@ -9,6 +9,7 @@ use crate::Io;
 use crate::channel::missed_time::Witness;
 use crate::channel::pool::Unreadable;
 use crate::proof::{Held, HeldWrite};
+use crate::steward::Swap;
 
 impl Node {
     pub(super) fn release_proven(&mut self) {
@@ -31,6 +32,7 @@ impl Node {
                     ctx.peers.send(peer, &Message::Vouched(number, word));
                 }
                 Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, true),
+                Held::Swap(held) => steward.send_swap_again(ctx, Swap { old: held.1, ..held.0 }),
                 Held::Write(asker, held) => self.life.untimed.hold(asker, held, untimed_until),
             }
         }
@@ -52,6 +54,7 @@ impl Node {
                 }
                 Held::Vouch(peer, number) => ctx.peers.send(peer, &Message::Vouched(number, None)),
                 Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, false),
+                Held::Swap(held) => steward.send_swap_again(ctx, held.0),
                 Held::Survey(..) => {}
             }
         }

@@ -256,6 +256,11 @@ impl Steward {
         }
     }
 
+    /// Goes on with a swap that was held back for a proof.
+    pub fn send_swap_again(&mut self, ctx: &mut Context, swap: Swap) {
+        self.write_back.send_again(ctx, swap);
+    }
+
     /// Takes in what a swap found in a stale table that is catching up.
     pub fn stale_swapped(&mut self, slot: Advance, found: Option<&[u8]>) {
         self.write_back.stale_swapped(slot, found);

@@ -2,7 +2,8 @@
 //!
 //! Each swap expects what the one before it left. One that arrives late, after a recovery or a new
 //! steward has moved the slot on, finds something else and does nothing. One that finds damage, or a
-//! slot of an older pool format, is sent again to replace that.
+//! slot of an older pool format, is sent again to replace that. Damage may lie over a successor's
+//! slot, and a lease that was counted on a stopped clock cannot rule that out. So it takes a [proof](crate::proof).
 
 use hotshard_format::Fingerprint;
 use hotshard_format::cell::Cell;
@@ -16,6 +17,7 @@ use super::catch_up::CatchUp;
 use super::missed::Missed;
 use crate::advance::Advance;
 use crate::context::Context;
+use crate::proof::Held;
 use crate::purpose::Purpose;
 use crate::steward::write::work::Logged;
 
@@ -65,12 +67,6 @@ impl WriteBack {
 
     #[inline]
     fn send(&mut self, ctx: &mut Context, swap: Swap) {
-        if !ctx.map.is_written(swap.of.shard()) && swap.old == Cell::of(Slot::UNUSED) {
-            // The table may still have zeros there.
-            let (expected, new) = (&[0; SLOT_BYTES], swap.old.as_bytes());
-            let verb = Verb::Swap { offset: swap.offset, expected, new };
-            let _ = ctx.pool.send(swap.server, &[verb], Purpose::Nothing);
-        }
         let new = Cell::of(swap.new);
         let verb =
             Verb::Swap { offset: swap.offset, expected: swap.old.as_bytes(), new: new.as_bytes() };
@@ -110,13 +106,19 @@ impl WriteBack {
         if has_it {
             return true;
         }
-        // While the lease holds, what cannot be read is no successor's change.
-        let old = if slot.is_some() || ctx.holds_lease() { found } else { swap.old };
-        match is_current(ctx, &swap) {
-            true => self.send(ctx, Swap { old, ..swap }),
-            false => self.unsent.push(swap),
+        if is_predecessor(found, swap.new, has_checks) {
+            self.send_again(ctx, Swap { old: found, ..swap });
+        } else {
+            ctx.proofs.hold(Held::Swap(Box::new((swap, found))), ctx.now);
         }
         false
+    }
+
+    pub fn send_again(&mut self, ctx: &mut Context, swap: Swap) {
+        match is_current(ctx, &swap) {
+            true => self.send(ctx, swap),
+            false => self.unsent.push(swap),
+        }
     }
 
     /// Sends the swaps that had to wait, unless their tables are stale or have left the map. A key
@@ -173,4 +175,48 @@ impl WriteBack {
 fn is_current(ctx: &Context, swap: &Swap) -> bool {
     let tables = &ctx.shard(swap.of.shard()).tables;
     tables.born == swap.born && tables.replicas.iter().any(|replica| replica.server == swap.server)
+}
+
+/// Whether the cell has the very version before `new`, which no damage to a later slot can be expected to give.
+fn is_predecessor(found: Cell, new: Slot, has_checks: bool) -> bool {
+    let is_old_format = !has_checks && found.is_bare() && !found.is_blank();
+    let slot = if is_old_format { Some(found.unchecked()) } else { found.corrected() };
+    slot.is_some_and(|slot| new.after(slot) == new)
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::time::Moment;
+
+    use super::*;
+    use crate::steward::shard::with_tables;
+
+    /// The lease never ends, as for a node whose clock stands still. No link is open, so what would be
+    /// sent stays in `unsent`.
+    #[test]
+    fn damage_is_replaced_at_once_only_if_it_is_of_the_slot_before() {
+        let slot = Slot::in_batch(7, 0, 24, false);
+        let first = slot.after(Slot::UNUSED);
+        let (old, new) = (slot.after(first), slot.after(slot.after(first)));
+        let flipped = |slot, bits: u128| {
+            let bytes = (u128::from_le_bytes(*Cell::of(slot).as_bytes()) ^ bits).to_le_bytes();
+            Cell::all_in(&bytes).next().unwrap()
+        };
+        for (found, is_replaced) in [
+            (flipped(old, 1 << 40), true),
+            (Cell::default(), false),
+            (flipped(new.after(new), 3 << 40), false),
+            (flipped(first, 1 << 40), false),
+        ] {
+            let (server, of) = (ServerId(1), Fingerprint::new(ShardId(0), 7));
+            let mut ctx = with_tables([Extent { server, offset: 0 }]);
+            ctx.lease = Moment::NEVER;
+            let (batch, born, offset, awaited) = Default::default();
+            let swap = Swap { of, batch, server, born, offset, old: Cell::of(old), new, awaited };
+            let mut write_back = WriteBack::default();
+            assert!(!write_back.follow_up(&mut ctx, swap, found));
+            assert_eq!(write_back.unsent().any(|it| it.old == found), is_replaced, "{found:?}");
+            assert_eq!(ctx.proofs.is_empty(), is_replaced);
+        }
+    }
 }

@@ -25,6 +25,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::index::Index;
 use self::judge::Witnesses;
+#[cfg(test)]
+pub use self::judge::tests::with_tables;
 use self::rebuild::Rebuild;
 use self::renew::Renewal;
 pub use self::set::{Ahead, Shards};
