@@ -31,6 +31,8 @@ A page of a table was taken in whole or not at all, and the cleaner must visit e
 
 At first a request was refused only if no other slot had its tag. The simulator's colliding keys then got `DATALOSS` in seeds 293 and 836. Now each reader and writer refuses once it has failed to find its own key.
 
+In seed 761 a slot stayed awaited for good. Both tables had come to agree without its steward, and such buckets were not judged at all.
+
 ## The test
 
 `a_slot_that_only_an_absent_server_has_costs_no_other_key_and_no_put` in `crates/cli/tests/operations/tables.rs` writes the pool over, and then either lets the server return or gives it up.

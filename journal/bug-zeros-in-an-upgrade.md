@@ -34,4 +34,6 @@ At first it passed without the fix, because it killed the old nodes, and the rep
 Availability, with no damage at all. If a memory server goes down before the upgrade's walk has ended, its shards refuse the keys whose buckets are neither upgraded nor in memory, and no cleaning round can end.
 That lasts until the server is back or an operator removes it. The walk does about 25 MB of a table a second and steward, and an owned shard is safe sooner, once it is loaded.
 
+The simulator sees that cost, and has no excuse for it: about one seed in 3,500 with `--damage-tables` kills a server within the walk, and fails because a shard does not serve within 2 s.
+
 Once the other table is gone for good, the last one is believed, as the earlier releases did. Damage in it cannot be noticed.

@@ -74,6 +74,7 @@ impl<'a> Reconciling<'a> {
         if self.has_checks
             && opinions.iter().all(|&(_, bytes)| bytes == first)
             && self.bounds().are_plain(first, [bucket])
+            && !self.shard.index.awaits_in(bucket..bucket + 1)
         {
             good.copy_from_slice(first);
             return good;
@@ -182,5 +183,26 @@ impl<'a> Reconciling<'a> {
             let swap = Verb::Swap { offset, expected: &old[run.clone()], new: &good[run] };
             let _ = self.ctx.pool.send(table.server, &[swap], Purpose::Nothing);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::ShardId;
+
+    use super::super::with_tables;
+    use super::*;
+
+    #[test]
+    fn an_awaited_slot_is_settled_by_tables_that_have_no_damage_left() {
+        let table = Extent { server: Default::default(), offset: 0 };
+        let mut ctx = with_tables([table]);
+        let mut shard = ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
+        shard.index.install_page(0, &[]);
+        shard.index.settle(3, Slot::lost_in(0, 1));
+        let bytes = Cell::of(Slot::UNUSED).as_bytes().repeat(BUCKET_SLOTS);
+        let parts = (&mut shard, &mut KeyQueues::default());
+        Reconciling::run(&mut ctx, parts, true, 0..1, &[(table, &bytes)]).unwrap();
+        assert!(!shard.index.has_lost_slots() && shard.index.tally.of_table() == Some(0));
     }
 }
