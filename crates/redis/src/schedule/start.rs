@@ -203,3 +203,20 @@ pub(super) fn most_returned(write: &Write) -> usize {
     };
     if write.steps().iter().any(returns) { MAX_LIST_BYTES } else { 0 }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_queued_in_its_socket_keeps_the_whole_time_to_learn_its_fate() {
+        let (mut schedule, taken) = (Schedule::default(), Instant::now());
+        let deadline = taken + LEAST_WRITE_TIME;
+        schedule.write(b"key", Write::Increment(1), taken, deadline);
+        let share = Share { room: usize::MAX, spare: 0, favoured: false };
+        let (account, mut ends) = (Account::new(&Arc::default()), Vec::new());
+        let submit = |_, _, deadline, in_doubt| ends.push((deadline, in_doubt));
+        schedule.start(taken, (share, &account), &mut Spares::default(), submit);
+        assert_eq!(ends, [(deadline, taken + REQUEST_LIMIT)]);
+    }
+}
