@@ -54,6 +54,13 @@ fn short_writes_to_a_steward_that_stops_wait_for_their_answers() {
         pipeline.submit(token, job, Duration::from_millis(10));
     }
     pipeline.flush();
+    // Their own pause does not count as the steward's silence, so it puts the eviction off.
+    for signal in [Signal::STOP, Signal::CONT] {
+        for index in 0..local.cluster.manifest().of(Role::Coordinator).count() {
+            local.cluster.signal(Role::Coordinator, index, signal).unwrap();
+        }
+        thread::sleep(Duration::from_millis(250));
+    }
     let mut ends = Vec::new();
     while ends.len() < keys.len() {
         thread::sleep(Duration::from_millis(1));
