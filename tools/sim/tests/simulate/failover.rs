@@ -62,3 +62,20 @@ fn two_cuts_in_a_row_leave_no_write_of_other_nodes_unknown() {
     });
     assert_eq!(tally.counts.get("UNKNOWN on nodes that were not cut off"), None);
 }
+
+/// Each recoverer is cut from the pool just as it gets its share. A write that has waited for two
+/// recoveries has no time for the third, and must not be sent.
+#[test]
+fn a_chain_of_cuts_leaves_no_write_of_other_nodes_unknown() {
+    let tally = assert_passes(8, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.nodes, plan.setup.servers, plan.setup.shards) = (5, 4, 60);
+        plan.load = Load { keys: 400, hot_keys: 400, rate: 1000, hurried_percent: 0, ..plan.load };
+        plan.load.span = 3 * SECOND;
+        let acts = [(0, Who::Subject, cut(Hosts::SERVERS, Way::Both, 4000))];
+        let recoverer = |millis| on(millis, Cue::ProposeRecovered, &acts);
+        plan.scenes = vec![at(100, Who::AnyNode, &acts), recoverer(100), recoverer(1400)];
+        plan
+    });
+    assert_eq!(tally.counts.get("UNKNOWN on nodes that were not cut off"), None);
+}
