@@ -381,7 +381,9 @@ impl Group {
         // A search that was cut short may have found fewer than the incumbents.
         let worth = Worth::of(&largest, &unused).max(Worth::of(&group, &unused));
         self.standing.service = Some((Reverse(damage(&unused, state)), worth));
-        if self.could_be_larger.lasted(largest.len() > group.len(), LASTING, now) {
+        // Those that it displaces are left out only after their confirmation, which counts towards this.
+        let lasting = LASTING - CONFIRM_STALL;
+        if self.could_be_larger.lasted(largest.len() > group.len(), lasting, now) {
             group = largest;
             self.entries.values_mut().for_each(|entry| entry.is_incumbent = false);
         }
