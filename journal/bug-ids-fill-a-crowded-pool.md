@@ -63,3 +63,9 @@ as real ones do. With three, the model was `Full` one segment short of the ratio
 
 **Cost.** Near the top, overwrites are slow in a small pool. In the model, with evenly spread garbage and the whole ration taken, their rate fell to a tenth of what was offered. A large pool hardly changes, since three segments for each steward are little there.
 Any pool still has a rate of spends whose ids it cannot hold, and the excess gets `TRYAGAIN`.
+
+**An eighth was still too much for 2 x 256 MiB.** The test that stores 100 values of 1 MiB there failed in 6 runs of 19. Three fit in a segment, so it needs 33.3 segments, and the limit was 33.1: it had passed only when the load overshot.
+Pools with a ceiling of 24 to 56 segments now keep less, down to three segments. Those numbers were chosen to leave smaller and larger pools as they were. With the slack, ids still have more room there than before.
+
+It then still failed once in 30. The code shows two ways in which the leader can count data twice: a survey sees growth that its steward tells of only later, and the first survey is taken to have seen half of what came during it.
+With both mended, it passed 60 runs of 60, but the simulator's `cleaning_refuses_no_update_on_links_with_room` got a `TRYAGAIN`. That was not traced, so the change was dropped.

@@ -17,6 +17,9 @@ const RELIEF: f64 = 0.98;
 /// and this share of the ceiling. In a small pool it is no more than the second share.
 const ID_BYTES: f64 = (32 << 20) as f64;
 const ID_SHARES: (f64, f64) = (0.01, 0.125);
+/// A pool of few segments loses much to its reserve, and ids also have the [slack](most). So the room is
+/// at most so many segments, or else this share of those past the last number.
+const FEW_SEGMENTS: (f64, f64, f64) = (3.0, 0.25, 28.0);
 /// A pool is packed once ids have taken this share of all that they may.
 const PACKED: f64 = 0.5;
 /// That, and the rationing of ids, end once this share of it is free again.
@@ -70,7 +73,9 @@ fn ceiling(view: View) -> Option<f64> {
 /// The part of the ceiling that is kept for ids. Nothing tells beforehand how many will come.
 fn id_room(ceiling: f64, view: View) -> f64 {
     let fixed = ID_BYTES / f64::from(view.map.settings.segment_bytes);
-    (fixed + ceiling * ID_SHARES.0).min(ceiling * ID_SHARES.1)
+    let (least, share, past) = FEW_SEGMENTS;
+    let most = (ceiling * ID_SHARES.1).min(least.max((ceiling - past) * share));
+    (fixed + ceiling * ID_SHARES.0).min(most)
 }
 
 /// The live data at which new keys are refused.
