@@ -17,6 +17,8 @@ The first version failed a seed in which the simulator itself held a probe's fet
   and excused all who missed that server for 1.4 s. Such a server now stays reported until it answers. `a_new_member_does_not_regain_a_server_just_because_that_is_marked_up` fails without that.
 - The step after repair took 2.0 to 2.1 s, since a larger group had to last for 1.4 s, and only then did the confirmation of those it displaced begin. That now counts towards the 1.4 s.
   `the_lead_stays_with_the_coordinator_whose_group_reaches_all_data` failed without it.
+- Two nodes each missed a server, and those two shared no data. Both servers were proposed together only once one was down, so the second went 2.1 s after the cut, in seed 1206. That was first taken for
+  too coarse a sampling in the check, but the trace showed no repair. The choice now goes on from its own result. `two_servers_that_would_be_given_up_in_turn_are_given_up_at_once` shows it.
 
 Never giving a second server up would need no exception at all. But one node could then serve alone for as long as the cuts last, with all others left out.
 

@@ -74,14 +74,21 @@ impl Choice {
         down_now: &Servers,
         damage: impl Fn(&Servers) -> Damage,
     ) -> Option<(Servers, Vec<usize>)> {
-        let proposals = self.all.iter().flat_map(|it| [it.misses.clone(), &it.misses | down_now]);
-        let options = proposals.collect::<BTreeSet<Servers>>().into_iter().map(|down| {
-            let group = self.gather(&down, false);
-            (down, group)
-        });
-        options.filter(|(_, group)| !group.is_empty()).max_by_key(|(down, group)| {
-            (Reverse(damage(down)), Worth::of(group, down), down == down_now)
-        })
+        let (mut proposals, mut base) = (BTreeSet::new(), down_now.clone());
+        loop {
+            proposals
+                .extend(self.all.iter().flat_map(|it| [it.misses.clone(), &it.misses | &base]));
+            let options = proposals.iter().map(|down| (down.clone(), self.gather(down, false)));
+            let best =
+                options.filter(|(_, group)| !group.is_empty()).max_by_key(|(down, group)| {
+                    (Reverse(damage(down)), Worth::of(group, down), down == down_now)
+                })?;
+            // What would be proposed once these are down is proposed now, or each step would wait in turn.
+            if self.all.iter().all(|it| proposals.contains(&(&it.misses | &best.0))) {
+                return Some(best);
+            }
+            base = best.0;
+        }
     }
 }
 
@@ -194,5 +201,14 @@ mod tests {
         assert_eq!(chosen(&[&[1], &[1], &[], &[]]), (vec![1], 4));
         assert_eq!(chosen(&[&[1, 2], &[1, 2], &[1, 2], &[1]]), (vec![1], 1));
         assert_eq!(chosen(&[&[1], &[2], &[2], &[3]]), (vec![2], 2));
+    }
+
+    #[test]
+    fn two_servers_that_would_be_given_up_in_turn_are_given_up_at_once() {
+        let mut all = stewards(2, &[]);
+        (all[0].misses, all[1].misses) = ([ServerId(1)].into(), [ServerId(2)].into());
+        let mut choice = Choice { all, ..Choice::default() };
+        let (down, group) = choice.choose(&Servers::new(), |_| Damage::default()).unwrap();
+        assert_eq!((down.len(), group.len()), (2, 2));
     }
 }
