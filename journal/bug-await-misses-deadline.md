@@ -33,3 +33,8 @@ an ordinary busy turn, `HS.MGET` lost its healthy keys too: 42 and 21 replies of
 
 A pipeline, and so the Redis port, keeps a copy of each batch's keys and an ordered entry for each job. If the node is more than 30 ms late, or for `.await` late at all, a batch comes back with no new answers,
 where it used to come late with some. There is one more thread.
+
+## What is left
+
+That grace breaks the promise that a batch ends by its deadline, so it is a known issue, with the case `pipeline_ends_after_its_deadline`: a batch with 10 ms takes 40 ms while the node's thread is stopped.
+To end on time and keep its answers, a batch would have to be readable by its caller while the node fills it.
