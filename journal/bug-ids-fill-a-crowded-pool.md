@@ -68,4 +68,5 @@ Any pool still has a rate of spends whose ids it cannot hold, and the excess get
 Pools with a ceiling of 24 to 56 segments now keep less, down to three segments. Those numbers were chosen to leave smaller and larger pools as they were. With the slack, ids still have more room there than before.
 
 It then still failed once in 30. The code shows two ways in which the leader can count data twice: a survey sees growth that its steward tells of only later, and the first survey is taken to have seen half of what came during it.
-With both mended, it passed 60 runs of 60, but the simulator's `cleaning_refuses_no_update_on_links_with_room` got a `TRYAGAIN`. That was not traced, so the change was dropped.
+With both mended, it passed 60 runs of 60, but the simulator's `cleaning_refuses_no_update_on_links_with_room` got a `TRYAGAIN`. That was not traced, so only the second is mended: a first survey that the running count explains adds nothing.
+The test then failed once in 60. The other way is open. Its fix was to have a steward tell all its growth ahead of each survey.

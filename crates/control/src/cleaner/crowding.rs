@@ -54,7 +54,7 @@ impl Growth {
     pub fn round_surveyed(&mut self, live_bytes: u64) {
         let [least, most] = [self.begun.max(self.total), self.begun.min(self.total)]
             .map(|seen| live_bytes as i64 - seen);
-        let guess = self.start.unwrap_or(least.midpoint(most).max(0));
+        let guess = self.start.unwrap_or(if least > 0 { least.midpoint(most) } else { 0 });
         (self.start, self.blur) = (Some(guess.clamp(least, most)), least.abs_diff(most) / 2);
     }
 
@@ -141,6 +141,15 @@ impl Cleaner {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_first_survey_that_saw_all_of_a_load_counts_none_of_it_twice() {
+        let mut growth = Growth::default();
+        growth.round_began();
+        growth.add(100);
+        growth.round_surveyed(100);
+        assert_eq!(growth.live_bytes(), 100);
+    }
 
     #[test]
     fn a_load_is_counted_in_full_before_any_survey_and_after_one_that_saw_little_of_it() {
