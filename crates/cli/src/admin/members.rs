@@ -34,7 +34,7 @@ impl Add {
                 thread::sleep(LAST_REQUEST);
                 let servers = client.status().map(|it| it.status.server_list).unwrap_or_default();
                 ensure!(
-                    servers.iter().any(|server| server.address == address && !server.draining),
+                    servers.iter().any(|it| it.address == address && it.up && !it.draining),
                     "cannot add {address}: {error}; does a memory server listen there?"
                 );
             }

@@ -42,8 +42,13 @@ impl Leader {
             Some(server) if view.map.servers[&server].draining => {
                 self.batcher.push(Step::DrainServer { server, draining: false, revision });
             }
-            Some(_) => return Ok(Progress::Done),
-            None => {}
+            Some(server)
+                if view.map.servers[&server].up
+                    && !self.servers.probes.is_unreachable(server, view) =>
+            {
+                return Ok(Progress::Done);
+            }
+            _ => {}
         }
         Ok(Progress::Pending(0))
     }

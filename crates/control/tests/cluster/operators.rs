@@ -188,6 +188,19 @@ fn down_servers_are_given_up_though_a_node_died_with_them() {
 }
 
 #[test]
+fn an_add_of_a_server_that_is_in_the_map_waits_until_it_is_up() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    let add = || Request::AddServer("server-0".into());
+    assert_eq!(ask(&mut cluster, add()), Ok(Progress::Done));
+    cluster.world.servers[0].answers = false;
+    cluster.run(ms(4000));
+    assert_eq!(ask(&mut cluster, add()), Ok(Progress::Pending(0)));
+    cluster.world.servers[0].answers = true;
+    complete(&mut cluster, add(), 2000);
+    assert_eq!(cluster.status().memory_servers, 3);
+}
+
+#[test]
 fn an_add_that_failed_leaves_nothing_behind() {
     let mut cluster = Cluster::new(&Shape::default());
     cluster.nodes.iter_mut().for_each(|node| node.running = false);

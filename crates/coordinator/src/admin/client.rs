@@ -120,7 +120,7 @@ impl Client {
         self.carry_out(Request::DrainServer(server), watch)
     }
 
-    /// Returns when the memory server is in the map.
+    /// Returns when the memory server is in the map and up.
     pub fn add_server(&self, address: &str) -> Result<(), Error> {
         crate::config::check_address(address).map_err(|bad| Error::Impossible(bad.to_string()))?;
         self.until_done(Question::Request(Request::AddServer(address.into())))
