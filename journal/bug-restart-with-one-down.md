@@ -59,5 +59,5 @@ In 24 restarts under a load of writes, with the other coordinator killed before 
 - With two servers, the restart needs both.
 - If the two that run both lack the last entry that the third stamped, they wait for it, though the entry may never have been committed.
 - An entry that all three stored while the pool was out of reach is stamped only later. Until then, two older folders at once would go unnoticed.
-- A name that leads to the wrong memory server makes the right one count as stamped.
+- A name that led to the wrong memory server made the right one count as stamped. That [was fixed later](bug-misrouted-name-was-a-witness.md).
 - The simulator models Raft, and runs none of this.

@@ -50,4 +50,4 @@ and starts all in new seats with and without a pool.
 
 - After a reboot or in a new container, a restart takes 3.5 s longer if it relies on the pool or if most coordinators are in new seats. If no majority serves meanwhile, neither does the store.
 - The folder and the roll call carry the claims. The era is no longer a small number.
-- If copies of a majority's folders are started behind the addresses of processes that still run, and reach no majority of the servers, nobody is shut out. That looks just like a power cut, after which the coordinators must start without a pool.
+- Copies of a majority's folders that reached no majority of the servers shut nobody out. That [was fixed later](bug-blind-start.md).

@@ -11,7 +11,7 @@
 //!
 //! Newcomers that are a majority mark more than half of the servers, and then wait until the
 //! assurance and the leases of those before them have run out. A server that is down and holds
-//! nothing is left out of the half, but not out of the newcomers' count: it may look so only to them.
+//! nothing is left out of both counts, unless a takeover is pending: it may look so only in the fork.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -44,7 +44,7 @@ pub enum Doubt {
     #[error("{}", takeover::LEFT_BEHIND)]
     LeftBehind,
     #[error(
-        "it must first mark more than half of the memory servers, to shut out the coordinators that were replaced; `hotshard remove` those that are gone for good"
+        "it must first read and mark more than half of the memory servers that held the data, to check its folder and shut out any coordinators that were replaced; start them, or `hotshard remove --lose-data` those that are off for good"
     )]
     TakingOver,
     #[error("it reaches too few memory servers, so it cannot tell whether it has been replaced")]
@@ -74,6 +74,8 @@ struct Known {
     taking_over: bool,
     /// The pool has refused the last attempt to start.
     refused: bool,
+    /// See [`crate::blind`].
+    blind: bool,
     /// The latest entry that the last round of visits found stamped.
     furthest: Position,
 }
@@ -121,6 +123,14 @@ impl Watch {
 
     pub fn is_refused(&self) -> bool {
         self.known.lock().refused
+    }
+
+    pub fn set_blind(&self, blind: bool) {
+        self.known.lock().blind = blind;
+    }
+
+    pub fn is_blind(&self) -> bool {
+        self.known.lock().blind
     }
 
     /// Whether the pool has shown a later era than this.
@@ -179,9 +189,11 @@ pub fn doubt(shared: &Shared, now: Moment) -> Option<Doubt> {
 pub async fn keep_watch(shared: &Shared) -> io::Error {
     shared.era.servers_changed.notified().await;
     let settling = async {
-        match settle_in(shared).await {
-            Ok(()) => std::future::pending().await,
-            Err(error) => error,
+        loop {
+            if let Err(error) = settle_in(shared).await {
+                return error;
+            }
+            sleep(PAUSE.1).await;
         }
     };
     let watching = async {
@@ -206,12 +218,12 @@ pub async fn keep_watch(shared: &Shared) -> io::Error {
     }
 }
 
-/// Has a newcomer begin a new era.
+/// Ends a pending takeover, whose authors may be cut from the pool, and has a newcomer begin a new era.
 async fn settle_in(shared: &Shared) -> io::Result<()> {
-    if !shared.log.notes().lineup.newcomer {
-        return Ok(());
-    }
     takeover::finish(shared).await?;
+    if !shared.log.notes().lineup.newcomer && !shared.era.is_taking_over() {
+        return seat::fence_late(shared).await;
+    }
     // Otherwise a group that has been shut out could count its way past its successors.
     visit_until_unopposed(shared, 0).await;
     shared.log.note(|notes| notes.lineup.era += 1).await?;

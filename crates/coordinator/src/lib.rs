@@ -6,6 +6,7 @@
 //! writes the log, and is the only one that waits for the disk.
 
 pub mod admin;
+mod blind;
 mod config;
 mod connection;
 mod desk;

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 
+use hotshard_control::State;
 use hotshard_format::ids::MapVersion;
-use hotshard_map::Map;
 use serde::{Deserialize, Serialize};
 
 use crate::peer::{Account, Peer};
@@ -45,10 +45,13 @@ pub struct Pool {
     pub servers: Vec<(String, u64)>,
     /// How many servers the map has, those that are left out included.
     pub listed: usize,
+    /// Where each server that is listed by a name was last found, by incarnation.
+    pub sockets: BTreeMap<u64, SocketAddr>,
 }
 
 impl Pool {
-    pub fn of(map: &Map, status: &Status) -> Self {
+    pub fn of(state: &State, status: &Status) -> Self {
+        let map = state.map();
         let is_empty =
             |id| status.server_list.iter().any(|it| it.id == id && it.segments + it.tables == 0);
         let counting = map.servers.iter().filter(|(id, row)| row.up || !is_empty(**id));
@@ -57,18 +60,26 @@ impl Pool {
             cluster: map.settings.cluster,
             servers: counting.map(|(_, it)| (it.address.clone(), it.incarnation)).collect(),
             listed: map.servers.len(),
+            sockets: state.sockets().collect(),
         }
     }
 
     pub fn has(&self, server: u64) -> bool {
         self.servers.iter().any(|(_, it)| *it == server)
     }
+
+    /// The server that listened where a dial of `address` has just led. A name may lead to the wrong host.
+    pub fn server_listening(&self, address: &str, socket: SocketAddr) -> Option<u64> {
+        let (_, server) = self.servers.iter().find(|(at, _)| at == address)?;
+        let is_name = address.parse::<SocketAddr>().is_err();
+        (!is_name || self.sockets.get(server) == Some(&socket)).then_some(*server)
+    }
 }
 
 /// Stores the pool of this coordinator's own map, if that is news.
 pub fn follow_pool(shared: &Shared, pool: &Pool) {
     let own = shared.log.notes().lineup.pool;
-    if pool.version >= own.version && (&pool.servers, pool.listed) != (&own.servers, own.listed) {
+    if pool.version >= own.version && *pool != (Pool { version: pool.version, ..own }) {
         shared.log.note_soon(|notes| notes.lineup.pool = pool.clone());
     }
 }

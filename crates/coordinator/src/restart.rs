@@ -29,8 +29,8 @@ use crate::lineup::{self, Arrivals, Lineup};
 use crate::peer::{self, Account, Peer, Roster};
 use crate::raft::{LogId, Vote, first_entry};
 use crate::shared::Shared;
-use crate::stamps::{self, Position, Raise, Round};
-use crate::{Phase, seat, takeover};
+use crate::stamps::{self, ANY_ENTRY, Position, Raise, Round};
+use crate::{Phase, blind, seat, takeover};
 
 /// The id of no coordinator.
 const NOBODY: u64 = u64::MAX;
@@ -76,17 +76,27 @@ pub async fn ask_the_others(shared: &Shared, vouched: bool) -> io::Result<()> {
     // One that starts on the operator's word cannot know that those it leaves out are a minority.
     let mut takes_over = has_better_log
         || newcomer && (basis == Basis::OperatorsWord || arrivals.newcomers.len() > half);
-    // Each of a majority that has run on remembers all that it helped to decide.
-    let running = accounts.iter().filter(|(_, it)| it.health.phase != Phase::Asking).count();
-    if !takes_over && basis != Basis::Pool && running <= half {
-        takes_over = reach_the_stamps(shared).await.is_blind && newcomer;
+    if arrivals.newcomers.is_empty() && !newcomer && most(shared, |it| it.vouched) {
+        takeover::conclude(shared, shared.log.takeover()).await?;
     }
-    if takes_over {
+    let rivals = arrivals.most_are_unseated && !seat::is_heir(shared);
+    let is_vouched_for = basis == Basis::OperatorsWord;
+    if !takes_over
+        && basis != Basis::Pool
+        && blind::needs_takeover(shared, rivals, is_vouched_for).await
+    {
+        takes_over = newcomer || rivals;
+        if !takes_over {
+            takeover::begin(shared).await?;
+        }
+    }
+    // A fence cannot be raised while a takeover is pending.
+    if takes_over || rivals && shared.log.takeover().is_pending() {
         seat::take(shared);
         shared.era.take_over();
         takeover::begin(shared).await?;
     } else {
-        take_seat(shared, basis == Basis::OperatorsWord || arrivals.most_are_unseated).await?;
+        take_seat(shared, is_vouched_for || rivals).await?;
     }
     // What the pool was compared with may be newer than the first answers.
     *shared.floor.lock() = floor.max(newest(shared).1);
@@ -113,18 +123,23 @@ async fn join(shared: &Shared, cluster: u64) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether this holds for a majority of the coordinators, going by their latest accounts.
+pub fn most(shared: &Shared, holds: impl Fn(&Account) -> bool) -> bool {
+    let count = accounts(shared).1.iter().filter(|(_, it)| holds(it)).count();
+    count > usize::from(shared.roster.voters() / 2)
+}
+
 /// The furthest stamp that the coordinators can account for. If a majority's folders are vouched for,
 /// an entry that none of them has was never committed.
 fn accounted_for(shared: &Shared) -> Position {
-    let vouched = accounts(shared).1.iter().filter(|(_, it)| it.vouched).count();
-    match vouched > usize::from(shared.roster.voters() / 2) {
-        true => (u64::MAX, u64::MAX),
+    match most(shared, |it| it.vouched) {
+        true => ANY_ENTRY,
         false => takeover::unforked(shared),
     }
 }
 
 /// Waits for as long as a server shows that the coordinators once had more than is left.
-async fn reach_the_stamps(shared: &Shared) -> Round {
+pub async fn reach_the_stamps(shared: &Shared) -> Round {
     loop {
         let pool = shared.log.notes().lineup.pool;
         let round = stamps::visit_all(shared, &pool, Raise::default()).await;
@@ -140,19 +155,26 @@ async fn reach_the_stamps(shared: &Shared) -> Round {
     }
 }
 
-/// Claims this run's seat unless it has inherited it, with a fence if it may have `rivals` that are a
-/// majority. That cannot wait for the pool, since after a power cut only the log can make one anew.
+/// Claims this run's seat unless it has inherited it, with a fence if the pool answers. One that may have
+/// `rivals` that are a majority does without only on the word of the operator or of a majority that runs.
 async fn take_seat(shared: &Shared, rivals: bool) -> io::Result<()> {
     while !seat::is_heir(shared) {
         let Lineup { pool, takeover, .. } = shared.log.notes().lineup;
-        let can_fence = rivals && pool.listed > 0 && !takeover.is_pending() && has_majority(shared);
-        let round = if can_fence { Some(reach_the_stamps(shared).await) } else { None };
-        let Some(round) = round.filter(|it| it.is_majority) else {
+        if pool.listed == 0 || takeover.is_pending() || !has_majority(shared) {
             return seat::claim(shared).await;
+        }
+        let round = match rivals {
+            true => reach_the_stamps(shared).await,
+            false => stamps::visit_all(shared, &pool, Raise::default()).await,
         };
+        if !round.is_majority {
+            return seat::claim(shared).await;
+        }
         let is_outdated = round.stamp.era > shared.log.era();
         shared.era.set_refused(is_outdated);
-        if is_outdated || !seat::fence(shared, || accounted_for(shared)).await? {
+        // Without rivals, the stamps are those of the others, which may be busy.
+        let bound = || if rivals { accounted_for(shared) } else { ANY_ENTRY };
+        if is_outdated || !seat::fence(shared, rivals, bound).await? {
             pause().await;
         }
     }
@@ -193,7 +215,9 @@ async fn ask_the_pool(shared: &Shared) -> io::Result<()> {
     loop {
         if is_in_place_with_majority(shared) && pool_shows_no_more(shared).await {
             join(shared, accounts(shared).0).await?;
-            if seat::is_heir(shared) || seat::fence(shared, || takeover::unforked(shared)).await? {
+            if seat::is_heir(shared)
+                || seat::fence(shared, true, || takeover::unforked(shared)).await?
+            {
                 seat::take(shared);
                 return Ok(());
             }
@@ -288,6 +312,7 @@ pub fn obstacles(shared: &Shared) -> Vec<String> {
         .into_iter()
         .chain(would_usurp(shared).then(word))
         .chain(refusal)
+        .chain(shared.era.is_blind().then(|| blind::OUT_OF_REACH.into()))
         .collect()
 }
 

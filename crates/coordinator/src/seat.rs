@@ -5,10 +5,9 @@
 //! [`Claim`] that names its seat. A run in that seat is its predecessor's *heir*, and has nothing to do.
 //!
 //! Any other run makes a new claim. A coordinator that knows a claim has no dealings with a run that does
-//! not, and a run that takes part exits rather than learn of a later claim to its own id. That is enough if
-//! all the others have met the new run and only a minority is new. Otherwise the earlier run may have a
-//! majority that never hears of the claim, and the new one must [`fence`] it by way of the pool. The era
-//! that does so is learnt only together with the claim.
+//! not, and a run that takes part exits rather than learn of a later claim to its own id. But the earlier
+//! run may have a majority that never hears of the claim, or forgets it with its folder. So the new one
+//! must also [`fence`] it by way of the pool. The era that does so is learnt only together with the claim.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -20,10 +19,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::lineup::Lineup;
 use crate::peer::Account;
 use crate::shared::Shared;
 use crate::stamps::{self, Position, Raise, Stamp};
-use crate::{era, restart};
+use crate::{era, restart, takeover};
 
 /// How long the others get to store a claim.
 const SPREADING: Duration = Duration::from_secs(1);
@@ -53,6 +53,8 @@ pub struct Claim {
     seat: Seat,
     /// The runs before it can decide nothing more, and their leases have run out.
     is_settled: bool,
+    /// An era has begun with it or since, or there was no pool to mark.
+    has_era: bool,
 }
 
 impl Claim {
@@ -62,7 +64,8 @@ impl Claim {
 
     /// Whether it puts out a run that is in `seat` and knows `known` for its own id.
     fn ousts(self, seat: Seat, known: Option<&Self>) -> bool {
-        self.seat != seat && known.is_none_or(|it| self > Self { is_settled: true, ..*it })
+        self.seat != seat
+            && known.is_none_or(|it| self > Self { is_settled: true, has_era: true, ..*it })
     }
 }
 
@@ -106,7 +109,8 @@ async fn note(shared: &Shared, is_settled: bool) -> io::Result<Claim> {
             lineup.era = ((lineup.era >> RANDOM_BITS) + 1) << RANDOM_BITS | tail;
         }
         let newest = lineup.claims.entry(shared.roster.id).or_default();
-        claim = Claim { era: lineup.era, serial: newest.serial + 1, seat: shared.seat, is_settled };
+        let (serial, has_era) = (newest.serial + 1, !is_settled || lineup.pool.listed == 0);
+        claim = Claim { era: lineup.era, serial, seat: shared.seat, is_settled, has_era };
         *newest = claim;
     });
     stored.await.map(|()| claim)
@@ -140,9 +144,33 @@ pub async fn claim(shared: &Shared) -> io::Result<()> {
     Ok(())
 }
 
+/// Begins an era for the claims that were made without the pool, if that answers now and shows no others.
+pub async fn fence_late(shared: &Shared) -> io::Result<()> {
+    let Lineup { claims, pool, .. } = shared.log.notes().lineup;
+    if claims.values().all(|it| it.has_era) {
+        return Ok(());
+    }
+    let round = stamps::visit_all(shared, &pool, Raise::default()).await;
+    let is_behind =
+        round.stamp.era > shared.log.era() || round.stamp.last > takeover::unforked(shared);
+    if !round.is_majority || is_behind {
+        return Ok(());
+    }
+    let begin = |lineup: &mut Lineup| {
+        lineup.era += 1;
+        lineup.claims.values_mut().for_each(|it| it.has_era = true);
+    };
+    shared.log.note(|notes| begin(&mut notes.lineup)).await
+}
+
 /// One try at shutting out whoever does not know this run's claim. The caller has just seen that more
-/// than half of the servers answer, with no later era and with no stamp past `bound`.
-pub async fn fence(shared: &Shared, bound: impl Fn() -> Position) -> io::Result<bool> {
+/// than half of the servers answer, with no later era and with no stamp past `bound`. With `rivals`, the
+/// earlier run may have a majority already, whose leases must run out.
+pub async fn fence(
+    shared: &Shared,
+    rivals: bool,
+    bound: impl Fn() -> Position,
+) -> io::Result<bool> {
     let known = shared.log.era();
     let claim = note(shared, false).await?;
     // A marked era that only this folder had would shut everyone out if the folder were lost.
@@ -160,8 +188,10 @@ pub async fn fence(shared: &Shared, bound: impl Fn() -> Position) -> io::Result<
         return Ok(false);
     }
     take(shared);
-    tracing::info!("waiting for the leases that an earlier run may have granted elsewhere");
-    sleep(era::LAST_LEASES).await;
+    if rivals {
+        tracing::info!("waiting for the leases that an earlier run may have granted elsewhere");
+        sleep(era::LAST_LEASES).await;
+    }
     let settled = Claim { is_settled: true, ..claim };
     shared.log.note(|notes| _ = notes.lineup.claims.insert(shared.roster.id, settled)).await?;
     Ok(true)
@@ -173,12 +203,12 @@ mod tests {
 
     #[test]
     fn a_claim_ousts_only_runs_in_other_seats_that_began_without_it() {
-        let first = Claim { era: 0, serial: 1, seat: Seat(1), is_settled: false };
+        let first = Claim { era: 0, serial: 1, seat: Seat(1), ..Claim::default() };
         let second = Claim { serial: 2, seat: Seat(2), ..first };
         assert!(second.ousts(Seat(1), Some(&first)) && second.ousts(Seat(1), None));
         assert!(!second.ousts(Seat(2), Some(&first)));
         assert!(!first.ousts(Seat(2), Some(&second)));
-        assert!(!Claim { is_settled: true, ..second }.ousts(Seat(3), Some(&second)));
+        assert!(!Claim { is_settled: true, has_era: true, ..second }.ousts(Seat(3), Some(&second)));
         assert!(!second.is_inherited_by(Seat(2)));
     }
 }

@@ -87,7 +87,12 @@ async fn visit(shared: &Shared, raise: Raise, inherited: impl Fn() -> Position) 
     let round = stamps::visit_all(shared, &shared.log.notes().lineup.pool, raise).await;
     let is_refused = round.stamp.last > inherited() || round.stamp.era > shared.log.era();
     shared.era.set_refused(is_refused);
-    match (is_refused, round.is_majority) {
+    let has_reached = if shared.log.takeover().is_pending() {
+        round.outweighs_the_rest
+    } else {
+        round.is_majority
+    };
+    match (is_refused, has_reached) {
         (true, _) => Outcome::Refused,
         (false, true) => Outcome::Done,
         (false, false) => Outcome::OutOfReach,
@@ -122,7 +127,7 @@ pub fn outrun(shared: &Shared) -> Vec<Takeover> {
     theirs.filter(|it| it.is_refused_by(last) && *it > shared.log.takeover()).collect()
 }
 
-/// For a newcomer, before Raft starts. It waits for as long as the takeover is refused.
+/// For a newcomer or a [blind](crate::blind) coordinator, before Raft starts. It waits for as long as the takeover is refused.
 pub async fn begin(shared: &Shared) -> io::Result<()> {
     let inherited = || unforked(shared);
     let takeover = || shared.log.takeover();
@@ -165,10 +170,18 @@ pub async fn finish(shared: &Shared) -> io::Result<()> {
             return Ok(());
         }
         if attempt(shared, || takeover.inherited).await? == Outcome::Done {
-            let done = Takeover { step: takeover.step + 1, ..takeover };
-            shared.log.note(|notes| notes.lineup.takeover.learn(done, done.inherited)).await?;
+            conclude(shared, takeover).await?;
         } else {
             sleep(RETRY).await;
         }
     }
+}
+
+/// Ends this takeover, if it is pending, and so makes its fork the log.
+pub async fn conclude(shared: &Shared, takeover: Takeover) -> io::Result<()> {
+    if !takeover.is_pending() {
+        return Ok(());
+    }
+    let done = Takeover { step: takeover.step + 1, ..takeover };
+    shared.log.note(|notes| notes.lineup.takeover.learn(done, done.inherited)).await
 }

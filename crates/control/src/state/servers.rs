@@ -49,6 +49,12 @@ impl State {
         self.objection(incarnation, region_bytes).is_none()
     }
 
+    /// Where each server that is listed by a name was last found, by incarnation.
+    pub fn sockets(&self) -> impl Iterator<Item = (u64, SocketAddr)> {
+        let known = self.additions.sockets.iter();
+        known.filter_map(|(id, socket)| Some((self.map.servers.get(id)?.incarnation, *socket)))
+    }
+
     pub(crate) fn server_at(&self, address: &str) -> Option<ServerId> {
         self.map.servers.iter().find(|(_, row)| row.address == address).map(|(id, _)| *id)
     }

@@ -19,6 +19,9 @@ use crate::stamps::UNWITNESSED;
 use crate::{Error, Phase, Status, leadership, lineup, restart};
 
 const IDLE_LIMIT: Duration = Duration::from_secs(60);
+const MAY_BE_IN_USE: &str = "the coordinators have yet to check their map against the pool, so they \
+    cannot tell what that server holds, or whether earlier coordinators still use it; bring it back \
+    within their reach, or make sure that it is off for good and pass --lose-data";
 
 pub async fn serve(shared: &Shared, mut connection: Connection) -> io::Result<()> {
     loop {
@@ -39,6 +42,11 @@ async fn answer(shared: &Shared, question: Question) -> io::Result<Answer> {
             readdress(shared, id, address, serial).await?
         }
         _ if !shared.monitor.health().leading => Answer::NotNow(Refusal::NotLeader.to_string()),
+        Question::Request(Request::RemoveServer { lose_data: false, .. })
+            if shared.log.takeover().is_pending() =>
+        {
+            Answer::Impossible(MAY_BE_IN_USE.into())
+        }
         Question::Request(request) => {
             match ask_desk(shared, |reply| Event::Request(request, reply)).await? {
                 Ok(progress) => Answer::Progress(progress),

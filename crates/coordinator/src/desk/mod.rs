@@ -164,8 +164,7 @@ impl Desk {
             let has_news = is_due || !event_batch.is_empty();
             event_batch.drain(..).for_each(|event| self.handle(event, now));
             if has_news && self.caught_up {
-                let map = self.control.state().map();
-                let pool = Pool::of(map, &self.shared.monitor.status());
+                let pool = Pool::of(self.control.state(), &self.shared.monitor.status());
                 lineup::follow_pool(&self.shared, &pool);
                 self.shared.era.follow(pool);
                 self.shared.fitness.reach.follow(self.control.state(), &self.configured);

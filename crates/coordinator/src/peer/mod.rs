@@ -80,6 +80,8 @@ pub struct Account {
     /// The coordinators that it finds at another socket than the one where they last served.
     pub displaced: Vec<u64>,
     pub vouched: bool,
+    /// It could not read enough stamps as it started.
+    pub is_blind: bool,
     /// The other coordinators that answer it, and those to which it can open no new link.
     pub reaches: Vec<u64>,
     pub cannot_dial: Vec<u64>,

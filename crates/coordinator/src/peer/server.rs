@@ -92,6 +92,7 @@ pub fn own_account(shared: &Shared) -> Account {
         flaws: shared.fitness.flaws(),
         said: shared.roster.said.lock().clone(),
         vouched: shared.vouched.load(Relaxed),
+        is_blind: shared.era.is_blind(),
         assured_for: shared.era.assured_for(notes.lineup.era, clock::now().moment),
         lineup: notes.lineup,
     }

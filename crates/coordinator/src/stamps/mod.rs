@@ -28,7 +28,7 @@ use crate::desk::Event;
 use crate::lineup::Pool;
 use crate::peer::Peer;
 use crate::shared::Shared;
-pub use stamp::{Position, Stamp, position};
+pub use stamp::{ANY_ENTRY, Position, Stamp, position};
 pub use visit::{Round, visit_all};
 
 /// How often the nodes and the other coordinators are asked, while the pool does not answer.
@@ -68,7 +68,7 @@ struct Server {
     last_seen: StampWords,
     /// What it has shown while its era was no later than this coordinator's.
     holds: Stamp,
-    /// Another process answers in its place, so nobody will read it.
+    /// Another process answers at its very socket, so nobody will read it.
     is_gone: bool,
 }
 
@@ -86,7 +86,7 @@ impl Raise {
     pub fn to(shared: &Shared, to: Stamp) -> Self {
         let is_current = shared.monitor.health().phase == Phase::Serving;
         let mend = is_current.then(|| shared.stamps.seen().join(to));
-        Self { to, unless_past: (shared.log.era(), (u64::MAX, u64::MAX)), mend }
+        Self { to, unless_past: (shared.log.era(), ANY_ENTRY), mend }
     }
 
     fn apply(self, words: StampWords) -> StampWords {

@@ -9,6 +9,9 @@ use crate::raft::LogId;
 /// An entry's term and index, which order logs as Raft does.
 pub type Position = (u64, u64);
 
+/// A bound that no entry is past.
+pub const ANY_ENTRY: Position = (u64::MAX, u64::MAX);
+
 pub fn position(entry: Option<LogId>) -> Position {
     entry.map_or((0, 0), |entry| (*entry.leader_id, entry.index))
 }

@@ -1,6 +1,6 @@
 //! Reads and raises the stamps in the memory servers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -37,21 +37,27 @@ pub struct Round {
     pub stamp: Stamp,
     /// The earliest era among them.
     pub least_era: Option<u64>,
-    /// More than half of the servers have shown a sound stamp, or there are none.
+    /// More than half of the servers have shown a sound stamp, or the map has none.
     pub is_majority: bool,
     /// Fewer than half have.
     pub is_blind: bool,
+    /// The test for a map that may have forked. Every server in it has shown a sound stamp, or those that
+    /// have not are fewer than those with an entry. One that was added in the fork has none.
+    pub outweighs_the_rest: bool,
 }
 
 pub async fn visit_all(shared: &Shared, pool: &Pool, raise: Raise) -> Round {
     let visits = pool.servers.iter().map(|(address, _)| visit(shared, pool, address, raise));
     let found: Vec<(u64, Stamp)> = join_all(visits).await.into_iter().flatten().collect();
-    let servers = BTreeSet::from_iter(found.iter().map(|it| it.0).filter(|it| pool.has(*it)));
+    let servers = BTreeMap::from_iter(found.iter().copied().filter(|it| pool.has(it.0)));
+    let with_an_entry = servers.values().filter(|it| it.last > (0, 0)).count();
+    let unread = pool.listed - servers.len();
     Round {
         stamp: found.iter().fold(Stamp::default(), |all, (_, one)| all.join(*one)),
         least_era: found.iter().map(|(_, it)| it.era).min(),
-        is_majority: servers.len() > pool.listed / 2 || pool.listed == 0,
+        is_majority: servers.len() > pool.servers.len() / 2 || pool.listed == 0,
         is_blind: servers.len() * 2 < pool.servers.len(),
+        outweighs_the_rest: unread == 0 || unread < with_an_entry,
     }
 }
 
@@ -87,8 +93,9 @@ async fn open(shared: &Shared, pool: &Pool, address: &str) -> io::Result<Link> {
             .await?;
     let server = server.incarnation;
     if !pool.has(server) {
-        let expected = pool.servers.iter().filter(|(at, _)| at == address);
-        expected.for_each(|(_, gone)| shared.stamps.note_gone(*gone));
+        if let Some(gone) = pool.server_listening(address, connection.peer_address()?) {
+            shared.stamps.note_gone(gone);
+        }
         if connection.claim().await? != pool.cluster {
             return Err(io::Error::other("its region is not this cluster's"));
         }

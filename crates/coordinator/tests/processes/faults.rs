@@ -4,7 +4,7 @@
 
 use std::ffi::c_int;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::thread::sleep;
 use std::time::Duration;
@@ -16,8 +16,14 @@ use crate::group::Group;
 /// The folder of the coordinator that this process is.
 pub static FOLDER: OnceLock<PathBuf> = OnceLock::new();
 
-fn holds(fault: &str) -> bool {
+pub fn holds(fault: &str) -> bool {
     FOLDER.get().is_some_and(|folder| folder.with_extension(fault).exists())
+}
+
+/// While this file exists, the coordinator with that folder cannot dial `address`.
+pub fn refusal(folder: &Path, address: &str) -> PathBuf {
+    let (_, port) = address.split_once(':').unwrap();
+    folder.with_extension(format!("refused-{port}"))
 }
 
 impl Group {
@@ -25,18 +31,18 @@ impl Group {
         fs::write(self.folder(id).with_extension("hung"), "").unwrap();
     }
 
-    pub fn allow_dials(&self, id: usize, address: &str) {
-        fs::remove_file(self.refusal(id, address)).unwrap();
+    /// For coordinator `id`, [`crate::names::MOVABLE_NAME`] leads to 127.0.0.2 from now on.
+    pub fn mislead(&self, id: usize) {
+        fs::write(self.folder(id).with_extension("misled"), "").unwrap();
     }
 
-    fn refusal(&self, id: usize, address: &str) -> PathBuf {
-        let (_, port) = address.split_once(':').unwrap();
-        self.folder(id).with_extension(format!("refused-{port}"))
+    pub fn allow_dials(&self, id: usize, address: &str) {
+        fs::remove_file(refusal(&self.folder(id), address)).unwrap();
     }
 
     /// Coordinator `id` can open no new connection to `address`.
     pub fn refuse_dials(&self, id: usize, address: &str) {
-        fs::write(self.refusal(id, address), "").unwrap();
+        fs::write(refusal(&self.folder(id), address), "").unwrap();
     }
 }
 

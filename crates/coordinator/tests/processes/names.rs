@@ -6,10 +6,12 @@ use std::{mem, thread};
 
 use libc::addrinfo;
 
+use crate::faults::holds;
 use crate::group::{Group, Launch};
 use crate::node::Witness;
 
 const SLOW_NAME: &CStr = c"slow.test";
+pub const MOVABLE_NAME: &CStr = c"movable.test";
 
 type Lookup = unsafe extern "C" fn(
     *const c_char,
@@ -31,6 +33,8 @@ unsafe extern "C" fn getaddrinfo(
         if CStr::from_ptr(host) == SLOW_NAME {
             thread::sleep(Duration::from_secs(1));
             host = c"127.0.0.1".as_ptr();
+        } else if CStr::from_ptr(host) == MOVABLE_NAME {
+            host = if holds("misled") { c"127.0.0.2" } else { c"127.0.0.1" }.as_ptr();
         }
         let real = libc::dlsym(libc::RTLD_NEXT, c"getaddrinfo".as_ptr());
         mem::transmute::<*mut c_void, Lookup>(real)(host, service, hints, found)

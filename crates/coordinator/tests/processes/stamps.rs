@@ -1,6 +1,8 @@
 //! The pool as a witness: of restarts while a coordinator is away, and of takeovers.
 
+mod blind;
 mod seats;
+mod witnesses;
 
 use std::thread;
 use std::time::Duration;
@@ -132,10 +134,12 @@ fn folders_that_are_lost_in_place_need_no_second_server() {
 fn two_that_are_cut_from_the_pool_commit_nothing_without_the_third() {
     let (mut group, _servers, mut witness) = with_copies(3);
     formed(&group);
-    group.kill_all();
     let addresses = group.cluster.servers.clone();
-    (0..3).for_each(|id| addresses.iter().for_each(|at| group.refuse_dials(id, at)));
-    group.start_all();
+    for id in 0..3 {
+        group.kill(id);
+        addresses.iter().for_each(|at| group.refuse_dials(id, at));
+        group.start_all();
+    }
     witness.commit(&group);
     come_to_rest(&group, &[0, 1, 2]);
     let [leader, follower, third] = group.roles();
@@ -248,6 +252,13 @@ fn with_an_entry_in_one_folder() -> (Group, Vec<Running>, Witness, [usize; 3]) {
     (group, servers, witness, ids)
 }
 
+fn bring_back(group: &mut Group, keeper: usize) {
+    group.kill(keeper);
+    group.wipe(keeper);
+    copy_folder(&group.folder(keeper).with_extension("kept"), &group.folder(keeper));
+    group.start_all();
+}
+
 #[test]
 fn the_only_folder_that_has_an_entry_is_not_done_without() {
     type Loss = fn(&mut Group, usize);
@@ -268,10 +279,7 @@ fn the_only_folder_that_has_an_entry_is_not_done_without() {
         (0..3).for_each(|id| cut.iter().for_each(|at| group.allow_dials(id, at)));
         let says_why = |id| group.view(id).status.problems.concat().contains("went on beyond");
         eventually("all say why", || (0..3).all(says_why).then_some(()));
-        group.kill(keeper);
-        group.wipe(keeper);
-        copy_folder(&group.folder(keeper).with_extension("kept"), &group.folder(keeper));
-        group.start_all();
+        bring_back(&mut group, keeper);
         witness.commit(&group);
     }
 }
@@ -351,12 +359,13 @@ pub fn run_verb(server: &str, verb: Verb) -> Vec<u8> {
 fn a_damaged_stamp_shuts_nobody_out_and_is_mended() {
     let (group, _servers, _) = with_copies(3);
     let run = |verb: Verb| run_verb(&group.cluster.servers[0], verb);
-    run(Verb::Write { offset: region::ERA + 2, bytes: &[0x10] });
+    let era = run(Verb::Read { offset: region::ERA, length: 8 });
+    run(Verb::Write { offset: region::ERA + 2, bytes: &[era[2] ^ 0x10] });
     eventually("it is mended", || {
         let bytes = run(Verb::Read { offset: region::ERA, length: 40 });
         let word = |nth: usize| u64::from_le_bytes(bytes.as_chunks().0[nth]);
         let stamp = Stamp { era: word(0), term: word(1), last: (word(2), word(3)) };
-        (stamp.era < 0x10_0000 && stamp.last.1 > 0 && stamp.encode()[4] == word(4)).then_some(())
+        (bytes[..8] == era && stamp.last.1 > 0 && stamp.encode()[4] == word(4)).then_some(())
     });
     for address in &group.addresses {
         eventually("it grants a lease", || {

@@ -1,6 +1,6 @@
 //! A coordinator's health and metrics, and from the leader those of the cluster.
 
-use hotshard_coordinator::{Doubt, Monitor, Phase, Status};
+use hotshard_coordinator::{Monitor, Phase, Status};
 use hotshard_map::Space;
 use hotshard_metrics::{Samples, Subject};
 
@@ -28,7 +28,7 @@ impl Subject for Measured {
 
     fn measure(&self, samples: &mut Samples) {
         let (health, counters) = (self.0.health(), self.0.counters());
-        let leads = health.leading && self.0.doubt() != Some(Doubt::Unassured);
+        let leads = health.leading && self.0.doubt().is_none();
         for (name, help, value) in [
             ("leading", "Whether it leads, and knows that it has not been replaced", leads.into()),
             ("term", "Its Raft term", health.term),

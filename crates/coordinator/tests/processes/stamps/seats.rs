@@ -1,8 +1,8 @@
 //! Coordinators that are replaced behind the same address, while their predecessors run on elsewhere.
 
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use hotshard_coordinator::Phase;
 use hotshard_coordinator::admin::Client;
@@ -10,9 +10,11 @@ use hotshard_memory_server::Running;
 use parking_lot::Mutex;
 use rustix::process::Signal;
 
-use super::come_to_rest;
+use super::blind::{assert_no_node_is_served, cut, heal};
+use super::{come_to_rest, stay_asking};
 use crate::admin::memory_server;
 use crate::far::proxy;
+use crate::faults::refusal;
 use crate::five::comes_to_serve;
 use crate::group::{A_WHILE, Group, Launch, Process, copy_folder, eventually};
 use crate::majority::formed;
@@ -37,6 +39,15 @@ struct Sites {
 fn proxy_to(targets: &Arc<Mutex<Vec<String>>>, id: usize) -> String {
     let targets = targets.clone();
     proxy(Duration::ZERO, move || targets.lock()[id].clone())
+}
+
+/// Starts all, and has the proxies lead to them.
+fn start_behind(group: &mut Group, proxies: &[String], targets: &Mutex<Vec<String>>) {
+    targets.lock().clone_from(&group.addresses);
+    for id in 0..proxies.len() {
+        let (coordinators, behind) = (proxies.to_vec(), Some(group.addresses[id].clone()));
+        group.processes[id] = Some(Launch { coordinators, behind, ..group.launch(id) }.spawn());
+    }
 }
 
 impl Sites {
@@ -156,25 +167,98 @@ fn the_one_that_was_away_does_not_carry_the_new_era_to_the_predecessor() {
 
 /// As after a reboot of all their hosts.
 #[test]
-fn all_come_back_in_new_seats_with_the_pool_or_without() {
+fn all_come_back_in_new_seats_with_the_pool_or_an_empty_one() {
     let (mut group, mut witness) = (Group::new(3), Witness::default());
     group.cluster.servers = vec![group.spare_address(0), group.spare_address(1)];
     let mut servers = Vec::from_iter(group.cluster.servers.iter().map(|it| memory_server(it)));
     let targets = Arc::new(Mutex::new(group.addresses.clone()));
     let proxies = Vec::from_iter((0..3).map(|id| proxy_to(&targets, id)));
     for boot in 0..3 {
-        for id in 0..3 {
-            group.addresses[id] = group.spare_address(2 + 3 * boot + id as u16);
-            targets.lock()[id].clone_from(&group.addresses[id]);
-            let (coordinators, behind) = (proxies.clone(), Some(group.addresses[id].clone()));
-            group.processes[id] = Some(Launch { coordinators, behind, ..group.launch(id) }.spawn());
-        }
+        group.addresses = (0..3).map(|id| group.spare_address(2 + 3 * boot + id)).collect();
+        start_behind(&mut group, &proxies, &targets);
         group.all_serve();
         witness.commit(&group);
         if boot == 0 {
             formed(&group);
         }
         group.kill_all();
-        servers.retain(|_| boot == 0);
+        if boot == 1 {
+            servers.clear();
+            servers.extend(group.cluster.servers.iter().map(|it| memory_server(it)));
+        }
+    }
+}
+
+/// Half of the pool would do for the originals, which are only paused.
+#[test]
+fn copies_that_miss_half_of_the_pool_serve_only_once_they_have_shut_the_originals_out() {
+    for missed in [2, 1] {
+        let (mut old, mut new, mut witness) = (Group::new(3), Group::new(3), Witness::default());
+        old.cluster.servers = vec![old.spare_address(0), old.spare_address(1)];
+        let _servers = Vec::from_iter(old.cluster.servers.iter().map(|it| memory_server(it)));
+        let targets = Arc::new(Mutex::new(old.addresses.clone()));
+        let proxies = Vec::from_iter((0..3).map(|id| proxy_to(&targets, id)));
+        start_behind(&mut old, &proxies, &targets);
+        old.all_serve();
+        witness.commit(&old);
+        formed(&old);
+        come_to_rest(&old, &[0, 1, 2]);
+        (0..3).for_each(|id| old.process(id).signal(Signal::STOP));
+        (0..3).for_each(|id| copy_folder(&old.folder(id), &new.folder(id)));
+        let servers = &old.cluster.servers[..missed];
+        cut(&new, &[0, 1, 2], servers);
+        start_behind(&mut new, &proxies, &targets);
+        assert_no_node_is_served(&new, "read and mark");
+        let began = Instant::now();
+        heal(&new, &[0, 1, 2], servers);
+        witness.commit(&new);
+        assert!(began.elapsed() >= Duration::from_millis(3500), "old leases may have lasted");
+    }
+}
+
+/// Coordinator 1 is replaced while all answer. Then 2 loses its folder, and finds only the old 1.
+#[test]
+fn a_folder_that_is_lost_does_not_let_a_replaced_run_count_again() {
+    for is_blind in [false, true] {
+        let (mut group, mut witness) = (Group::new(3), Witness::default());
+        group.cluster.servers = vec![group.spare_address(0), group.spare_address(1)];
+        let pool = group.cluster.servers.clone();
+        let _servers = Vec::from_iter(pool.iter().map(|it| memory_server(it)));
+        let targets = Arc::new(Mutex::new(group.addresses.clone()));
+        let proxies = Vec::from_iter((0..3).map(|id| proxy_to(&targets, id)));
+        start_behind(&mut group, &proxies, &targets);
+        group.all_serve();
+        group.client().drain_coordinator(1).unwrap();
+        formed(&group);
+        come_to_rest(&group, &[0, 1, 2]);
+        let (old, old_address) = (group.processes[1].take().unwrap(), group.addresses[1].clone());
+        old.signal(Signal::STOP);
+
+        let launch = |group: &Group, id: usize| {
+            let (coordinators, behind) = (proxies.clone(), Some(group.addresses[id].clone()));
+            Launch { coordinators, behind, ..group.launch(id) }
+        };
+        let data = group.root.path().join("new-1");
+        for at in pool.iter().filter(|_| is_blind) {
+            fs::write(refusal(&data, at), "").unwrap();
+        }
+        group.addresses[1] = group.spare_address(2);
+        targets.lock()[1].clone_from(&group.addresses[1]);
+        group.processes[1] = Some(Launch { data, ..launch(&group, 1) }.spawn());
+        group.all_serve();
+        come_to_rest(&group, &[0, 1, 2]);
+
+        (0..2).for_each(|id| group.process(id).signal(Signal::STOP));
+        group.kill(2);
+        group.wipe(2);
+        targets.lock()[1] = old_address;
+        old.signal(Signal::CONT);
+        group.processes[2] = Some(launch(&group, 2).spawn());
+        stay_asking(&group, &[2]);
+
+        drop(old);
+        targets.lock()[1].clone_from(&group.addresses[1]);
+        (0..2).for_each(|id| group.process(id).signal(Signal::CONT));
+        witness.commit(&group);
     }
 }

@@ -1,0 +1,131 @@
+//! Coordinators that start while they cannot read the stamps.
+
+use std::time::Instant;
+
+use hotshard_coordinator::admin::Error;
+use hotshard_format::ids::MapVersion;
+use hotshard_map::{Renewal, ToCoordinator, ToNode};
+use hotshard_wire::Role;
+
+use super::{bring_back, come_to_rest, with_an_entry_in_one_folder, with_copies};
+use crate::admin::memory_server;
+use crate::disks::put_back_older;
+use crate::group::{A_WHILE, Group, Launch, copy_folder, eventually};
+use crate::majority::formed;
+use crate::node::{Link, Node};
+
+/// For longer than a takeover lasts, none of three sends a map or claims to lead, and then all say `why`.
+pub fn assert_no_node_is_served(group: &Group, why: &str) {
+    group.leader();
+    let began = Instant::now();
+    while began.elapsed() < 3 * A_WHILE {
+        for address in &group.addresses {
+            let Ok(mut link) = Link::dial(address, Role::Node) else { continue };
+            let renewal = Renewal {
+                member: None,
+                cluster: 0,
+                sent: hotshard_link::clock::now().moment,
+                have: MapVersion(0),
+                settled: MapVersion(0),
+                unanswered: Default::default(),
+            };
+            link.send(&ToCoordinator::Renew(renewal)).ok();
+            if let Ok(frame) = link.frame() {
+                let message = postcard::from_bytes(&frame).unwrap();
+                assert!(matches!(message, ToNode::Grant(it) if !it.leading), "a node is served");
+            }
+        }
+        std::thread::sleep(A_WHILE / 10);
+    }
+    let says_why = |id| group.view(id).status.problems.concat().contains(why);
+    eventually("all say why", || (0..3).all(says_why).then_some(()));
+}
+
+pub fn cut(group: &Group, ids: &[usize], servers: &[String]) {
+    ids.iter().for_each(|id| servers.iter().for_each(|at| group.refuse_dials(*id, at)));
+}
+
+pub fn heal(group: &Group, ids: &[usize], servers: &[String]) {
+    ids.iter().for_each(|id| servers.iter().for_each(|at| group.allow_dials(*id, at)));
+}
+
+/// Starts the three out of reach of the pool, and then lets it refuse them.
+fn start_and_be_refused(group: &mut Group) {
+    let servers = group.cluster.servers.clone();
+    cut(group, &[0, 1, 2], &servers);
+    (0..3).for_each(|id| group.start(id));
+    assert_no_node_is_served(group, "read and mark");
+    heal(group, &[0, 1, 2], &servers);
+    assert_no_node_is_served(group, "went on beyond");
+}
+
+#[test]
+fn stale_folders_serve_nobody_and_give_way_to_the_one_that_is_brought_back() {
+    let (mut group, _servers, mut witness, [keeper, ..]) = with_an_entry_in_one_folder();
+    put_back_older(&group, keeper);
+    start_and_be_refused(&mut group);
+    bring_back(&mut group, keeper);
+    witness.commit(&group);
+}
+
+#[test]
+fn a_majority_that_was_refused_late_can_be_vouched_for() {
+    let (mut group, _servers, _, [keeper, vouched @ ..]) = with_an_entry_in_one_folder();
+    group.wipe(keeper);
+    start_and_be_refused(&mut group);
+    group.kill_all();
+    for id in vouched {
+        group.processes[id] = Some(Launch { vouch: true, ..group.launch(id) }.spawn());
+    }
+    group.start_all();
+    Node::join(&group);
+}
+
+#[test]
+fn one_that_reaches_the_pool_is_enough() {
+    let (mut group, _servers, mut witness) = with_copies(3);
+    formed(&group);
+    let servers = group.cluster.servers.clone();
+    for blind in [0, 1] {
+        group.kill_all();
+        cut(&group, &[blind], &servers);
+        group.start_all();
+        witness.commit(&group);
+    }
+}
+
+#[test]
+fn a_pool_that_lost_power_too_is_made_anew() {
+    for count in [1, 3] {
+        let (mut group, servers, mut witness) = with_copies(count);
+        group.kill_all();
+        drop(servers);
+        (0..count.into()).for_each(|id| group.start(id));
+        group.leader();
+        let _servers = Vec::from_iter(group.cluster.servers.iter().map(|at| memory_server(at)));
+        witness.commit(&group);
+    }
+}
+
+/// For all that they know, the old majority runs on with the server that they cannot reach.
+#[test]
+fn newcomers_neither_add_nor_remove_their_way_to_a_majority_of_the_pool() {
+    let (mut old, _servers, mut witness) = with_copies(3);
+    formed(&old);
+    come_to_rest(&old, &[0, 1, 2]);
+    old.kill_all();
+    let mut new = Group::new(3);
+    new.cluster = old.cluster.clone();
+    copy_folder(&old.folder(2), &new.folder(2));
+    let theirs = new.cluster.servers[1..].to_vec();
+    cut(&new, &[0, 1, 2], &theirs);
+    (0..2).for_each(|id| new.start(id));
+    new.processes[2] = Some(Launch { vouch: true, ..new.launch(2) }.spawn());
+    let _added = memory_server(&new.spare_address(5));
+    new.client().add_server(&new.spare_address(5)).unwrap();
+    assert_no_node_is_served(&new, "read and mark");
+    let removed = new.client().remove_server(&theirs[0], false);
+    assert!(matches!(&removed, Err(Error::Impossible(why)) if why.contains("still use it")));
+    heal(&new, &[0, 1, 2], &theirs);
+    witness.commit(&new);
+}
