@@ -56,7 +56,7 @@ pub enum Change {
     /// Removes the entries up to and including this one.
     Purge(LogId),
     Vote(Vote),
-    Notes(Notes),
+    Notes(Box<Notes>),
 }
 
 pub struct Disk(Database);
@@ -100,7 +100,7 @@ impl Disk {
                 values.remove(name).map_err(from_redb)?;
             }
             let first = Change::Append(vec![first_entry(voters)]);
-            for change in [Change::Truncate(0), first, Change::Notes(notes)] {
+            for change in [Change::Truncate(0), first, Change::Notes(notes.into())] {
                 apply(&change, entries, values)?;
             }
             read(entries, values)

@@ -116,7 +116,7 @@ impl Log {
         {
             let notes = &mut self.0.contents.lock().notes;
             change(notes);
-            slot.send((Change::Notes(notes.clone()), IOFlushed::signal(done)));
+            slot.send((Change::Notes(notes.clone().into()), IOFlushed::signal(done)));
         }
         written.await.map_err(|_| stopped())?
     }
@@ -126,7 +126,7 @@ impl Log {
         if let Ok(slot) = self.0.jobs.try_reserve() {
             let notes = &mut self.0.contents.lock().notes;
             change(notes);
-            slot.send((Change::Notes(notes.clone()), IOFlushed::noop()));
+            slot.send((Change::Notes(notes.clone().into()), IOFlushed::noop()));
         }
     }
 
