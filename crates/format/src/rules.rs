@@ -67,6 +67,8 @@ pub enum Rule {
     OldWitness,
     /// A write waits for the clock of a memory server, even if grants are its proof.
     TimeFromPool,
+    /// So does a read that may miss a write that is under way.
+    TimeForReads,
     /// A reader leaves a key to its steward if it has expired by a peer's time.
     PeersTime,
     /// A steward answers no read of a key whose logged write is past its limit.

@@ -110,11 +110,17 @@ impl Write {
     #[inline]
     pub fn stores(&self) -> bool {
         !self.steps().iter().all(|step| {
+            matches!(step, Self::Delete { .. } | Self::DeleteIfEquals(_)) || step.only_reads()
+        })
+    }
+
+    /// Whether it changes nothing, whatever the key holds.
+    #[inline]
+    pub fn only_reads(&self) -> bool {
+        self.steps().iter().all(|step| {
             matches!(
                 step,
-                Self::Delete { .. }
-                    | Self::DeleteIfEquals(_)
-                    | Self::Inspect
+                Self::Inspect
                     | Self::Describe
                     | Self::GetAndExpire(Expiry::Keep)
                     | Self::GetFields(_)

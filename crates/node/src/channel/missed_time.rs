@@ -10,7 +10,7 @@
 //!
 //! Deadlines stay on the boot clock. One that came early would end a write before its limit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
@@ -60,6 +60,8 @@ pub struct Stop {
 pub struct MissedTime {
     total: Duration,
     leads: BTreeMap<Witness, Lead>,
+    /// The memory servers of older releases.
+    clockless: BTreeSet<ServerId>,
     /// When the first reading of all came. Those that follow at once have no write before them either.
     began: Option<Moment>,
     /// When the latest reading was asked for, of any witness that counts and of a memory server that does.
@@ -90,12 +92,15 @@ impl MissedTime {
         }
     }
 
-    /// Whether a memory server has shown the time since `moment`, or not all of them are known to show it.
+    /// Whether a memory server has shown the time since `moment`, or one of them is known to show none.
     #[inline]
-    pub fn was_shown_by_pool(&self, moment: Moment, map: &Map) -> bool {
-        moment <= self.shown_by_pool
-            || !map.servers.keys().all(|id| self.leads.contains_key(&Witness::Server(*id)))
-            || !upheld(Rule::TimeFromPool)
+    pub fn was_shown_by_pool(&self, moment: Moment) -> bool {
+        moment <= self.shown_by_pool || !self.clockless.is_empty() || !upheld(Rule::TimeFromPool)
+    }
+
+    /// When the latest reading of a memory server's clock was asked for.
+    pub fn shown_by_pool(&self) -> Moment {
+        self.shown_by_pool
     }
 
     fn counts(&self, witness: Witness, now: Moment) -> bool {
@@ -128,6 +133,9 @@ impl MissedTime {
         [asked, now]: [Moment; 2],
     ) -> Option<Stop> {
         if clock == Moment::default() || !upheld(Rule::MissedTime) {
+            if let Witness::Server(id) = witness {
+                self.clockless.insert(id);
+            }
             return None;
         }
         self.began.get_or_insert(now);
@@ -182,6 +190,7 @@ impl MissedTime {
         }
         self.leads
             .retain(|it, _| !matches!(it, Witness::Server(id) if !map.servers.contains_key(id)));
+        self.clockless.retain(|id| map.servers.contains_key(id));
         for &id in map.servers.keys() {
             // The link then needs no heartbeat of its own.
             let fence = [pool.fence_read()];

@@ -8,45 +8,53 @@ use super::Node;
 use crate::Io;
 use crate::channel::missed_time::Witness;
 use crate::channel::pool::Unreadable;
+use crate::context::Context;
 use crate::proof::{Held, HeldWrite};
-use crate::steward::Swap;
+use crate::steward::{Steward, Swap};
 
-impl Node {
-    pub(super) fn release_proven(&mut self) {
-        let (ctx, steward) = (&mut self.ctx, &mut self.life.steward);
-        let granted = ctx.lease.min(ctx.missed.known_until() + less_drift(LEASE));
-        // A proof from the pool comes with a server's clock. After one from grants, that is still to be read.
-        while let Some((held, untimed_until)) =
-            (ctx.proofs.next_proven(Moment::default()).map(|held| (held, Moment::default())))
-                .or_else(|| Some((ctx.proofs.next_proven(granted)?, ctx.now)))
-        {
-            match held {
-                Held::Lookup(asker, of) => steward.lookup(asker, of),
-                Held::Scan(asker, cursor, count) => steward.scan(ctx, asker, cursor, count),
-                Held::Survey(asker, shards) => steward.survey(ctx, asker, shards),
-                Held::Vouch(peer, number) => {
-                    // No reader has that version, so what it found in a table does not count.
-                    let doubted = ctx.missed.was_frozen_lately(ctx.now);
-                    let changed = if doubted { MapVersion(u64::MAX) } else { ctx.shards_changed };
-                    let word = ctx.may_answer().then_some(changed);
-                    ctx.peers.send(peer, &Message::Vouched(number, word));
-                }
-                Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, true),
-                Held::Swap(held) => steward.send_swap_again(ctx, Swap { old: held.1, ..held.0 }),
-                Held::Write(asker, held) => self.life.untimed.hold(asker, held, untimed_until),
-            }
+/// Acts on a request that has its proof.
+#[inline]
+fn serve(ctx: &mut Context, steward: &mut Steward, held: Held) {
+    match held {
+        Held::Lookup(asker, of) => steward.lookup(asker, of),
+        Held::Scan(asker, cursor, count) => steward.scan(ctx, asker, cursor, count),
+        Held::Survey(asker, shards) => steward.survey(ctx, asker, shards),
+        Held::Vouch(peer, number) => {
+            // No reader has that version, so what it found in a table does not count.
+            let doubted = ctx.missed.was_frozen_lately(ctx.now);
+            let changed = if doubted { MapVersion(u64::MAX) } else { ctx.shards_changed };
+            let word = ctx.may_answer().then_some(changed);
+            ctx.peers.send(peer, &Message::Vouched(number, word));
         }
-        while let Some((asker, held)) = self.life.untimed.next_timed(ctx) {
+        Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, true),
+        Held::Swap(held) => steward.send_swap_again(ctx, Swap { old: held.1, ..held.0 }),
+        Held::Write(asker, held) => {
             let HeldWrite { limit, patience, key, write } = *held;
             steward.write(ctx, asker, (limit, patience), &key, write);
         }
-        while !(ctx.may_answer() && steward.has_shards())
-            && let Some((asker, _)) = self.life.untimed.next()
+    }
+}
+
+impl Node {
+    pub(super) fn release_proven(&mut self) {
+        let (ctx, steward, untimed) =
+            (&mut self.ctx, &mut self.life.steward, &mut self.life.untimed);
+        let granted = ctx.lease.min(ctx.missed.known_until() + less_drift(LEASE));
+        // A proof from the pool comes with a server's clock. After one from grants, that is still to be read.
+        while let Some((held, is_timed)) =
+            (ctx.proofs.next_proven(Moment::default()).map(|held| (held, true)))
+                .or_else(|| Some((ctx.proofs.next_proven(granted)?, false)))
         {
-            asker.turn_away(ctx, Unreadable::ForNow);
+            if let Some(held) = untimed.pass(ctx, steward, held, is_timed) {
+                serve(ctx, steward, held);
+            }
         }
+        while let Some(held) = untimed.next_timed(ctx) {
+            serve(ctx, steward, held);
+        }
+        untimed.overtaking(ctx).into_iter().for_each(|held| serve(ctx, steward, held));
         while !(ctx.may_answer() && steward.has_shards())
-            && let Some(held) = ctx.proofs.next()
+            && let Some(held) = untimed.next().or_else(|| ctx.proofs.next())
         {
             match held {
                 Held::Lookup(asker, _) | Held::Scan(asker, ..) | Held::Write(asker, _) => {

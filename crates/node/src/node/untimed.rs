@@ -1,45 +1,107 @@
-//! Holds back writes that have their [proof](crate::proof), until a memory server has shown the time.
+//! Holds back requests whose [proof](crate::proof) was grants, until a memory server has shown the time.
 //!
 //! Grants show it too, unless their coordinators were frozen with this node. A write needs the pool in
-//! any case, so it can afford to ask. Lookups do not wait behind it.
+//! any case, so it can afford to ask. A read waits only if it may miss a write that is under way, since
+//! that may have ended as unknown meanwhile.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hotshard_format::time::Moment;
+use hotshard_format::Fingerprint;
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::{Moment, PAIR_LEASE, REQUEST_LIMIT, plus_drift};
+use rustc_hash::FxHashSet;
 
 use crate::channel::missed_time::read_clock;
 use crate::context::Context;
-use crate::proof::HeldWrite;
-use crate::steward::Asker;
+use crate::proof::Held;
+use crate::steward::Steward;
 
 const BETWEEN_READINGS: Duration = Duration::from_millis(2);
 
+/// Each request has the moment from which a reading of a server's clock counts for it.
 #[derive(Default)]
 pub struct Untimed {
-    /// Each with the moment from which a reading of a server's clock counts for it.
-    writes: VecDeque<(Moment, (Asker, Box<HeldWrite>))>,
+    writes: VecDeque<(Moment, Held)>,
+    reads: VecDeque<(Moment, Held)>,
     asked: Moment,
 }
 
+/// Whether a write that was taken up, or a pair lease that it allowed, may still seem to be in time.
+fn may_seem_in_time(ctx: &Context) -> bool {
+    ctx.now < ctx.missed.shown_by_pool() + plus_drift(REQUEST_LIMIT + PAIR_LEASE)
+}
+
 impl Untimed {
-    pub fn hold(&mut self, asker: Asker, write: Box<HeldWrite>, from: Moment) {
-        self.writes.push_back((from, (asker, write)));
+    /// Gives the request back, unless it has to wait.
+    #[inline]
+    pub fn pass(
+        &mut self,
+        ctx: &Context,
+        steward: &Steward,
+        held: Held,
+        is_timed: bool,
+    ) -> Option<Held> {
+        let is_timed = is_timed || ctx.missed.was_shown_by_pool(ctx.now);
+        let may_miss = |key: Option<Fingerprint>| {
+            !is_timed
+                && upheld(Rule::TimeForReads)
+                && may_seem_in_time(ctx)
+                && steward.has_writes(key)
+        };
+        let (queue, waits) = match &held {
+            Held::Write(_, it) if self.writes.is_empty() && (is_timed || it.write.only_reads()) => {
+                return Some(held);
+            }
+            Held::Write(_, it) => (&mut self.writes, !is_timed && !it.write.only_reads()),
+            Held::Lookup(_, of) if may_miss(Some(*of)) => (&mut self.reads, true),
+            Held::Scan(..) | Held::Survey(..) if may_miss(None) => (&mut self.reads, true),
+            // A write recalls its key's copies, so only what was read in a table can be outdated.
+            Held::Vouch(..) if may_miss(None) && steward.has_pooled_shards(ctx) => {
+                (&mut self.reads, true)
+            }
+            _ => return Some(held),
+        };
+        queue.push_back((if waits { ctx.now } else { Moment::default() }, held));
+        None
     }
 
     pub fn is_empty(&self) -> bool {
-        self.writes.is_empty()
+        self.writes.is_empty() && self.reads.is_empty()
     }
 
-    /// Takes the next write that may go on. One that is past its limit goes on to be refused.
-    pub fn next_timed(&mut self, ctx: &Context) -> Option<(Asker, Box<HeldWrite>)> {
-        let (from, (_, write)) = self.writes.front()?;
-        (ctx.missed.was_shown_by_pool(*from, &ctx.map) || write.limit <= ctx.shown())
-            .then(|| self.next())?
+    /// Takes a request that has its time. Writes keep their order.
+    pub fn next_timed(&mut self, ctx: &Context) -> Option<Held> {
+        let is_timed = |(from, _): &mut (Moment, Held)| ctx.missed.was_shown_by_pool(*from);
+        let read = || self.reads.pop_front_if(|read| is_timed(read) || !may_seem_in_time(ctx));
+        self.writes.pop_front_if(is_timed).or_else(read).map(|(_, held)| held)
     }
 
-    pub fn next(&mut self) -> Option<(Asker, Box<HeldWrite>)> {
-        self.writes.pop_front().map(|(_, write)| write)
+    /// From time to time, takes the writes that must not wait for those before them: any that is past
+    /// its limit, to be refused, and any that only reads a key for which no write waits.
+    pub fn overtaking(&mut self, ctx: &Context) -> Vec<Held> {
+        let mut going = Vec::new();
+        if self.due() > ctx.now {
+            return going;
+        }
+        let mut keys = FxHashSet::default();
+        for (from, held) in std::mem::take(&mut self.writes) {
+            match &held {
+                Held::Write(_, it)
+                    if ctx.shown() < it.limit
+                        && (!it.write.only_reads() || keys.contains(&it.key)) =>
+                {
+                    keys.insert(it.key.clone());
+                    self.writes.push_back((from, held));
+                }
+                _ => going.push(held),
+            }
+        }
+        going
+    }
+
+    pub fn next(&mut self) -> Option<Held> {
+        self.writes.pop_front().or_else(|| self.reads.pop_front()).map(|(_, held)| held)
     }
 
     pub fn due(&self) -> Moment {

@@ -46,6 +46,16 @@ impl Steward {
         self.writes.accept(ctx, &self.shards, (asker, limit, patience), key, write);
     }
 
+    /// Whether it has taken up a write that is not done, of this key or of any.
+    pub fn has_writes(&self, key: Option<Fingerprint>) -> bool {
+        let queues = &self.writes.queues;
+        key.map_or(!queues.is_empty(), |of| queues.find(of).is_some())
+    }
+
+    pub fn has_pooled_shards(&self, ctx: &Context) -> bool {
+        self.shards.ids.iter().any(|&id| !ctx.shard(id).placement.owned)
+    }
+
     pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {
         self.scans.ask(ctx, (&self.shards, &self.log), asker, cursor, count);
     }

@@ -89,7 +89,14 @@ fn writes_that_return_more_than_expected_run_no_faster_than_their_client_reads()
         assert!(stats.buffered_bytes as usize <= MAX_UNREAD + 4 * MAX_VALUE, "{stats:?}");
         thread::sleep(std::time::Duration::from_millis(10));
     }
-    assert!(keys.into_iter().all(|n| is_value(&client.replies(3)[2][1..], n)));
+    // A write that has waited long for its turn is refused, but only values can have filled the buffer.
+    let mut values = 0;
+    for n in keys {
+        let reply = client.replies(3).pop().unwrap();
+        values += usize::from(is_value(&reply[1..], n));
+        assert!(code(&reply) == "TRYAGAIN" || is_value(&reply[1..], n));
+    }
+    assert!(values >= MAX_UNREAD / 2 / MAX_VALUE, "{values} values");
 }
 
 #[test]

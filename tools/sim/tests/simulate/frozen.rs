@@ -127,6 +127,33 @@ pub fn frozen_with_coordinators(seed: u64) -> Plan {
 }
 
 #[test]
+fn a_server_that_the_steward_has_never_heard_hides_no_freeze() {
+    assert_reaches(&["UNKNOWN"], 24, |seed| {
+        let mut plan = frozen_with_coordinators(seed);
+        (plan.setup.servers, plan.load.span, plan.scenes[0].at) = (4, 4 * SECOND, 3 * SECOND);
+        plan.scenes.push(at(10, server(3), &[(0, Who::Subject, Fault::Pause(4 * SECOND))]));
+        let restart = |node| (0, Who::Host(Host::Node(node)), crash(10));
+        plan.scenes.push(at(600, Who::Owner, &Vec::from_iter((0..plan.setup.nodes).map(restart))));
+        plan
+    });
+}
+
+/// Writes wait for a server's clock, with long and short limits, and reads of expired keys among them.
+#[test]
+fn writes_that_come_while_no_server_answers_are_refused_in_time() {
+    let tally = assert_passes(6, |seed| {
+        let mut plan = plan(seed);
+        (plan.load.keys, plan.load.rate, plan.load.span) = (6, 100, 3 * SECOND);
+        (plan.load.expiring_percent, plan.load.hurried_percent) = (100, 50);
+        let stop = |s| (0, server(s), Fault::Pause(2500 * MILLI));
+        plan.scenes = vec![at(500, Who::Owner, &Vec::from_iter((0..plan.setup.servers).map(stop)))];
+        plan
+    });
+    // Only those that were under way when the servers stopped, or when they woke, may be unknown.
+    assert!(tally.counts["UNKNOWN"] * 10 < tally.counts["TRYAGAIN"], "{:#?}", tally.counts);
+}
+
+#[test]
 fn coordinators_that_restart_or_are_frozen_too_hide_no_freeze() {
     assert_reaches(&["UNKNOWN"], 24, frozen_while_coordinators_restart);
     assert_reaches(&["UNKNOWN"], 24, frozen_with_coordinators);

@@ -172,6 +172,7 @@ rules! {
     shown_clock: ShownClock, frozen_among_old_servers;
     old_witness: OldWitness, frozen_while_coordinators_restart;
     time_from_pool: TimeFromPool, frozen_with_coordinators;
+    time_for_reads: TimeForReads, frozen_with_coordinators;
     peers_time: PeersTime, frozen_reader_of_expired_keys;
     proof_for_writes: ProofForWrites, frozen_before_own_writes;
     await_overdue: AwaitOverdue, late_appends(Policy::Static);
