@@ -293,6 +293,7 @@ fn a_majority_that_is_vouched_for_goes_on_below_the_stamps() {
         group.processes[id] = Some(Launch { vouch: true, ..group.launch(id) }.spawn());
     }
     group.start_all();
+    Node::join(&group);
 }
 
 #[test]
