@@ -1,6 +1,6 @@
 """One of three memory servers dies while an earlier release is replaced, before the tables have their checks.
 
-Right: every key is served from the replicas that are left. --control: no server dies.
+Right: keys that exist are served from the replicas that are left, and new ones are taken. --control: no server dies.
 """
 
 import os
@@ -29,10 +29,12 @@ def case(control: bool) -> tuple[bool, str]:
             process.start()
         rig.need(c.wait(lambda s: s.get("nodes") == 2 and s["evictions"] >= 2, 30), "the new release did not start")
         rig.sleep(6)
-        refused = len(keys) - Connection(c.nodes[0]).many(("GET", key) for key in keys).count(b"v")
+        served = Connection(c.nodes[0]).many(("GET", key) for key in keys).count(b"v")
+        rig.need(served == len(keys), "keys that exist are not served")
+        refused = len(keys) - Connection(c.nodes[0]).many(("SETNX", f"new:{key}", "v") for key in keys).count(1)
     finally:
         c.__exit__()
-    return refused > 0, f"{refused} of {len(keys)} keys are not served 6 s after the upgrade"
+    return refused > 0, f"{refused} of {len(keys)} new keys are not taken 6 s after the upgrade"
 
 
 rig.main(case)

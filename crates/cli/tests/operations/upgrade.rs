@@ -299,32 +299,75 @@ fn ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss() {
     assert_eq!(local.redis(1).hget("profile", "likes"), Ok("cars".to_owned()));
 }
 
+/// Upgrades 500 keys while memory server 1 is paused, and the other's table has this many slots wiped.
+fn upgraded_with_one_table(policy: &str, wiped: usize) -> (Local, Content) {
+    let mut local = released_cluster_with(policy, |spec| {
+        one_shard(spec);
+        spec.nodes = NODES;
+    });
+    let content = local.fill(500);
+    let (cells, used) = tables_alike(&local, content.len());
+    // A killed steward's log would be replayed, which fills the slots again.
+    for (role, index) in everything_but_the_pool() {
+        local.cluster.signal(role, index, Signal::TERM).unwrap();
+        assert!(local.cluster.wait_exit(role, index, PATIENCE).is_some());
+    }
+    flip(&local, 0, used.iter().take(wiped).map(|&at| (at, cells[at])));
+    local.cluster.signal(Role::MemoryServer, 1, Signal::STOP).unwrap();
+    install(&local);
+    everything_but_the_pool().for_each(|(role, nth)| local.cluster.restart(role, nth).unwrap());
+    eventually("the shard has a new steward", || {
+        let status = local.cluster.status();
+        status.is_ok_and(|it| it["nodes"] == NODES && it["shards_recovering"] == 0)
+    });
+    eventually("its table is stale", || local.json("status")["shards_stale"] == 1);
+    assert!(problems(&local).contains("still being upgraded"));
+    (local, content)
+}
+
+#[test]
+#[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
+fn one_old_table_serves_the_keys_that_it_has_and_loses_none_that_it_lacks() {
+    const WIPED: usize = 100;
+    for policy in ["planner", "pooled"] {
+        let (mut local, mut content) = upgraded_with_one_table(policy, WIPED);
+        // A write needs two servers.
+        local.cluster.add(Role::MemoryServer).unwrap();
+        succeeds(&mut local.command("add memory-server-2"));
+        let (store, keys) = (local.embed(), Vec::from_iter(content.keys().cloned()));
+        let mut served = Vec::new();
+        eventually("each key that has a slot is served", || {
+            let reads = Vec::from_iter(keys.iter().map(|key| (key, store.get(key))));
+            let answers = reads.into_iter().filter_map(|(key, it)| Some((key, it.wait().ok()?)));
+            served = Vec::from_iter(answers.map(|(key, value)| {
+                assert_eq!(value.as_ref(), Some(&content[key]));
+                key
+            }));
+            served.len() == keys.len() - WIPED
+        });
+        for &key in served.iter().step_by(4) {
+            eventually("the key is written", || store.put(key, "new").wait().is_ok());
+            content.insert(key.clone(), "new".into());
+        }
+        // Any place that a new key took might be a wiped one's.
+        let unseen = keys.iter().filter(|key| !served.contains(key)).cloned();
+        let fresh = (0..100).map(|nth| format!("fresh:{nth}").into_bytes());
+        let puts = Vec::from_iter(unseen.chain(fresh).map(|key| store.put(key, "wrong")));
+        assert!(puts.into_iter().all(|put| put.wait().is_err()));
+
+        local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap();
+        eventually("all is well", || local.json("status")["healthy"] == true);
+        local.assert_holds(0, &content);
+        let () = local.redis(0).set("fresh:0", 1).unwrap();
+    }
+}
+
 /// An unused slot of an earlier release is all zeros, so only the other table tells it from a wiped one.
 #[test]
 #[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
 fn zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away() {
     for (policy, is_wiped) in [("planner", true), ("pooled", true), ("pooled", false)] {
-        let mut local = released_cluster_with(policy, |spec| {
-            one_shard(spec);
-            spec.nodes = NODES;
-        });
-        let content = local.fill(500);
-        let (cells, used) = tables_alike(&local, content.len());
-        // A killed steward's log would be replayed, which fills the slots again.
-        for (role, index) in everything_but_the_pool() {
-            local.cluster.signal(role, index, Signal::TERM).unwrap();
-            assert!(local.cluster.wait_exit(role, index, PATIENCE).is_some());
-        }
-        flip(&local, 0, used.iter().filter(|_| is_wiped).map(|&at| (at, cells[at])));
-        local.cluster.signal(Role::MemoryServer, 1, Signal::STOP).unwrap();
-        install(&local);
-        everything_but_the_pool().for_each(|(role, nth)| local.cluster.restart(role, nth).unwrap());
-        eventually("the shard has a new steward", || {
-            let status = local.cluster.status();
-            status.is_ok_and(|it| it["nodes"] == NODES && it["shards_recovering"] == 0)
-        });
-        eventually("its table is stale", || local.json("status")["shards_stale"] == 1);
-        assert!(problems(&local).contains("still being upgraded"));
+        let (local, content) = upgraded_with_one_table(policy, if is_wiped { 500 } else { 0 });
         let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
         let keys = Vec::from_iter(content.keys());
         let read = || client.get_connection()?.mget::<_, Vec<Option<Vec<u8>>>>(&keys);
