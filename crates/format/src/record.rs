@@ -1,12 +1,15 @@
 //! A record: a 24-byte head, the key, the value, the [ids](crate::seen) that the key has seen
 //! with their length before them if it has any, and zeros up to a multiple of 8 bytes.
 
+use std::num::NonZeroU16;
+
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::{Address, Checksums};
 use crate::fields::Fields;
+use crate::seen::LossMark;
 use crate::slot::Slot;
 use crate::time::{NotAhead, UnixMillis};
 use crate::write::Error;
@@ -27,6 +30,37 @@ const HASH: u16 = 1;
 const HAS_IDS: u16 = 2;
 const TOMBSTONE: u16 = 4;
 const CHUNK: u16 = 8;
+const LOSS_AT: u32 = u16::BITS - LossMark::BITS;
+
+/// A record's role, kind and mark, as its head has them.
+#[derive(Clone, Copy, Debug)]
+pub struct Flags(u16);
+
+impl Flags {
+    #[inline]
+    pub fn of(record: &Record<'_>) -> Self {
+        Self(
+            (u16::from(record.kind == Kind::Hash) * HASH)
+                | (u16::from(!record.ids.is_empty()) * HAS_IDS)
+                | (u16::from(record.role == Role::Tombstone) * TOMBSTONE)
+                | (u16::from(record.role == Role::Chunk) * CHUNK)
+                | record.loss.map_or(0, |mark| mark.0.get() << LOSS_AT),
+        )
+    }
+
+    /// A record that has these and nothing else.
+    #[inline]
+    pub fn record(self) -> Record<'static> {
+        let kind = if self.0 & HASH == 0 { Kind::String } else { Kind::Hash };
+        let role = match self.0 & (TOMBSTONE | CHUNK) {
+            0 => Role::Value,
+            TOMBSTONE => Role::Tombstone,
+            _ => Role::Chunk,
+        };
+        let loss = NonZeroU16::new(self.0 >> LOSS_AT).map(LossMark);
+        Record { role, kind, loss, ..Record::default() }
+    }
+}
 
 /// What a record is for. Only stewards read any but a value, so the others' slots are hidden.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -75,13 +109,15 @@ pub struct Record<'a> {
     pub value: &'a [u8],
     pub expires: Option<UnixMillis>,
     pub ids: &'a [u8],
+    /// It has no ids, because they went with this loss.
+    pub loss: Option<LossMark>,
 }
 
 impl<'a> Record<'a> {
     /// The record of a key that holds `content` and has no ids.
     #[inline]
     pub fn new(key: &'a [u8], Content { kind, value, expires }: Content<'a>) -> Self {
-        Self { key, role: Role::Value, kind, value, expires, ids: &[] }
+        Self { key, role: Role::Value, kind, value, expires, ids: &[], loss: None }
     }
 
     /// Reads the record at the start of `bytes`, if one was written at that address.
@@ -104,13 +140,7 @@ impl<'a> Record<'a> {
         let (head, rest) = Head::ref_from_prefix(bytes).ok()?;
         let (key, rest) = rest.split_at_checked(head.key_length.get().into())?;
         let expires = (head.expires != 0).then_some(UnixMillis(head.expires.get()));
-        let kind = if head.flags.get() & HASH == 0 { Kind::String } else { Kind::Hash };
-        let role = match head.flags.get() & (TOMBSTONE | CHUNK) {
-            0 => Role::Value,
-            TOMBSTONE => Role::Tombstone,
-            _ => Role::Chunk,
-        };
-        Some((head, Self { key, role, kind, value: &[], expires, ids: &[] }, rest))
+        Some((head, Self { key, expires, ..Flags(head.flags.get()).record() }, rest))
     }
 
     /// What readers see of it.
@@ -142,15 +172,11 @@ impl<'a> Record<'a> {
     /// Appends the record with a checksum that does not cover an address yet.
     pub(crate) fn encode(&self, out: &mut Vec<u8>, checksums: &Checksums) {
         let start = out.len();
-        let flags = (u16::from(self.kind == Kind::Hash) * HASH)
-            | (u16::from(!self.ids.is_empty()) * HAS_IDS)
-            | (u16::from(self.role == Role::Tombstone) * TOMBSTONE)
-            | (u16::from(self.role == Role::Chunk) * CHUNK);
         let head = Head {
             checksum: 0.into(),
             expires: self.expires.unwrap_or_default().0.into(),
             key_length: (self.key.len() as u16).into(),
-            flags: flags.into(),
+            flags: Flags::of(self).0.into(),
             value_length: (self.value.len() as u32).into(),
         };
         out.extend_from_slice(head.as_bytes());

@@ -4,6 +4,7 @@
 //! and go wherever the record goes. Older ones lie in numbered *chunks*: hidden records in the same
 //! shard, which expire with their last id. The record says which chunks are the key's.
 
+use std::num::NonZeroU16;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -181,6 +182,26 @@ impl Chunks {
     }
 }
 
+/// Says in a record's flags what [`Chunks::lost`] says in its ids, so that a restored key takes no more
+/// room than it had. It has only the low bits of the loss's time, and the map gives the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LossMark(pub(crate) NonZeroU16);
+
+impl LossMark {
+    pub(crate) const BITS: u32 = 12;
+    const CYCLE: u32 = (1 << Self::BITS) - 1;
+
+    pub fn of(loss: Uptime) -> Self {
+        Self(NonZeroU16::MIN.saturating_add((loss.0 % Self::CYCLE) as u16))
+    }
+
+    /// The latest time that it may stand for, given that of the `last` loss. So it is never too early.
+    pub fn time(self, last: Uptime) -> Uptime {
+        let [own, latest] = [self, Self::of(last)].map(|mark| u32::from(mark.0.get()));
+        Uptime(last.0.saturating_sub((latest + Self::CYCLE - own) % Self::CYCLE))
+    }
+}
+
 /// The key of a chunk's record. It is apart from users' keys by the record's role alone.
 pub fn chunk_key(key: &[u8], number: u64) -> Vec<u8> {
     [key, &number.to_le_bytes()].concat()
@@ -219,6 +240,16 @@ mod tests {
             let seen = Seen::new(id, &result, until);
             let [read] = Seen::all_in(seen.as_bytes()) else { panic!("not one id") };
             assert_eq!((read.id(), read.result(), read.until()), (id, result, until));
+        }
+    }
+
+    #[test]
+    fn a_mark_is_never_taken_for_an_earlier_loss() {
+        for loss in [0, 1, 4094, 4095, 4096, 1_000_000] {
+            for later in 0..10_000 {
+                let time = LossMark::of(Uptime(loss)).time(Uptime(loss + later));
+                assert_eq!(time.0, loss + later / LossMark::CYCLE * LossMark::CYCLE);
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! A record held in a node's own memory.
 
-use hotshard_format::record::{Kind, Record, Role};
+use hotshard_format::record::{Flags, Record};
 use hotshard_format::time::UnixMillis;
 use hotshard_wire::prefetch::prefetch_start;
 
@@ -10,8 +10,7 @@ pub struct OwnedRecord {
     parts: Box<[u8]>,
     key_length: u16,
     value_length: u32,
-    role: Role,
-    kind: Kind,
+    flags: Flags,
     /// Zero for never.
     expires: UnixMillis,
 }
@@ -22,7 +21,7 @@ impl OwnedRecord {
         let (key, rest) = self.parts.split_at(self.key_length.into());
         let (value, ids) = rest.split_at(self.value_length as usize);
         let expires = (self.expires.0 != 0).then_some(self.expires);
-        Record { key, role: self.role, kind: self.kind, value, expires, ids }
+        Record { key, value, expires, ids, ..self.flags.record() }
     }
 
     /// Starts to load its bytes, or the first of many.
@@ -44,8 +43,7 @@ impl From<Record<'_>> for OwnedRecord {
             parts: [record.key, record.value, record.ids].concat().into(),
             key_length: record.key.len() as u16,
             value_length: record.value.len() as u32,
-            role: record.role,
-            kind: record.kind,
+            flags: Flags::of(&record),
             expires: record.expires.unwrap_or_default(),
         }
     }

@@ -8,6 +8,7 @@ use hotshard_client::{Error, Store, Trouble};
 use hotshard_cluster::{Role, Signal, http_get};
 use redis::Commands;
 
+use crate::damage::read_region;
 use crate::support::{Content, Local, Running, eventually, fails, succeeds};
 
 fn budget(nth: usize) -> String {
@@ -143,6 +144,42 @@ fn a_repeat_of_a_spend_whose_id_was_lost_is_not_charged_again() {
         (0..ids).for_each(|id| assert_not_charged_again(&bidder, key, id));
         assert_eq!(read(&bidder, key), Ok(Some((1000 - ids).to_string().into())));
         eventually("a spend with no id goes on", || bidder.spend(key, 1).wait().is_ok());
+    }
+}
+
+/// If they took more, a restore would not fit in the pool that held the keys.
+#[test]
+fn restored_records_take_no_more_room_than_before_and_still_refuse_lost_ids() {
+    let mut local = Local::with(|spec| spec.add_flags(Role::Node, ["--remember-ids=3600"]));
+    local.write_rows("budgets.csv", "budget:", 1000, "1000");
+    // A batch has its records side by side, so this is the room that one takes.
+    let least_gap = |local: &Local| {
+        let gaps = (0..2).filter_map(|server| {
+            let region = read_region(local, server);
+            let starts = Vec::from_iter(memchr::memmem::find_iter(&region, "budget:"));
+            starts.windows(2).map(|pair| pair[1] - pair[0]).min()
+        });
+        gaps.min().expect("one of two servers has each record")
+    };
+    succeeds(&mut local.command("load budgets.csv"));
+    let before = least_gap(&local);
+    (0..3).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    (0..3).for_each(|nth| local.cluster.restart(Role::MemoryServer, nth).unwrap());
+    let bidder = local.embed();
+    eventually("the loss shows", || bidder.status().trouble == Some(Trouble::DataLost));
+    succeeds(&mut local.command("accept-loss"));
+    succeeds(&mut local.command("load budgets.csv --if-absent"));
+    assert_eq!(least_gap(&local), before);
+
+    // Each key still knows of its lost ids once it has been written again, and on another steward.
+    let keys = Vec::from_iter((0..100).map(budget));
+    for key in &keys {
+        eventually("the budget is set", || bidder.put(key, "500").wait().is_ok());
+    }
+    (0..3).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
+    for key in &keys {
+        assert_not_charged_again(&bidder, key, 0);
+        assert_eq!(read(&bidder, key), Ok(Some("500".into())));
     }
 }
 

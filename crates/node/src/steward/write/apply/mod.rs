@@ -10,13 +10,14 @@ mod value;
 use hotshard_format::MAX_VALUE;
 use hotshard_format::record::{Content, Kind, Record, Role};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::seen::{Horizon, Seen, Until};
+use hotshard_format::seen::{Seen, Until};
 use hotshard_format::time::{NotAhead, NotBehind, UnixMillis};
 use hotshard_format::write::{
     Condition, Error, Expiry, ExpiryGuard, Outcome, Outline, Write, most_returned, parse_counter,
 };
 
 use self::value::Value;
+use crate::context::Context;
 use crate::steward::write::ids::Recent;
 use crate::turn::Turn;
 
@@ -122,12 +123,12 @@ impl<'a> From<Content<'a>> for State<'a> {
 }
 
 impl<'a> State<'a> {
-    /// What a value's record or a tombstone says, less the ids that may be forgotten at `horizon`.
+    /// What a value's record or a tombstone says, less the ids that may be forgotten by now.
     #[inline]
-    pub fn of(record: Record<'a>, horizon: Horizon) -> Self {
+    pub fn of(ctx: &Context, record: Record<'a>) -> Self {
         let held =
             if record.role == Role::Value { record.content().into() } else { Self::default() };
-        Self { ids: Recent::new(record.ids, horizon), ..held }
+        Self { ids: Recent::of(ctx, record), ..held }
     }
 
     #[inline]
@@ -154,10 +155,11 @@ impl<'a> State<'a> {
     /// The record that stores this, or none if the key needs no slot.
     #[inline]
     pub fn record<'r>(&'r self, key: &'r [u8]) -> Option<Record<'r>> {
-        let ids = self.ids.as_bytes();
         if let Some(content) = self.content() {
-            return Some(Record { ids, ..Record::new(key, content) });
+            let (ids, loss) = self.ids.for_value();
+            return Some(Record { ids, loss, ..Record::new(key, content) });
         }
+        let ids = self.ids.as_bytes();
         (!ids.is_empty() && upheld(Rule::DeleteKeepsIds)).then(|| {
             let expires = Some(self.ids.until().as_expiry());
             Record { key, role: Role::Tombstone, expires, ids, ..Record::default() }

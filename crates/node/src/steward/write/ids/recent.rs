@@ -1,9 +1,14 @@
 //! The ids in a key's own record, as one group of writes changes them.
 
-use hotshard_format::seen::{Chunks, Horizon, Seen, Until};
+use hotshard_format::record::Record;
+use hotshard_format::seen::{Chunks, Horizon, LossMark, Seen, Until};
+use hotshard_format::time::Uptime;
 use hotshard_format::write::WriteId;
 use rustc_hash::FxHashMap;
 use zerocopy::{FromBytes, IntoBytes};
+
+use super::{forgetting_time, lost_until};
+use crate::context::Context;
 
 const HEAD: usize = size_of::<Chunks>();
 /// Once the searches have compared each id this often, a table is cheaper than more of them.
@@ -13,6 +18,8 @@ const SEARCHES: usize = 16;
 pub struct Recent {
     /// As a record has them, or empty for a key that has no ids.
     bytes: Vec<u8>,
+    /// What a value's record has in place of `bytes`, if those only say that ids were lost.
+    mark: Option<LossMark>,
     /// The number of ids that this group has added, and of those that it has met again.
     pub added: usize,
     pub repeats: usize,
@@ -22,6 +29,33 @@ pub struct Recent {
 }
 
 impl Recent {
+    /// The ids of a record, less those that may be forgotten by now.
+    #[inline]
+    pub fn of(ctx: &Context, record: Record<'_>) -> Self {
+        let mut recent = Self::new(record.ids, forgetting_time(ctx));
+        if let Some(mark) = record.loss {
+            let ageing = ctx.map.additions.ageing;
+            recent.lose(ctx, mark.time(ageing.last_loss.unwrap_or(ageing.uptime)));
+        }
+        recent
+    }
+
+    /// Has a key without ids refuse all, for as long as one that was lost at that time may be repeated.
+    pub fn lose(&mut self, ctx: &Context, loss: Uptime) {
+        if let Some(until) = lost_until(ctx, Some(loss)) {
+            self.set_chunks(Chunks::lost(until));
+            // A mark is read by the map's last loss, so it cannot stand for a later one.
+            let is_in_map = Some(loss) <= ctx.map.additions.ageing.last_loss;
+            self.mark = is_in_map.then(|| LossMark::of(loss));
+        }
+    }
+
+    /// The ids and the mark of the next record that has a value.
+    #[inline]
+    pub fn for_value(&self) -> (&[u8], Option<LossMark>) {
+        (if self.mark.is_some() { &[] } else { &self.bytes }, self.mark)
+    }
+
     /// The ids of a record, less those that may be forgotten at `horizon`.
     #[inline]
     pub fn new(stored: &[u8], horizon: Horizon) -> Self {
@@ -54,6 +88,7 @@ impl Recent {
     }
 
     pub fn set_chunks(&mut self, chunks: Chunks) {
+        self.mark = None;
         self.bytes.resize(self.bytes.len().max(HEAD), 0);
         self.bytes[..HEAD].copy_from_slice(chunks.as_bytes());
     }

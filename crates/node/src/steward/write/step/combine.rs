@@ -3,9 +3,9 @@
 use hotshard_format::batch::{MOST_FRAMING, MOST_REPLY};
 use hotshard_format::record::{Record, Role};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::seen::{Chunks, Until};
+use hotshard_format::seen::Until;
 use hotshard_format::slot::Slot;
-use hotshard_format::time::Moment;
+use hotshard_format::time::{Moment, Uptime};
 use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_map::Space;
 
@@ -15,9 +15,7 @@ use crate::large_replies::{LARGE_REPLY, large_bytes};
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::{State, Terms, growth, is_blind, returns_value};
-use crate::steward::write::ids::{
-    self, Gate, Passage, forgetting_time, lost_until, remember_until,
-};
+use crate::steward::write::ids::{self, Gate, Passage, lost_until, remember_until};
 use crate::steward::write::work::{Change, Key, Queued, Replies};
 
 /// One key, while its writes are applied.
@@ -80,15 +78,15 @@ impl WriteStep<'_> {
                 if !upheld(Rule::PutKeepsIds) && is_blind(&self.queue.writes()[0].write) {
                     record.ids = &[];
                 }
-                (State::of(record, forgetting_time(self.ctx)), Some((position, slot)))
+                (State::of(self.ctx, record), Some((position, slot)))
             }
             _ => (State::default(), self.shard.vacancy(self.id.of.tag())),
         };
         self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));
         let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
         let lost_ids = own.is_none().then(|| self.lost_ids(all)).flatten();
-        if let Some(until) = lost_ids {
-            state.ids.set_chunks(Chunks::lost(until));
+        if let Some(loss) = lost_ids {
+            state.ids.lose(self.ctx, loss);
         }
         if lost || lost_ids.is_some() {
             // The ids went with the record. Logging what is left of them would make the key absent.
@@ -133,9 +131,9 @@ impl WriteStep<'_> {
         Ok(())
     }
 
-    /// Until when a key that has no record may be sent repeats of ids that were lost with one. Nothing
-    /// tells those from new ids, so the key takes neither, and its next record says so.
-    fn lost_ids<'r>(&self, known: impl Iterator<Item = Known<'r>>) -> Option<Until> {
+    /// When a key that has no record may have lost ids with one, if those can still be repeated. Nothing
+    /// tells them from new ids, so the key takes neither, and its next record says so.
+    fn lost_ids<'r>(&self, known: impl Iterator<Item = Known<'r>>) -> Option<Uptime> {
         let (map, ageing) = (&self.ctx.map, self.ctx.map.additions.ageing);
         let is_gone = |slot: Slot| {
             !slot.is_lost() && map.segment(slot.segment()).is_some_and(|it| it.replicas.is_empty())
@@ -144,7 +142,8 @@ impl WriteStep<'_> {
             if is_gone(slot) { ageing.last_loss.unwrap_or_default() } else { ageing.uptime }
         });
         let deleting = self.shard.renewal.may_delete.then_some(ageing.uptime);
-        lost_until(self.ctx, unaccepted.chain(deleting).chain(ageing.accepted_loss).max())
+        let loss = unaccepted.chain(deleting).chain(ageing.accepted_loss).max();
+        lost_until(self.ctx, loss).and(loss)
     }
 
     fn apply_queued(&mut self, group: &mut Group<'_>) -> Applied {

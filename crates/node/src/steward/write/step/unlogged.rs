@@ -12,7 +12,6 @@ use super::{Known, Pause, WriteStep, longest_entry};
 use crate::channel::pool::Unreadable;
 use crate::large_replies::large_bytes;
 use crate::steward::write::apply::{State, Terms};
-use crate::steward::write::ids::forgetting_time;
 
 impl WriteStep<'_> {
     /// A read passes the writes before it. None of those has been answered, and an origin that needs
@@ -51,8 +50,7 @@ impl WriteStep<'_> {
                 from = nth + 1;
                 continue;
             }
-            let mut state =
-                own.map(|it| State::of(it, forgetting_time(self.ctx))).unwrap_or_default();
+            let mut state = own.map(|it| State::of(self.ctx, it)).unwrap_or_default();
             state.expire(wall);
             let queued = self.queue.remove_write(nth).expect("it was there a moment ago");
             if own.is_none() && any_awaited || !self.has_room_for_reply(&queued, &state, 0) {

@@ -59,7 +59,10 @@ impl WriteStep<'_> {
 
     /// Whether it is a lost slot that is to be deleted. Many key queues see one, and only its own tag's may.
     fn is_forfeit(&self, slot: Slot) -> bool {
-        slot.is_lost() && slot.tag() == self.id.of.tag() && self.shard.renewal.may_delete
+        slot.is_lost()
+            && !slot.is_awaited()
+            && slot.tag() == self.id.of.tag()
+            && self.shard.renewal.may_delete
     }
 
     /// Logs the first relocation or expiry that is due. Either drops the ids whose time has come.
@@ -97,7 +100,7 @@ impl WriteStep<'_> {
                 self.shard.cleaning.give_up();
                 continue;
             };
-            let mut state = State::of(record, forgetting_time(self.ctx));
+            let mut state = State::of(self.ctx, record);
             self.ids.meet(state.ids.newest_until());
             state.expire(self.ctx.wall);
             let (left, counters) = (state.record(record.key), &mut self.ctx.counters);
