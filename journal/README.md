@@ -121,17 +121,21 @@ Each says who found it, how it showed, its cause, its fix and its test.
 
 | Entry | Date | Subject |
 |---|---|---|
-| [bug-accept-loss-drops-cached-keys](bug-accept-loss-drops-cached-keys.md) | 2027-01-07 | `accept-loss` deletes hot keys of pooled shards that could still be read (open). |
+| [bug-accept-loss-drops-cached-keys](bug-accept-loss-drops-cached-keys.md) | 2027-01-07 | `accept-loss` deleted hot keys of pooled shards that could still be read. |
 | [bug-accept-loss-never-ends](bug-accept-loss-never-ends.md) | 2027-01-07 | `accept-loss` never ended while a node was dead. |
+| [bug-add-of-a-dead-server](bug-add-of-a-dead-server.md) | 2027-01-07 | `add` reported success for a dead server. |
+| [bug-armed-pipeline-not-woken](bug-armed-pipeline-not-woken.md) | 2027-01-07 | An armed pipeline was not woken for a job that ended at once. |
 | [bug-await-misses-deadline](bug-await-misses-deadline.md) | 2027-01-07 | Only `.wait()` on a batch kept its deadline when the node's thread was held up. |
 | [bug-batch-lost-its-keys](bug-batch-lost-its-keys.md) | 2027-01-07 | A batch that outlived its node read the empty key. |
 | [bug-batch-used-again](bug-batch-used-again.md) | 2027-01-07 | A batch that was used again kept too much. |
+| [bug-blind-start](bug-blind-start.md) | 2027-01-07 | Coordinators that started without the pool never checked their folders. |
 | [bug-callers-stall-their-node](bug-callers-stall-their-node.md) | 2027-01-07 | A burst of large reads, or one slow caller, got a bidder's own node evicted. |
 | [bug-clock-step-forgets-ids](bug-clock-step-forgets-ids.md) | 2027-01-07 | A step of the wall clocks made ids be forgotten. |
 | [bug-clock-step-outlives-its-fix](bug-clock-step-outlives-its-fix.md) | 2027-01-07 | A wrong time outlived the correction of the clocks. |
 | [bug-colliding-keys-unreadable](bug-colliding-keys-unreadable.md) | 2027-01-07 | Of two large values whose keys shared a tag, one could never be read. |
 | [bug-costly-commands-stall-port](bug-costly-commands-stall-port.md) | 2027-01-07 | One `SCAN` pattern, or some `HMGET`s, stalled the Redis port. |
 | [bug-costly-writes-evict-stewards](bug-costly-writes-evict-stewards.md) | 2027-01-07 | One client's costly writes got every steward evicted in turn. |
+| [bug-cuts-settle-late](bug-cuts-settle-late.md) | 2027-01-07 | A cluster could settle late under lasting cuts, and the simulator excused it. |
 | [bug-damage-that-nobody-did](bug-damage-that-nobody-did.md) | 2027-01-07 | 566 damaged records that nobody had damaged. |
 | [bug-damaged-batch-ends-a-catch-up](bug-damaged-batch-ends-a-catch-up.md) | 2027-01-07 | A damaged batch cut a stale table's catch-up short. |
 | [bug-damaged-batch-ends-the-log](bug-damaged-batch-ends-the-log.md) | 2027-01-07 | A damaged batch was taken for the end of the log. |
@@ -146,19 +150,22 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-dump-to-closed-output](bug-dump-to-closed-output.md) | 2027-01-07 | A dump to a closed output succeeded. |
 | [bug-early-expiry](bug-early-expiry.md) | 2027-01-07 | Keys expired early, by a coordinator's clock or a network delay. |
 | [bug-emptied-folders-stay-newcomers](bug-emptied-folders-stay-newcomers.md) | 2027-01-07 | Coordinators with emptied folders stayed newcomers, and then stopped all reads. |
+| [bug-empty-servers-held-up-a-restart](bug-empty-servers-held-up-a-restart.md) | 2027-01-07 | Dead servers that held nothing stopped a coordinator's restart. |
 | [bug-expired-key-stopped-dumps](bug-expired-key-stopped-dumps.md) | 2027-01-07 | With one server left, an expired key stopped every scan. |
 | [bug-expired-keys-stay-after-a-move](bug-expired-keys-stay-after-a-move.md) | 2027-01-07 | Expired keys stayed for very long after a move. |
 | [bug-expired-keys-stop-scans](bug-expired-keys-stop-scans.md) | 2027-01-07 | Thousands of expired keys stopped scans and dumps with one server left. |
 | [bug-expiry-starves-lookups](bug-expiry-starves-lookups.md) | 2027-01-07 | Large values that expire together starve lookups (open). |
 | [bug-failed-add-stays](bug-failed-add-stays.md) | 2027-01-07 | An `add` that failed stayed in force. |
 | [bug-far-coordinators](bug-far-coordinators.md) | 2027-01-07 | With 80 ms between coordinators, a failover took 3 to 5 s. |
+| [bug-first-grants-hide-a-wrong-clock](bug-first-grants-hide-a-wrong-clock.md) | 2027-01-07 | The first grants after a freeze let a wrong wall clock delete keys. |
 | [bug-first-writes-refused](bug-first-writes-refused.md) | 2027-01-07 | On a loaded machine, a node's first writes were sometimes refused. |
 | [bug-flag-does-not-override](bug-flag-does-not-override.md) | 2027-01-07 | Some typed flags did not override the settings file. |
-| [bug-folder-brought-back-is-overwritten](bug-folder-brought-back-is-overwritten.md) | 2027-01-07 | A folder that is brought back after a refused takeover is overwritten (open). |
+| [bug-folder-brought-back-is-overwritten](bug-folder-brought-back-is-overwritten.md) | 2027-01-07 | A folder that was brought back after a refused takeover was overwritten. |
 | [bug-folder-readable-by-all](bug-folder-readable-by-all.md) | 2027-01-07 | A coordinator's folder could be read by every user. |
 | [bug-frozen-in-a-move](bug-frozen-in-a-move.md) | 2027-01-07 | A steward frozen during a move answered stale reads. |
 | [bug-frozen-node-stale-reads](bug-frozen-node-stale-reads.md) | 2027-01-07 | A node that was frozen with its clocks answered stale reads. |
 | [bug-frozen-nodes-serve-expired-keys](bug-frozen-nodes-serve-expired-keys.md) | 2027-01-07 | Frozen nodes served keys past their expiry. |
+| [bug-frozen-reader-serves-expired-keys](bug-frozen-reader-serves-expired-keys.md) | 2027-01-07 | A thawed reader served another node's expired key. |
 | [bug-frozen-steward-applies-after-unknown](bug-frozen-steward-applies-after-unknown.md) | 2027-01-07 | A frozen steward applied a write after it had ended as `UNKNOWN`. |
 | [bug-getex-takes-the-budget](bug-getex-takes-the-budget.md) | 2027-01-07 | Stalled `GETEX`s took all the room for replies. |
 | [bug-healed-link-moves-the-lead](bug-healed-link-moves-the-lead.md) | 2027-01-07 | A link that healed moved the lead, and got a node evicted. |
@@ -166,6 +173,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-hidden-limits-of-transactions](bug-hidden-limits-of-transactions.md) | 2027-01-07 | Transactions within the stated limits were refused. |
 | [bug-idle-connections-keep-memory](bug-idle-connections-keep-memory.md) | 2027-01-07 | Idle connections kept gigabytes. |
 | [bug-ids-fill-a-crowded-pool](bug-ids-fill-a-crowded-pool.md) | 2027-01-07 | The ids of spends filled a crowded pool. |
+| [bug-ids-refused-after-a-move](bug-ids-refused-after-a-move.md) | 2027-01-07 | After a move, a key with very many ids took no write for seconds. |
 | [bug-info-keyspace](bug-info-keyspace.md) | 2027-01-07 | `INFO keyspace` gave an old count or zero. |
 | [bug-inline-before-auth](bug-inline-before-auth.md) | 2027-01-07 | Inline commands escaped the limits before `AUTH`. |
 | [bug-interrupted-drain](bug-interrupted-drain.md) | 2027-01-07 | A drain that nobody waited for stopped all puts. |
@@ -175,10 +183,13 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-last-node-forgot-its-clock-was-wrong](bug-last-node-forgot-its-clock-was-wrong.md) | 2027-01-07 | The last node forgot that its clock was wrong. |
 | [bug-last-server-hid-written-keys](bug-last-server-hid-written-keys.md) | 2027-01-07 | With one server left, keys that were being written could not be read. |
 | [bug-late-write-after-pause](bug-late-write-after-pause.md) | 2027-01-07 | A pipeline's tail applied long after its node's pause. |
+| [bug-leader-cut-from-one-server](bug-leader-cut-from-one-server.md) | 2027-01-07 | A server could not be added or stopped while only the leader was cut from it. |
 | [bug-load-misreads](bug-load-misreads.md) | 2027-01-07 | `load` stored the wrong thing from eight kinds of file. |
 | [bug-load-overshot-crowded](bug-load-overshot-crowded.md) | 2027-01-07 | A bulk load overshot the limit for new keys. |
 | [bug-load-rate-burst](bug-load-rate-burst.md) | 2027-01-07 | `load --rate` made up for a stall in one burst. |
 | [bug-long-packets-dropped](bug-long-packets-dropped.md) | 2027-01-07 | A node whose long packets were dropped got shards again and again. |
+| [bug-lost-folder-revives-replaced-run](bug-lost-folder-revives-replaced-run.md) | 2027-01-07 | A lost folder let a replaced coordinator count again. |
+| [bug-misrouted-name-was-a-witness](bug-misrouted-name-was-a-witness.md) | 2027-01-07 | A name that led to the wrong server counted as a witness. |
 | [bug-moved-coordinator-looks-like-a-freeze](bug-moved-coordinator-looks-like-a-freeze.md) | 2027-01-07 | A coordinator that moved to another host looked like a freeze. |
 | [bug-moving-shard-counted-twice](bug-moving-shard-counted-twice.md) | 2027-01-07 | A rolling restart made a pool with room `Crowded`. |
 | [bug-no-trouble-without-stewards](bug-no-trouble-without-stewards.md) | 2027-01-07 | A node reported no trouble while no shard had a steward. |
@@ -187,12 +198,14 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-noise-beats-the-good-table](bug-noise-beats-the-good-table.md) | 2027-01-07 | Noise in one table beat the good one. |
 | [bug-nothing-is-lost](bug-nothing-is-lost.md) | 2027-01-07 | `accept-loss` said that nothing was lost when everything was. |
 | [bug-old-bytes-block-a-catch-up](bug-old-bytes-block-a-catch-up.md) | 2027-01-07 | Old bytes in a reused segment stopped a catch-up for good. |
-| [bug-old-servers-hide-a-freeze](bug-old-servers-hide-a-freeze.md) | 2027-01-07 | With memory servers of 0.2.0, a frozen steward can apply a write after `UNKNOWN` (open). |
+| [bug-old-servers-hide-a-freeze](bug-old-servers-hide-a-freeze.md) | 2027-01-07 | With memory servers of 0.2.0, a frozen steward applied writes after `UNKNOWN`. |
 | [bug-one-bit-in-the-era](bug-one-bit-in-the-era.md) | 2027-01-07 | One flipped bit in one memory server stopped every coordinator. |
 | [bug-one-bit-stops-a-steward](bug-one-bit-stops-a-steward.md) | 2027-01-07 | One flipped bit in a large record of the tail cost all of a dead steward's keys. |
+| [bug-one-cut-link-evicts](bug-one-cut-link-evicts.md) | 2027-01-07 | One cut link between two stewards evicts one of them (open). |
 | [bug-other-clusters-coordinator](bug-other-clusters-coordinator.md) | 2027-01-07 | Another cluster's coordinator kept an empty one from serving. |
-| [bug-overlapping-cuts-stall](bug-overlapping-cuts-stall.md) | 2027-01-07 | Two cuts in a row stall a shard for over 2 s (open). |
-| [bug-overload-marks-servers-down](bug-overload-marks-servers-down.md) | 2027-01-07 | An overload or a dump got healthy servers marked down (open). |
+| [bug-overlapping-cuts-stall](bug-overlapping-cuts-stall.md) | 2027-01-07 | Two cuts in a row stalled a shard for over 2 s. |
+| [bug-overload-marks-servers-down](bug-overload-marks-servers-down.md) | 2027-01-07 | An overload or a dump got healthy servers marked down. |
+| [bug-overloaded-processors-evict](bug-overloaded-processors-evict.md) | 2027-01-07 | An overload of the processors gets healthy nodes evicted (open). |
 | [bug-pause-closes-a-paced-client](bug-pause-closes-a-paced-client.md) | 2027-01-07 | A long pause closed a client that waits for its replies. |
 | [bug-power-cut-with-names](bug-power-cut-with-names.md) | 2027-01-07 | With servers listed by name, a cluster did not come back from a power cut. |
 | [bug-put-believed-a-records-flags](bug-put-believed-a-records-flags.md) | 2027-01-07 | A put believed a record's flags, and dropped its ids. |
@@ -202,42 +215,56 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-remove-loses-last-replicas](bug-remove-loses-last-replicas.md) | 2027-01-07 | `remove` gave up last replicas without being told to. |
 | [bug-removed-server-never-stops](bug-removed-server-never-stops.md) | 2027-01-07 | A server that was removed while away never stopped. |
 | [bug-repeat-after-loss](bug-repeat-after-loss.md) | 2027-01-07 | A repeat was charged again after its id was lost. |
+| [bug-repeat-in-a-full-pool](bug-repeat-in-a-full-pool.md) | 2027-01-07 | In a full pool, a repeated spend inside a transaction got `OOM`. |
 | [bug-replace-not-agreed](bug-replace-not-agreed.md) | 2027-01-07 | Each coordinator kept its own idea of a replacement. |
-| [bug-replace-serves-stale-map](bug-replace-serves-stale-map.md) | 2027-01-07 | `replace` serves a map that the stamps show to be stale (open). |
+| [bug-replace-serves-stale-map](bug-replace-serves-stale-map.md) | 2027-01-07 | `replace` served a map that the stamps showed to be stale. |
 | [bug-replaced-majority-returns](bug-replaced-majority-returns.md) | 2027-01-07 | Two replaced coordinators came back and led a second cluster. |
+| [bug-restart-just-after-power-cut](bug-restart-just-after-power-cut.md) | 2027-01-07 | With one coordinator down, a restart just after the pool lost power leaves no leader (open). |
 | [bug-restart-with-one-down](bug-restart-with-one-down.md) | 2027-01-07 | Of three coordinators, one was down and one restarted, and the store stopped. |
+| [bug-restarted-coordinators-hide-a-freeze](bug-restarted-coordinators-hide-a-freeze.md) | 2027-01-07 | Coordinators that restarted, or were frozen too, hid a steward's freeze. |
+| [bug-restore-does-not-fit](bug-restore-does-not-fit.md) | 2027-01-07 | A restore did not fit in the pool that had held the data. |
 | [bug-retries-wedged-the-log](bug-retries-wedged-the-log.md) | 2027-01-07 | Retried appends used up the segments for good. |
 | [bug-room-after-loss](bug-room-after-loss.md) | 2027-01-07 | Status and drain promised room that was not there. |
 | [bug-ruined-record-was-tryagain](bug-ruined-record-was-tryagain.md) | 2027-01-07 | A record with no good replica was TRYAGAIN for ever, and nothing was said to be lost. |
-| [bug-same-address-two-majorities](bug-same-address-two-majorities.md) | 2027-01-07 | Two leaders, when a replacement has its predecessor's address (open). |
+| [bug-same-address-two-majorities](bug-same-address-two-majorities.md) | 2027-01-07 | Two leaders, when a replacement had its predecessor's address. |
 | [bug-scan-misses-seen-key](bug-scan-misses-seen-key.md) | 2027-01-07 | A scan missed a key that a `GET` had returned. |
 | [bug-seats-run-out](bug-seats-run-out.md) | 2027-01-07 | After 512 joins with no steward, no node could join again. |
 | [bug-second-loss-after-restore](bug-second-loss-after-restore.md) | 2027-01-07 | A second loss soon after a restore restored nothing. |
 | [bug-silent-origin-held-a-fast-log](bug-silent-origin-held-a-fast-log.md) | 2027-01-07 | A silent origin still held a fast log back, and three tests had been loosened. |
 | [bug-silent-origin-held-the-log](bug-silent-origin-held-the-log.md) | 2027-01-07 | One cut-off node made the pool full. |
+| [bug-silent-origin-holds-back-twice-the-log](bug-silent-origin-holds-back-twice-the-log.md) | 2027-01-07 | A silent origin held back twice as much of the log as it had to. |
 | [bug-slots-had-no-check](bug-slots-had-no-check.md) | 2027-01-07 | A flipped bit in one table made a key absent. |
 | [bug-slow-reader-closed](bug-slow-reader-closed.md) | 2027-01-07 | A client that read slowly but steadily was closed. |
 | [bug-spend-during-accept-loss](bug-spend-during-accept-loss.md) | 2027-01-07 | A spend during `accept-loss` let lost ids be charged again. |
 | [bug-stalled-key-costs-hs-mget](bug-stalled-key-costs-hs-mget.md) | 2027-01-07 | One stalled key cost `HS.MGET` its healthy keys. |
-| [bug-stalled-large-batches](bug-stalled-large-batches.md) | 2027-01-07 | Stalled batches of large values keep healthy shards' large values from being read (open). |
+| [bug-stalled-large-batches](bug-stalled-large-batches.md) | 2027-01-07 | Stalled batches of large values kept healthy shards' large values from being read. |
 | [bug-stalled-reads-fill-the-window](bug-stalled-reads-fill-the-window.md) | 2027-01-07 | Reads that waited for a dead node kept other shards' keys from starting. |
 | [bug-status-lags](bug-status-lags.md) | 2027-01-07 | `status` stayed healthy for a second after most servers had crashed. |
 | [bug-stop-drops-replies](bug-stop-drops-replies.md) | 2027-01-07 | A node that was asked to stop dropped replies. |
+| [bug-survey-closes-its-link](bug-survey-closes-its-link.md) | 2027-01-07 | A survey of a very large pool closed its link. |
 | [bug-survivor-forgets-lost-ids](bug-survivor-forgets-lost-ids.md) | 2027-01-07 | A budget that survived a loss forgot that its ids had not. |
 | [bug-tables-took-the-reserve](bug-tables-took-the-reserve.md) | 2027-01-07 | Repair of tables took the room that deletes need. |
+| [bug-takeover-shrinks-the-pool](bug-takeover-shrinks-the-pool.md) | 2027-01-07 | `add` and `remove` gave new coordinators a majority of the pool (open with `--lose-data`). |
 | [bug-takeover-with-a-stale-log](bug-takeover-with-a-stale-log.md) | 2027-01-07 | Newcomers took the pool over with a log that the old majority had left behind. |
 | [bug-thawed-steward-ruins-slots](bug-thawed-steward-ruins-slots.md) | 2027-01-07 | A thawed steward called its heir's slots lost. |
+| [bug-thawed-write-back-replaces-damage](bug-thawed-write-back-replaces-damage.md) | 2027-01-07 | A thawed steward could put an old slot over its heir's damaged one. |
+| [bug-transaction-on-a-large-hash](bug-transaction-on-a-large-hash.md) | 2027-01-07 | A transaction on a large hash was never applied. |
 | [bug-two-addresses](bug-two-addresses.md) | 2027-01-07 | A server with two addresses stayed down after one restart. |
 | [bug-two-coordinators-drained](bug-two-coordinators-drained.md) | 2027-01-07 | Two of three coordinators were both called safe to stop. |
-| [bug-two-flips-stop-puts](bug-two-flips-stop-puts.md) | 2027-01-07 | Two flipped bits and a dead server stopped all puts (open for worse damage). |
+| [bug-two-flips-stop-puts](bug-two-flips-stop-puts.md) | 2027-01-07 | Two flipped bits and a dead server stopped all puts. |
 | [bug-unfit-leader](bug-unfit-leader.md) | 2027-01-07 | A coordinator that could not do a leader's work kept the lead, or was offered it without end. |
-| [bug-unknown-after-a-node-dies](bug-unknown-after-a-node-dies.md) | 2027-01-07 | Other nodes' writes end as UNKNOWN when a node dies (open). |
+| [bug-unknown-after-a-node-dies](bug-unknown-after-a-node-dies.md) | 2027-01-07 | Other nodes' writes ended as UNKNOWN when a node died. |
+| [bug-unreadable-slot-stops-puts](bug-unreadable-slot-stops-puts.md) | 2027-01-07 | One unreadable slot and an absent server stopped all puts. |
+| [bug-untimed-read-blocks-refusals](bug-untimed-read-blocks-refusals.md) | 2027-01-07 | One read of an expired key turned refusals into `UNKNOWN`. |
+| [bug-upgrade-refuses-keys-that-exist](bug-upgrade-refuses-keys-that-exist.md) | 2027-01-07 | An upgrade with a memory server down refused keys that exist. |
 | [bug-upkeep-fills-slow-links](bug-upkeep-fills-slow-links.md) | 2027-01-07 | Cleaning and repair got updates refused on links with room (open). |
 | [bug-waits-began-again-with-each-leader](bug-waits-began-again-with-each-leader.md) | 2027-01-07 | Waits began again with each leader. |
 | [bug-wakes-that-panic](bug-wakes-that-panic.md) | 2027-01-07 | Two `wake` callbacks that panicked left other callers waiting. |
 | [bug-wiped-last-batch](bug-wiped-last-batch.md) | 2027-01-07 | A wiped last batch in one replica passed for the end of the log. |
+| [bug-woken-majority-outran-the-pool](bug-woken-majority-outran-the-pool.md) | 2027-01-07 | Replaced coordinators committed an entry on waking, before the pool could object. |
 | [bug-zeroed-slots](bug-zeroed-slots.md) | 2027-01-07 | Slots that turned to zeros made their keys absent. |
-| [bug-zeros-before-the-walk-ends](bug-zeros-before-the-walk-ends.md) | 2027-01-07 | Zeros in a new cluster's table made keys absent while the other server was away (open if the steward changes too). |
+| [bug-zeros-before-the-walk-ends](bug-zeros-before-the-walk-ends.md) | 2027-01-07 | Zeros in a new cluster's table made keys absent while the other server was away. |
+| [bug-zeros-in-an-upgrade](bug-zeros-in-an-upgrade.md) | 2027-01-07 | Zeros in an old table made keys absent during an upgrade. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | 2027-01-07 | What the fixes cost. |
 
 ## The figures of 0.1.0

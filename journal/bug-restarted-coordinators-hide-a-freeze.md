@@ -32,5 +32,5 @@ Grants from a majority stand in for the pool when it is late, or while its links
 
 While the pool is over 2 ms away or its links are full, a write can take one more round trip to it, and its node reads each server's clock every 2 ms. If all coordinators restart while all servers are of 0.2.0, requests wait 1.8 s longer.
 
-What is left needs other hosts to be frozen with the steward: both servers of an open segment, or most coordinators while a logged write is stuck on its way to the pool. A steward that hears only hosts that stood still with it cannot tell that time has passed.
+What is left needs other hosts to be frozen with the steward: the memory server that answers it first, or most coordinators while a bulk write is yielding. [A later fix](bug-untimed-read-blocks-refusals.md) covers other writes under way. A steward that hears only hosts that stood still with it cannot tell that time has passed.
 The [protocol with no clock](bug-frozen-steward-applies-after-unknown.md#what-lost) would cover that, but every voucher would wait for all earlier writes, and so for any dead origin.

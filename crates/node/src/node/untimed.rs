@@ -120,3 +120,44 @@ impl Untimed {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::RequestId;
+    use hotshard_format::write::Write;
+
+    use super::*;
+    use crate::Config;
+    use crate::channel::session::Peer;
+    use crate::proof::HeldWrite;
+    use crate::steward::Asker;
+
+    #[test]
+    fn while_no_server_answers_each_write_goes_at_its_own_limit_and_reads_of_other_keys_at_once() {
+        let (mut untimed, mut ctx) = (Untimed::default(), Context::new(Config::for_tests()));
+        let at = |millis: u64| Moment(millis * 1_000_000);
+        let delete = || Write::Delete { return_old: false };
+        let requests = [
+            (b"a", Write::Inspect, Moment::NEVER),
+            (b"b", delete(), at(1800)),
+            (b"c", Write::Inspect, Moment::NEVER),
+            (b"d", delete(), at(500)),
+            (b"b", Write::Inspect, Moment::NEVER),
+        ];
+        let number = |held| if let Held::Write(asker, _) = held { asker.request.0 } else { 99 };
+        let mut gone = Vec::new();
+        ctx.now = at(1);
+        for (nth, (key, write, limit)) in (0..).zip(requests) {
+            let peer = Peer { seat: ctx.seat, incarnation: ctx.me };
+            let write = HeldWrite { limit, patience: 0, key: key[..].into(), write };
+            let held = Held::Write(Asker { peer, request: RequestId(nth) }, Box::new(write));
+            gone.extend(untimed.pass(&ctx, &Steward::default(), held, false).map(number));
+        }
+        assert_eq!(gone, [0]);
+        for (millis, going) in [(10, &[2][..]), (500, &[3]), (1800, &[1, 4])] {
+            ctx.now = at(millis);
+            assert!(untimed.next_timed(&ctx).is_none());
+            assert_eq!(Vec::from_iter(untimed.overtaking(&ctx).into_iter().map(number)), going);
+        }
+    }
+}

@@ -138,14 +138,14 @@ fn a_server_that_the_steward_has_never_heard_hides_no_freeze() {
     });
 }
 
-/// Writes wait for a server's clock, with long and short limits, and reads of expired keys among them.
+/// Writes wait for a server's clock. Reads of cached keys that have expired, which have no limit, are among them.
 #[test]
 fn writes_that_come_while_no_server_answers_are_refused_in_time() {
     let tally = assert_passes(6, |seed| {
         let mut plan = plan(seed);
-        (plan.load.keys, plan.load.rate, plan.load.span) = (6, 100, 3 * SECOND);
-        (plan.load.expiring_percent, plan.load.hurried_percent) = (100, 50);
-        let stop = |s| (0, server(s), Fault::Pause(2500 * MILLI));
+        (plan.load.keys, plan.load.rate, plan.load.span) = (12, 1500, 6 * SECOND);
+        (plan.load.expiring_percent, plan.load.write_percent) = (100, 5);
+        let stop = |s| (0, server(s), Fault::Pause(5 * SECOND));
         plan.scenes = vec![at(500, Who::Owner, &Vec::from_iter((0..plan.setup.servers).map(stop)))];
         plan
     });
