@@ -52,6 +52,8 @@ pub struct Lookups {
     /// A fetcher has had it, so the keys that are still open need the node itself.
     pub(crate) was_fetched: bool,
     was_begun: bool,
+    /// The lookups that its caller had under way when it sent this batch.
+    ahead: usize,
     /// The cluster that its fingerprints and answers belong to.
     cluster: u64,
 }
@@ -154,7 +156,7 @@ impl Lookups {
         self.items.clear();
         self.copied.clear();
         self.reserved.clear();
-        (self.was_begun, self.large_bytes) = (false, 0);
+        (self.was_begun, self.large_bytes, self.ahead) = (false, 0, 0);
         (self.open, self.claimed, self.allowance, self.was_fetched) = (0, 0, None, false);
     }
 
@@ -199,6 +201,17 @@ impl Lookups {
         if let Some(allowance) = &mut self.allowance {
             allowance.loan = Some(Loan::new(account.clone(), most));
         }
+    }
+
+    /// Says that its caller has so many other lookups under way.
+    #[doc(hidden)]
+    pub fn follow(&mut self, lookups: usize) {
+        self.ahead = lookups;
+    }
+
+    /// The lookups of its caller, up to its own last.
+    pub(crate) fn depth(&self) -> usize {
+        self.ahead + self.len()
     }
 
     /// Gives its lender what is left of its allowance.

@@ -57,9 +57,9 @@ pub struct Quota(usize);
 impl Quota {
     /// The next poll's, for each class. Puts get less, since they make work for a cleaner too.
     /// Bulk writes get the least while the thread is `shared` with lookups.
-    pub fn next(&mut self, behind: bool, shared: bool) -> [usize; 3] {
+    pub fn next(&mut self, behind: bool, shared: bool) -> [usize; 4] {
         self.0 = if behind { self.0 / 2 } else { self.0 + self.0 / 4 }.clamp(LEAST_QUOTA, WINDOW);
-        [self.0, self.0 / 2, if shared { LEAST_QUOTA } else { self.0 / 2 }]
+        [self.0, self.0 / 2, if shared { LEAST_QUOTA } else { self.0 / 2 }, self.0]
     }
 }
 
@@ -230,7 +230,7 @@ mod tests {
         assert_eq!(behind, [4096, 2048, 1024, 512, LEAST_QUOTA, LEAST_QUOTA]);
         assert_eq!(
             (0..20).map(|_| quota.next(false, true)).max(),
-            Some([WINDOW, WINDOW / 2, LEAST_QUOTA])
+            Some([WINDOW, WINDOW / 2, LEAST_QUOTA, WINDOW])
         );
     }
 

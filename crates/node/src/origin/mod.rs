@@ -12,10 +12,12 @@ mod ring;
 mod scan;
 mod shared_reads;
 mod shedding;
+mod slices;
 mod stalled;
 mod vouchers;
 mod write;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hotshard_format::MAX_KEY;
@@ -38,6 +40,7 @@ use self::ring::Ring;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
 use self::shedding::Shedding;
+use self::slices::Slices;
 use self::stalled::Stalls;
 use self::vouchers::Vouchers;
 use self::write::Writing;
@@ -53,6 +56,10 @@ const EAGER: Duration = Duration::from_millis(10);
 
 /// The class of the live writes that may need space in the pool.
 const STORES: usize = 1;
+/// The class of the batches whose callers have more than `SHALLOW` lookups under way. They queue apart,
+/// so that a caller who asks for little does not wait behind those who ask for much.
+const DEEP: usize = 3;
+const SHALLOW: usize = 256;
 
 fn request_of(job: u64, part: usize) -> RequestId {
     RequestId(job << PART_BITS | part as u64)
@@ -93,11 +100,12 @@ pub struct Origin {
     jobs: Ring<Running>,
     /// Those of them that have more than one key.
     batches: usize,
-    /// For jobs that need no space in the pool, for those that may, and for bulk writes.
-    admissions: [Admission; 3],
+    /// For jobs that need no space in the pool, for those that may, for bulk writes, and for deep batches.
+    admissions: [Admission; 4],
     quota: Quota,
     shedding: Shedding,
     stalls: Stalls,
+    slices: Slices,
     /// No job's deadline comes before this.
     next_deadline: Moment,
     soon: Vec<RequestId>,
@@ -123,7 +131,7 @@ impl Origin {
 
     /// Whether replies to lookups are on their way.
     pub fn has_started_lookups(&self) -> bool {
-        self.admissions[0].has_started()
+        self.admissions[0].has_started() || self.admissions[DEEP].has_started()
     }
 
     /// While batches are handed off, some are taken to be with a fetcher.
@@ -149,13 +157,16 @@ impl Origin {
             Job::Lookups(lookups) if lookups.unanswered() == 0 => {
                 return self.done.push((ticket, Done::Lookups(lookups)));
             }
-            Job::Lookups(lookups) if !self.takes_batch(ctx.now, deadline) => {
+            Job::Lookups(lookups) if !self.takes_batch(&lookups, ctx.now, deadline) => {
                 ctx.counters.lookups_shed += lookups.unanswered() as u64;
                 return self
                     .done
                     .push((ticket, failed(ctx, Work::Lookups(lookups), Error::TryAgain)));
             }
             Job::Lookups(lookups) => {
+                if lookups.depth() <= SHALLOW {
+                    self.slices.make_way(ctx.now);
+                }
                 lookups.claim(!self.hand_off.wanted);
                 lookups.prefetch_shards(&ctx.map);
                 (lookups.unanswered(), Work::Lookups(lookups))
@@ -200,8 +211,9 @@ impl Origin {
     }
 
     #[inline]
-    fn takes_batch(&mut self, now: Moment, deadline: Moment) -> bool {
-        self.shedding.takes_batch(deadline - now, self.admissions[0].weight(), now)
+    fn takes_batch(&mut self, lookups: &Lookups, now: Moment, deadline: Moment) -> bool {
+        let deep = if lookups.depth() > SHALLOW { self.admissions[DEEP].weight() } else { 0 };
+        self.shedding.takes_batch(deadline - now, self.admissions[0].weight() + deep, now)
     }
 
     /// Does what does not wait for a round.
@@ -221,11 +233,13 @@ impl Origin {
         let (mut any, mut started) = (false, 0);
         self.set_stalled_aside(ctx);
         let queueing = || ctx.peers.queueing(ctx.now) + ctx.pool.queueing();
-        self.shedding.watch(queueing, self.admissions[0].weight(), ctx.now);
+        let [others, stores, bulk, deep] = &mut self.admissions;
+        self.shedding.watch(queueing, others.weight() + deep.weight(), ctx.now);
         // Waiting here costs nothing, while a steward would have to keep trying each write.
-        let [others, stores, bulk] = &mut self.admissions;
-        others.hold_back(ctx.pool.is_congested(ctx.now), false, ctx.now);
-        let shared = others.is_busy_and_prompt(ctx.now);
+        let is_congested = ctx.pool.is_congested(ctx.now);
+        others.hold_back(is_congested, false, ctx.now);
+        deep.hold_back(is_congested, false, ctx.now);
+        let shared = others.is_busy_and_prompt(ctx.now) || deep.is_busy_and_prompt(ctx.now);
         let is_tight = ctx.map.globals.space == Space::Tight;
         stores.hold_back(is_tight, shared, ctx.now);
         // Shedding can last as long as a host is busy, so bulk writes yield only at their stewards,
@@ -233,12 +247,14 @@ impl Origin {
         bulk.hold_back(is_tight, false, ctx.now);
         for (class, mut left) in self.quota.next(behind, shared).into_iter().enumerate() {
             while left > 0
+                && !(class == DEEP && self.slices.has_rest())
                 && let Some(id) = self.admissions[class].next(ctx.now)
             {
                 let weight = self.start(ctx, id);
                 (left, started, any) = (left.saturating_sub(weight), started + weight, true);
             }
         }
+        any |= self.start_slice(ctx);
         if !self.soon.is_empty() && ctx.now >= self.soon_at {
             any = true;
             std::mem::take(&mut self.soon).into_iter().for_each(|request| self.send(ctx, request));
@@ -254,11 +270,13 @@ impl Origin {
 
     /// When a round would have something to do even if nothing comes in.
     pub fn wants_round(&self) -> Moment {
-        if self.admissions.iter().any(Admission::can_start) {
+        let classes =
+            if self.slices.has_rest() { &self.admissions[..DEEP] } else { &self.admissions };
+        if classes.iter().any(Admission::can_start) {
             return Moment::default();
         }
         let soon = if self.soon.is_empty() { Moment::NEVER } else { self.soon_at };
-        soon.min(self.parked.wants_round()).min(self.next_stall_search())
+        soon.min(self.parked.wants_round()).min(self.next_stall_search()).min(self.next_slice())
     }
 
     /// Sends parked requests at the next poll, since what they wait for may have happened.
@@ -277,25 +295,29 @@ impl Origin {
                 {
                     lookup::refuse_stalled(ctx, lookups, patience);
                 }
-                for part in 0..lookups.len() {
-                    let request = request_of(id, part);
-                    if !lookup::ask(
-                        ctx,
-                        (&mut self.shared, &mut self.vouchers),
-                        &mut self.direct,
-                        lookups,
-                        request,
-                    ) {
-                        self.parked.push(request);
-                    }
-                }
-                if lookups.unanswered() == 0 {
-                    self.all_answered(request_of(id, 0));
-                }
+                let parts = 0..lookups.len();
+                self.look_up(ctx, id, parts);
             }
             Work::Write(_) | Work::Scan(_) => self.send(ctx, request_of(id, 0)),
         }
         weight
+    }
+
+    /// Asks for these keys of a batch for the first time, or for a slice of them.
+    #[inline]
+    fn look_up(&mut self, ctx: &mut Context, id: u64, parts: Range<usize>) {
+        let Some(Running { work: Work::Lookups(lookups), .. }) = self.jobs.get_mut(id) else {
+            return;
+        };
+        for part in self.slices.cut(id, parts, ctx.now) {
+            let (request, sharing) = (request_of(id, part), (&mut self.shared, &mut self.vouchers));
+            if !lookup::ask(ctx, sharing, &mut self.direct, lookups, request) {
+                self.parked.push(request);
+            }
+        }
+        if lookups.unanswered() == 0 {
+            self.all_answered(request_of(id, 0));
+        }
     }
 
     /// Sends one part of a job, or parks it.
@@ -476,8 +498,12 @@ impl Origin {
 
 impl Work {
     fn class(&self) -> usize {
-        let Self::Write(writing) = self else { return 0 };
-        if writing.patience > 0 { 2 } else { usize::from(writing.write.stores()) }
+        match self {
+            Self::Write(writing) if writing.patience > 0 => 2,
+            Self::Write(writing) => usize::from(writing.write.stores()),
+            Self::Lookups(lookups) if lookups.depth() > SHALLOW => DEEP,
+            Self::Lookups(_) | Self::Scan(_) => 0,
+        }
     }
 
     fn is_batch(&self) -> bool {

@@ -15,7 +15,7 @@ use hotshard_format::time::{Moment, PAIR_LEASE};
 use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_map::Settings;
 
-use super::{Origin, STORES, Work, failed, split};
+use super::{DEEP, Origin, STORES, Work, failed, split};
 use crate::context::Context;
 use crate::{Done, Job};
 
@@ -93,7 +93,8 @@ impl Writing {
 
 impl Origin {
     pub fn starts_writes_promptly(&self, now: Moment) -> bool {
-        self.admissions[STORES..].iter().all(|it| !it.has_queue() || it.is_busy_and_prompt(now))
+        let writes = &self.admissions[STORES..DEEP];
+        writes.iter().all(|it| !it.has_queue() || it.is_busy_and_prompt(now))
     }
 
     /// Ends a request with its steward's result.
