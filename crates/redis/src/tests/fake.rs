@@ -30,6 +30,8 @@ pub struct State {
     pub keys: BTreeMap<Vec<u8>, Vec<u8>>,
     /// While set, no job ends.
     pub paused: bool,
+    /// While set, no write does.
+    pub holds_writes: bool,
     /// The jobs submitted so far, and the keys that they looked up.
     pub jobs: usize,
     pub lookups: usize,
@@ -144,7 +146,9 @@ impl Backend for Fake {
         let mut state = self.state.lock().unwrap();
         let (paused, now) = (state.paused, Instant::now());
         self.rng.shuffle(&mut self.running);
-        let ends = |job: &mut (_, _, Instant)| !paused && job.2 <= now && self.rng.bool();
+        let holds_writes = state.holds_writes;
+        let is_held = |job: &Job| paused || holds_writes && !matches!(job, Job::Lookups(_));
+        let ends = |job: &mut (_, _, Instant)| !is_held(&job.1) && job.2 <= now && self.rng.bool();
         let ended = self.running.extract_if(.., ends);
         out.extend(ended.map(|(token, job, _)| match (self.late.remove(&token), job) {
             (true, Job::Lookups(lookups)) => (token, Done::Lookups(lookups)),

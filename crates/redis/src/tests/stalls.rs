@@ -2,6 +2,8 @@
 
 use super::client::code;
 use super::fake::Rig;
+use crate::budget::LEFT_BY_WRITERS;
+use crate::limits::{LEAST_SHARE, MAX_HELD, SWEEP};
 
 /// Stores `count` values of this length, and returns their keys.
 fn store(rig: &Rig, count: usize, length: usize) -> String {
@@ -67,4 +69,27 @@ fn a_write_that_returns_more_than_expected_applies_once() {
     let mut client = rig.client();
     let replies = client.send("SET k0 a GET\nSET k0 b GET\nGET k0\n").replies(3);
     assert_eq!((replies[0].len(), &*replies[1], &*replies[2]), (100_000, "a", "b"));
+}
+
+#[test]
+fn results_behind_stalled_writes_leave_half_of_the_buffers_to_other_clients() {
+    for read in ["MGET", "HS.MGET 1800000"] {
+        let rig = Rig::new();
+        let keys = store(&rig, 20, 100_000);
+        let mut crowd = Vec::from_iter((0..150).map(|_| rig.client()));
+        crowd.iter_mut().for_each(|client| _ = client.ask("GET k0"));
+        rig.state().fetched = 0;
+        rig.state().holds_writes = true;
+        for client in &mut crowd {
+            client.send(format!("SET other 1\n{read} {keys}\n"));
+        }
+        rig.until(|rig| rig.state().fetched > LEFT_BY_WRITERS / 2);
+        let reply = rig.client().ask(&format!("MGET {keys}"));
+        assert!(reply.len() > 2_000_000, "{reply}");
+        std::thread::sleep(3 * SWEEP);
+        let held = rig.state().fetched - reply.len();
+        assert!(held <= MAX_HELD - LEFT_BY_WRITERS + crowd.len() * LEAST_SHARE, "{read}: {held}");
+        rig.state().holds_writes = false;
+        crowd.iter_mut().for_each(|client| _ = client.replies(2));
+    }
 }
