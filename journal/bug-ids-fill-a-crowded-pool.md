@@ -69,4 +69,4 @@ Pools with a ceiling of 24 to 56 segments now keep less, down to three segments.
 
 It then still failed once in 30. The code shows two ways in which the leader can count data twice: a survey sees growth that its steward tells of only later, and the first survey is taken to have seen half of what came during it.
 With both mended, it passed 60 runs of 60, but the simulator's `cleaning_refuses_no_update_on_links_with_room` got a `TRYAGAIN`. That was not traced, so only the second is mended: a first survey that the running count explains adds nothing.
-The test then failed once in 60. The other way is open. Its fix was to have a steward tell all its growth ahead of each survey.
+The test then failed once in 60. The other way has [an entry of its own](bug-growth-counted-twice.md).

@@ -179,4 +179,6 @@ pub struct Survey {
     /// Each shard with the live bytes that it has in all of those segments.
     pub shards: Vec<(ShardId, u64)>,
     pub live: Vec<(SegmentId, u32)>,
+    /// As in [`ToCoordinator::Grown`]. The walk has seen that growth, which would count twice if it were told later.
+    pub grown: i64,
 }

@@ -74,6 +74,7 @@ impl Stock {
     }
 
     pub fn surveyed(&mut self, from: Incarnation, survey: &Survey) {
+        self.growth.add(survey.grown);
         let finished = self.findings.as_mut().map(|(_, findings)| findings);
         let mut both = self.gathering.iter_mut().chain(finished);
         if let Some(findings) = both.find(|findings| findings.round == survey.round) {
@@ -96,5 +97,22 @@ impl Stock {
     /// How many rounds in a row were abandoned.
     pub(super) fn failures(&self) -> u32 {
         self.abandoned.map_or(0, |(_, count)| count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn growth_that_comes_with_a_survey_counts_once() {
+        let (mut stock, (round, shards, live)) = (Stock::default(), Default::default());
+        stock.grown(130);
+        stock.growth.round_began();
+        stock.surveyed(Incarnation(1), &Survey { round, shards, live, grown: 60 });
+        assert_eq!(stock.growth.live_bytes(), 190);
+        stock.growth.round_surveyed(190);
+        stock.grown(100);
+        assert_eq!(stock.growth.live_bytes(), 290);
     }
 }

@@ -89,7 +89,7 @@ mod tests {
         for (steward, shards) in [(1, [0, 1]), (2, [1, 2])] {
             let (round, live) = (findings.round, vec![(SegmentId(0), 200)]);
             let shards = shards.map(|id| (ShardId(id), 100)).into();
-            findings.add(Incarnation(steward), &Survey { round, shards, live });
+            findings.add(Incarnation(steward), &Survey { round, shards, live, grown: 0 });
         }
         assert_eq!(findings.live_bytes, 300);
     }

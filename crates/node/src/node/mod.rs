@@ -46,7 +46,7 @@ struct Life {
     sweeper: Sweeper,
     /// The barrier version that the leader was last told.
     told_settled: MapVersion,
-    told_grown: i64,
+    told_grown: report::Told,
     reports: bool,
     /// The cluster has formed and takes writes, and the first links to its pool are open.
     has_met_pool: bool,

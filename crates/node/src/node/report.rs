@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Applicant, Reach, Renewal, Report, SUSPECT, ShardLoad, ToCoordinator};
+use hotshard_map::{Applicant, Reach, Renewal, Report, SUSPECT, ShardLoad, Survey, ToCoordinator};
 
 use super::Node;
+use crate::context::Context;
 use crate::departure::Stage;
 use crate::pace::Every;
 
@@ -41,6 +42,27 @@ impl Reporter {
     }
 }
 
+/// How much of this life's growth the coordinators know of, and knew after the last `Grown`.
+#[derive(Default)]
+pub struct Told {
+    all: i64,
+    in_steps: i64,
+}
+
+impl Told {
+    /// Tells of growth at each segment of it, and of all that is untold with each survey.
+    fn update(&mut self, ctx: &mut Context, mut tell: impl FnMut(ToCoordinator)) {
+        let mut untold = || ctx.grown - std::mem::replace(&mut self.all, ctx.grown);
+        if ctx.grown.abs_diff(self.in_steps) >= ctx.map.settings.segment_bytes.into() {
+            self.in_steps = ctx.grown;
+            tell(ToCoordinator::Grown(untold()));
+        }
+        for survey in ctx.surveys.drain(..) {
+            tell(ToCoordinator::Survey(ctx.me, Survey { grown: untold(), ..survey }));
+        }
+    }
+}
+
 impl Node {
     /// Queues everything for the leader, and returns the renewal to send if one is due.
     pub(super) fn tell_coordinators(&mut self) -> Renewal {
@@ -67,14 +89,7 @@ impl Node {
             self.life.told_settled = renewal.settled;
             self.coordinators.hurry_renewal();
         }
-        let grown = ctx.grown - self.life.told_grown;
-        if grown.unsigned_abs() >= ctx.map.settings.segment_bytes.into() {
-            self.coordinators.tell_all(&ToCoordinator::Grown(grown));
-            self.life.told_grown = ctx.grown;
-        }
-        for survey in ctx.surveys.drain(..) {
-            self.coordinators.tell_all(&ToCoordinator::Survey(ctx.me, survey));
-        }
+        self.life.told_grown.update(ctx, |news| self.coordinators.tell_all(&news));
         if !ctx.proposals.is_empty() {
             self.coordinators
                 .tell_leader(&ToCoordinator::Propose(ctx.me, std::mem::take(&mut ctx.proposals)));
@@ -126,5 +141,30 @@ impl Node {
         };
         self.life.steward.report(&mut report);
         report
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn no_growth_that_a_survey_has_seen_is_told_after_it() {
+        let (ctx, mut told) = (&mut Context::new(Config::for_tests()), Told::default());
+        ctx.map.settings.segment_bytes = 100;
+        let mut news = Vec::new();
+        for (grown, surveys) in [(130, 0), (190, 2), (240, 0), (290, 0)] {
+            let (round, shards, live, none) = Default::default();
+            ctx.surveys = vec![Survey { round, shards, live, grown: none }; surveys];
+            ctx.grown = grown;
+            told.update(ctx, |message| match message {
+                ToCoordinator::Survey(_, Survey { grown, .. }) | ToCoordinator::Grown(grown) => {
+                    news.push(grown);
+                }
+                _ => unreachable!(),
+            });
+        }
+        assert_eq!(news, [130, 60, 0, 50]);
     }
 }

@@ -342,7 +342,8 @@ impl Cleaner {
         }
         let live = (0..).map(SegmentId).zip(self.live.iter_mut().map(std::mem::take));
         let live = live.filter(|&(_, bytes)| bytes > 0).collect();
-        ctx.surveys.push(Survey { round, shards: std::mem::take(&mut self.walked), live });
+        let shards = std::mem::take(&mut self.walked);
+        ctx.surveys.push(Survey { round, shards, live, grown: 0 });
     }
 
     /// Reports clean shards, and asks for damaged victims to leave the round.

@@ -283,8 +283,12 @@ impl Walk {
                 *sums.entry(shard).or_insert(0) += u64::from(world.records.bytes());
             }
         }
-        let survey =
-            Survey { round, shards: sums.into_iter().collect(), live: live.into_iter().collect() };
+        let survey = Survey {
+            round,
+            shards: sums.into_iter().collect(),
+            live: live.into_iter().collect(),
+            grown: 0,
+        };
         Self { round, left: 1.0, found: to_move.len(), shards, to_move, survey }
     }
 }
