@@ -43,6 +43,7 @@ A flipped bit that makes an unconfirmed slot point at an older record of the sam
 
 `one_old_table_serves_the_keys_that_it_has_and_loses_none_that_it_lacks` in `crates/cli/tests/operations/upgrade.rs`. It wipes 100 of 500 slots and pauses the other server.
 Exactly 400 keys are served and can be written, no other put is taken, and all 500 are right once the server is back. It fails without the fix.
+At first it wiped the slots before the upgrade, and in half of the runs all 500 keys were served, most likely because a log was replayed. It now wipes them after the recovery.
 
 ## What it costs
 

@@ -330,7 +330,10 @@ fn upgraded_with_one_table(policy: &str, wiped: usize) -> (Local, Content) {
 fn one_old_table_serves_the_keys_that_it_has_and_loses_none_that_it_lacks() {
     const WIPED: usize = 100;
     for policy in ["planner", "pooled"] {
-        let (mut local, mut content) = upgraded_with_one_table(policy, WIPED);
+        let (mut local, mut content) = upgraded_with_one_table(policy, 0);
+        // Only now is there no log left whose replay would fill the slots again.
+        let used = table(&local, 0).into_iter().enumerate().filter(|&(_, cell)| cell as u32 != 0);
+        flip(&local, 0, used.take(WIPED));
         // A write needs two servers.
         local.cluster.add(Role::MemoryServer).unwrap();
         succeeds(&mut local.command("add memory-server-2"));
