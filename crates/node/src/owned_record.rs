@@ -1,6 +1,6 @@
 //! A record held in a node's own memory.
 
-use hotshard_format::record::{Flags, Record};
+use hotshard_format::record::{Flags, Record, Role};
 use hotshard_format::time::UnixMillis;
 use hotshard_wire::prefetch::prefetch_start;
 
@@ -9,7 +9,10 @@ pub struct OwnedRecord {
     /// The key, the value and the ids.
     parts: Box<[u8]>,
     key_length: u16,
-    value_length: u32,
+    /// No segment has room for more than three bytes can say.
+    value_length: [u8; 3],
+    /// The flags have it too, but its unused values keep the enums that hold a record from growing.
+    role: Role,
     flags: Flags,
     /// Zero for never.
     expires: UnixMillis,
@@ -19,9 +22,10 @@ impl OwnedRecord {
     #[inline]
     pub fn get(&self) -> Record<'_> {
         let (key, rest) = self.parts.split_at(self.key_length.into());
-        let (value, ids) = rest.split_at(self.value_length as usize);
+        let [low, middle, high] = self.value_length;
+        let (value, ids) = rest.split_at(u32::from_le_bytes([low, middle, high, 0]) as usize);
         let expires = (self.expires.0 != 0).then_some(self.expires);
-        Record { key, value, expires, ids, ..self.flags.record() }
+        Record { key, role: self.role, value, expires, ids, ..self.flags.record() }
     }
 
     /// Starts to load its bytes, or the first of many.
@@ -39,10 +43,12 @@ impl OwnedRecord {
 impl From<Record<'_>> for OwnedRecord {
     #[inline]
     fn from(record: Record<'_>) -> Self {
+        let [value_length @ .., _] = (record.value.len() as u32).to_le_bytes();
         Self {
             parts: [record.key, record.value, record.ids].concat().into(),
             key_length: record.key.len() as u16,
-            value_length: record.value.len() as u32,
+            value_length,
+            role: record.role,
             flags: Flags::of(&record),
             expires: record.expires.unwrap_or_default(),
         }
