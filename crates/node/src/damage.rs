@@ -122,6 +122,14 @@ impl Context {
         Unreadable::Lost
     }
 
+    /// Whether the slot's record has failed its check, and a server that is down has another replica.
+    pub fn awaits_replica(&self, slot: Slot) -> bool {
+        let is_down = |it: &Extent| self.map.servers.get(&it.server).is_some_and(|row| !row.up);
+        let record = self.known_record(slot, self.map.version);
+        record.is_some_and(|(at, _)| self.damage.misreads.contains_key(&at))
+            && self.map.segment(slot.segment()).is_some_and(|row| row.replicas.iter().any(is_down))
+    }
+
     /// Tells the coordinators if a server that is down holds one of these replicas of something damaged.
     /// Whoever waits for that keeps trying, so a report that is lost is made again.
     pub fn need_servers(&mut self, place: Place, replicas: impl Iterator<Item = Extent>) {

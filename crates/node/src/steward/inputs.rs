@@ -11,12 +11,12 @@ use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_format::write::Write;
-use hotshard_map::Advice;
+use hotshard_map::{Advice, SegmentState};
 
 use super::read::scan;
 use super::shard::fetch::{Fetch, Fetched};
 use super::shard::{STRIDE, ShardState, rebuild};
-use super::write::key_queue::KeyQueues;
+use super::write::key_queue::{KeyQueues, Wait};
 use super::write::work::Fresh;
 use super::{Asker, FreshRun, QueueId, Steward, Swap, Waiter};
 use crate::advance::Advance;
@@ -145,6 +145,9 @@ impl Steward {
     ) {
         let fresh = match record {
             Ok(record) => Some(Fresh::Record(slot, Some(record))),
+            Err(Unreadable::ForNow) if ctx.awaits_replica(slot) => {
+                return self.put_off_upkeep(ctx, id);
+            }
             Err(Unreadable::ForNow) => None,
             Err(Unreadable::Lost) => {
                 self.cleaner.damaged.insert(slot.segment());
@@ -152,6 +155,30 @@ impl Steward {
             }
         };
         self.resume(ctx, id, fresh);
+    }
+
+    /// A record that only an absent server has must not hold up a cleaning round. So the victims that
+    /// its key queue points at leave the round, and then its upkeep is left to the reaper's next walk.
+    #[cold]
+    fn put_off_upkeep(&mut self, ctx: &Context, id: QueueId) {
+        let Self { shards, cleaner, writes, .. } = self;
+        writes.queues.run(id, ctx.now, |queue| {
+            let Some(shard) = shards.get_mut(id.of.shard()) else { return Some(Wait::Retry) };
+            let found = shard.index.find(id.of.tag());
+            let mut may_end = found.is_some();
+            for &(_, slot) in found.iter().flatten() {
+                let state = ctx.map.segment(slot.segment()).map(|row| row.state);
+                if !slot.is_lost() && state == Some(SegmentState::Victim) {
+                    cleaner.damaged.insert(slot.segment());
+                }
+                may_end &= !slot.is_lost() && !state.is_some_and(SegmentState::is_victim);
+                shard.lacks_timers |= slot.is_expiring();
+            }
+            if may_end {
+                queue.end_upkeep(shard);
+            }
+            Some(Wait::Retry)
+        });
     }
 
     /// Lets a key queue go on with what it has read, or has it try again later.
@@ -281,5 +308,47 @@ impl Steward {
             .get_mut(id)
             .into_iter()
             .for_each(|shard| rebuild::draft_written(shard, born, stored));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_map::{Change, Extent, Segment, Server};
+
+    use super::super::shard::with_tables;
+    use super::*;
+
+    #[test]
+    fn a_record_that_only_an_absent_server_has_holds_up_no_round() {
+        let (id, segment) = (ShardId(0), SegmentId(0));
+        let replicas = [1, 2].map(|id| Extent { server: ServerId(id), offset: 0 });
+        let slot = Slot::in_batch(7, 0, 64, true).placed(segment, 0);
+        for (up, state, is_spared, upkeep_ends) in [
+            (true, SegmentState::Victim, false, false),
+            (false, SegmentState::Victim, true, false),
+            (false, SegmentState::Sealed, false, true),
+        ] {
+            let (mut steward, ctx) = (Steward::default(), &mut with_tables(replicas));
+            (ctx.lease, ctx.map.settings.segment_bytes) = (Moment::NEVER, 1 << 20);
+            let row = Segment { born: MapVersion(0), replicas: replicas.into(), state };
+            ctx.map.change(Change::Segment(segment, Some(row)));
+            let (address, incarnation, region_bytes, draining, swept) = Default::default();
+            let other = Server { address, incarnation, region_bytes, up, draining, swept };
+            ctx.map.servers.insert(ServerId(2), other);
+            steward.follow_shard(ctx, id);
+            let shard = steward.shards.get_mut(id).unwrap();
+            shard.index.install_page(0, &[]);
+            shard.index.set(0, slot);
+            shard.lacks_timers = false;
+            steward.writes.queues.ask_upkeep(shard, 7);
+
+            let queue = steward.writes.queues.find(Fingerprint::new(id, 7)).unwrap();
+            let (at, _) = ctx.known_record(slot, ctx.map.version).unwrap();
+            let read = ctx.check_record(ServerId(1), at, Some(&[0; 64]));
+            steward.record_read(ctx, queue, slot, read);
+            let shard = steward.shards.get(id).unwrap();
+            assert_eq!(steward.cleaner.damaged.contains(&segment), is_spared);
+            assert_eq!(shard.in_upkeep == 0 && shard.lacks_timers, upkeep_ends);
+        }
     }
 }
