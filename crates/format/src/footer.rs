@@ -2,7 +2,7 @@
 //!
 //! Zeros over a segment's last batch look like an append that never arrived, and no batch can say
 //! of itself that it is finished. The footer is written with each append, far from the batch, and
-//! again when the log comes to rest. Pool formats 1 and 2 have none, and nor has the copy of a tail.
+//! again when the log comes to rest. Pool formats 1 and 2 have none.
 
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, IntoBytes};

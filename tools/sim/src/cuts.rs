@@ -305,7 +305,8 @@ impl World {
             };
             Some(format!("{host} {fault}. The group is {group:?}"))
         });
-        let orphaned = (status.shards_recovering > 0).then(|| "shards have no steward".into());
+        let orphaned = (status.shards_recovering > self.shards_awaiting_a_replica())
+            .then(|| "shards have no steward".into());
         if let Some(fault) = fault.or(orphaned) {
             self.fail(Check::Progress, fault);
         }

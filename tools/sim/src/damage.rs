@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
-use hotshard_format::batch::{HEAD, Stamped};
+use hotshard_format::batch::{Entry, HEAD, Stamped, Stored, Update};
 use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::footer::{FOOTER, Footer};
-use hotshard_map::{Change, Delta, Extent, Recovery, Span};
+use hotshard_format::ids::SegmentId;
+use hotshard_format::record::Record;
+use hotshard_map::{Change, Delta, Extent, Recovery, Segment, SegmentState, Span};
 use hotshard_wire::verb::Verb;
 
 use crate::dice::{Dice, MILLI, SECOND};
@@ -63,6 +65,7 @@ impl World {
                 Harm::Flip(part, which) => (self.part_of_batch(here, start, part, which), 1),
                 Harm::Mangle(part, which) => (self.part_of_batch(here, start, part, which), 4),
                 Harm::Wipe(which) => (self.part_of_batch(here, start, Part::Head, which), 0),
+                Harm::Blank => (Some(0..self.setup.segment_bytes as usize), 0),
                 Harm::Zero(which, bytes) => {
                     let size = self.setup.segment_bytes as usize;
                     let head = self.part_of_batch(here, start, Part::Head, which);
@@ -87,7 +90,8 @@ impl World {
                 // Nothing can tell a replica with no trace of its use from that of a spare.
                 let replica = &server.region.bytes()[base as usize..];
                 let footer = Footer::address(start, self.setup.segment_bytes);
-                if Stamped::at_start(replica, start, &checksums).is_none()
+                if harm != Harm::Blank
+                    && Stamped::at_start(replica, start, &checksums).is_none()
                     && Footer::decode(
                         &replica[footer.offset as usize..][..FOOTER],
                         footer,
@@ -107,6 +111,51 @@ impl World {
         let has_it =
             |s: &usize| self.servers[*s].as_ref().is_some_and(|it| it.incarnation == incarnation);
         Some(((0..self.servers.len()).find(has_it)?, replica.offset))
+    }
+
+    /// The shards whose recovery may have to wait: their steward's tail is undecided, and past the trim mark
+    /// it has a damaged batch in a segment whose other replica is on a server that is down.
+    pub(crate) fn shards_awaiting_a_replica(&self) -> u32 {
+        let map = self.map();
+        let is_awaited = |(segment, row): (SegmentId, &Segment)| {
+            let start = Address { segment, born: row.born, offset: 0 };
+            let up = Vec::from_iter(row.replicas.iter().filter(|it| map.servers[&it.server].up));
+            row.replicas.len() == 2
+                && matches!(up[..], [only] if self.has_damaged_tail(only, start))
+        };
+        let waits = |steward| {
+            let mut log =
+                map.all_segments().filter(|(_, row)| row.state == SegmentState::Open(steward));
+            map.recoveries.get(&steward).is_some_and(|row| row.tail.is_none())
+                && log.any(is_awaited)
+        };
+        map.shards.iter().filter(|row| waits(row.placement.steward)).count() as u32
+    }
+
+    /// Whether a replica has lost its footer, or a part of a batch that the footer gives as untrimmed.
+    fn has_damaged_tail(&self, replica: &Extent, start: Address) -> bool {
+        let Some((s, base)) = self.place_of(replica) else { return false };
+        let checksums = Checksums::new(self.map().settings.seed);
+        let region = self.servers[s].as_ref().expect("it has the replica").region.bytes();
+        let from = |at: Address| &region[base as usize + at.offset as usize..];
+        let foot = Footer::address(start, self.setup.segment_bytes);
+        let Some(footer) = Footer::decode(&from(foot)[..FOOTER], foot, &checksums) else {
+            return Stamped::at_start(from(start), start, &checksums).is_some();
+        };
+        let mut at = start.plus(footer.trimmed);
+        while at.offset < footer.end {
+            let Ok(batch) = Stored::decode(from(at), at, &checksums) else { return true };
+            let is_damaged = |entry: &Entry<'_>| {
+                let Entry::Update(Update { slot, .. }) = *entry else { return false };
+                let record = at.plus(slot.offset());
+                !slot.is_empty() && Record::decode(from(record), record, &checksums).is_none()
+            };
+            if batch.entries.iter().any(is_damaged) {
+                return true;
+            }
+            at = at.plus(batch.length);
+        }
+        false
     }
 
     fn part_of_batch(

@@ -182,6 +182,8 @@ pub enum Harm {
     Wipe(Which),
     /// This many bytes are zeroed from the start of one batch on, or all to the segment's end.
     Zero(Which, u32),
+    /// All of a segment is zeroed, so that it looks like a spare. Only scripts use it.
+    Blank,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

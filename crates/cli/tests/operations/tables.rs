@@ -8,7 +8,7 @@ use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
 
-use crate::damage::{outlast_the_leader, problems, run};
+use crate::damage::{outlast_the_leader, problems, read_region, run};
 use crate::support::{Content, Local, PATIENCE, eventually};
 
 const EXPECTED_KEYS: u64 = 2000;
@@ -371,5 +371,53 @@ fn a_slot_that_only_an_absent_server_has_costs_no_other_key_and_no_put() {
         eventually("all is repaired", || local.json("status")["under_replicated"] == 0);
         local.assert_holds(node, &content);
         assert_eq!(redis::cmd("DBSIZE").query(&mut local.redis(node)), Ok(content.len()));
+    }
+}
+
+/// The server that answers shows blank segments, and the cleaner is after them for their missing replicas.
+#[test]
+fn a_wiped_server_does_not_get_the_records_on_an_absent_one_freed() {
+    let mut local = Local::with(|spec| {
+        one_shard(spec);
+        (spec.memory_servers, spec.memory, spec.segment_bytes) = (3, 256 << 20, 4 << 20);
+        spec.add_flags(Role::Coordinator, ["--policy", "pooled"]);
+    });
+    let () = local.redis(0).set("first", 1).unwrap();
+    let mut holders = Vec::new();
+    eventually("two tables are written", || {
+        let is_table = |&server: &usize| {
+            table(&local, server).iter().filter(|&&cell| cell as u32 != 0).count() == 1
+        };
+        holders = Vec::from_iter((0..3).filter(is_table));
+        holders.len() == 2
+    });
+    let (wiped, away) = (holders[0], holders[1]);
+    let content =
+        Content::from_iter((0..200).map(|nth| (format!("key:{nth}").into(), vec![nth; 200_000])));
+    for (key, value) in &content {
+        eventually("a put is stored", || local.redis(0).set::<_, _, ()>(key, value).is_ok());
+    }
+    let bytes = read_region(&local, wiped).len() as u64;
+    eventually("the tables are alike", || table(&local, wiped) == table(&local, away));
+    // The log notes within 20 ms that it has come to rest.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    (0..2).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
+    local.cluster.signal(Role::MemoryServer, away, Signal::STOP).unwrap();
+    for offset in (FIRST_EXTENT..bytes).step_by(4 << 20) {
+        let zeros = vec![0; (bytes - offset).min(4 << 20) as usize];
+        run(&local, wiped, &[Verb::Write { offset, bytes: &zeros }]);
+    }
+    local.cluster.restart(Role::Node, 0).unwrap();
+    await_heir(&local, 2);
+    // Repairs begin when a server has been down for some seconds.
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    local.cluster.signal(Role::MemoryServer, away, Signal::CONT).unwrap();
+    let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
+    for (key, value) in &content {
+        eventually("the key is back", || {
+            let read = client.get_connection().and_then(|mut it| it.get::<_, Vec<u8>>(key));
+            assert_ne!(read.as_ref().err().and_then(|it| it.code()), Some("DATALOSS"));
+            read.is_ok_and(|read| read == *value)
+        });
     }
 }

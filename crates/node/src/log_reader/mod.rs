@@ -79,6 +79,10 @@ pub enum Found {
     /// A batch that may have been committed, and that no replica within reach has a good head and
     /// trailer of. The reader stays there, and tries a replica that comes back.
     Damaged,
+    /// The replica that answers has no sign of a batch and no footer. A spare looks like that, and so
+    /// does a replica that was wiped. The reader stays there, and tries the other when it comes back.
+    Unsure,
+    /// A footer says so, or all replicas were asked.
     End,
     /// Both replicas are gone.
     Lost,
@@ -106,6 +110,8 @@ pub struct LogReader {
     is_stamped: bool,
     /// It was appended together with a footer.
     had_footer: bool,
+    /// A batch was committed in the segment, so each replica was given a footer.
+    is_used: bool,
     leap: Leap,
     /// The one to read first comes first.
     replicas: ArrayVec<Replica, 2>,
@@ -130,6 +136,7 @@ impl LogReader {
             known_end: None,
             is_stamped: false,
             had_footer: false,
+            is_used: false,
             leap: Leap::No,
             replicas,
             skipping: None,
@@ -155,6 +162,15 @@ impl LogReader {
     /// The footer by which it left batches out. That holds even if its replica has gone since.
     pub fn leapt_by(&self) -> Option<Footer> {
         if let Leap::Made(footer) = self.leap { Some(footer) } else { None }
+    }
+
+    /// Tells it whether a batch is known to have been committed in the segment.
+    pub fn used(self, is_used: bool) -> Self {
+        Self { is_used, ..self }
+    }
+
+    pub fn place(&self) -> Address {
+        self.at
     }
 
     pub fn servers(&self) -> impl Iterator<Item = ServerId> {
@@ -307,11 +323,24 @@ impl LogReader {
                 _ => {}
             }
         }
-        // What took the footer may have taken the last batches too. A last replica may never have had
-        // one, if a recovery wrote its batches.
-        let lacks_footer =
-            self.known_end.is_none() && self.had_footer && self.footers().next().is_none();
-        Ok(if lacks_footer && self.replicas.len() == 2 { Found::Damaged } else { Found::End })
+        Ok(self.at_blank())
+    }
+
+    /// What it means that a replica shows no batch here.
+    fn at_blank(&self) -> Found {
+        if self.known_end.is_some() || self.footers().any(|footer| footer.end <= self.at.offset) {
+            return Found::End;
+        }
+        // What took a footer may have taken the last batches too. Unless a batch was committed, a last
+        // replica may never have had one, since a recovery may have written its batches.
+        let has_none = self.footers().next().is_none() && self.replicas.len() == 2;
+        if self.is_used || self.had_footer && has_none {
+            Found::Damaged
+        } else if self.unasked.is_empty() {
+            Found::End
+        } else {
+            Found::Unsure
+        }
     }
 
     fn leap_ahead(&mut self, which: usize) -> Result<(), Need> {
@@ -319,7 +348,7 @@ impl LogReader {
         self.leap = Leap::No;
         if let Some(footer) = footer.filter(|footer| footer.trimmed > 0) {
             (self.at.offset, self.leap) = (footer.trimmed, Leap::Made(footer));
-            (self.is_stamped, self.had_footer) = (true, true);
+            (self.is_stamped, self.had_footer, self.is_used) = (true, true, true);
         }
         Ok(())
     }
@@ -418,7 +447,7 @@ impl SpanReader {
                 Some(Found::Damaged) if !reader.unasked.is_empty() => which += 1,
                 Some(batch @ Found::Batch(_)) => return Some(batch),
                 Some(Found::Damaged | Found::Lost | Found::Freed) => return Some(Found::Damaged),
-                None => which += 1,
+                Some(Found::Unsure) | None => which += 1,
             }
         }
     }

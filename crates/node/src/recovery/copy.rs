@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use hotshard_format::batch::{Batch, Builder, Entry, IN_TAIL, Marks, Update};
 use hotshard_format::checksum::Address;
+use hotshard_format::footer::{FOOTER, Footer};
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId};
 use hotshard_format::slot::Slot;
 use hotshard_map::{Proposal, Recovery, Span};
@@ -82,7 +83,7 @@ impl Copying {
 
     /// Ends the builder's batch if it is long enough or the `last`, and finds it a place.
     fn cut(&mut self, ctx: &Context, builder: &mut Builder, is_replies: bool, last: bool) {
-        let size = ctx.map.settings.segment_bytes;
+        let size = ctx.map.settings.segment_bytes - FOOTER as u32;
         if builder.is_empty() || !last && builder.length() < size as usize / 16 {
             return;
         }
@@ -143,14 +144,19 @@ impl Copying {
         for piece in &mut self.pieces {
             let segment = row.room[piece.segment];
             let room = ctx.map.segment(segment).filter(|room| room.replicas.len() == 2)?;
-            let bytes = piece.batch.bytes_for(
-                Address { segment, born: room.born, offset: piece.offset },
-                &ctx.checksums,
-            );
+            let at = Address { segment, born: room.born, offset: piece.offset };
+            // By this, a stale table's catch-up knows that one replica has shown it all of the copy.
+            let foot = Footer::address(at, ctx.map.settings.segment_bytes);
+            let footer = Footer { end: at.offset + piece.batch.length(), ..Footer::default() };
+            let footer = footer.encode(foot, &ctx.checksums);
+            let bytes = piece.batch.bytes_for(at, &ctx.checksums);
             for replica in &room.replicas {
-                let write = Verb::Write { offset: replica.offset + u64::from(piece.offset), bytes };
+                let writes = [(at, bytes), (foot, &footer[..])].map(|(at, bytes)| Verb::Write {
+                    offset: replica.offset + u64::from(at.offset),
+                    bytes,
+                });
                 let purpose = Purpose::Recovery(evicted, Step::Write { attempt: row.attempt });
-                ctx.pool.send(replica.server, &[write], purpose).then_some(())?;
+                ctx.pool.send(replica.server, &writes, purpose).then_some(())?;
                 self.unanswered += 1;
             }
         }

@@ -143,7 +143,8 @@ fn step(
                 Progress::Reading
             }
             Found::Damaged => Progress::Skipping,
-            found @ (Found::End | Found::Lost | Found::Freed) => {
+            // Every node has spares, so waiting when unsure would let one dead server stop all recoveries.
+            found @ (Found::End | Found::Unsure | Found::Lost | Found::Freed) => {
                 scan.is_lost = matches!(found, Found::Lost);
                 scan.ends_in_both = reader.servers().count() == 2 && reader.unasked.is_empty();
                 scan.left_out_below = reader.leapt_by().map(|footer| footer.marks.trim);

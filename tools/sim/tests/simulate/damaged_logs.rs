@@ -68,6 +68,20 @@ fn zeros_over_the_last_batch_do_not_pass_for_the_end_of_the_log() {
     });
 }
 
+/// An open bug: a replica that is all zeros passes for a spare's, so the recovery does not wait for the other.
+#[test]
+#[should_panic(expected = "lost a write")]
+fn a_recovery_waits_for_the_other_replica_of_a_segment_that_is_all_zeros() {
+    for seed in 0..20 {
+        let mut plan = good_replica_is_away(seed, Harm::Blank);
+        plan.scenes[0].acts.push((0, Who::Subject, cut(Hosts::SERVERS, Way::Out, 50)));
+        plan.scenes[0].acts[0].0 = MILLI;
+        plan.setup.policy = hotshard_control::Policy::Static;
+        let failure = run(&plan, false).failure;
+        assert!(failure.is_none(), "seed {seed} lost a write: {failure:?}");
+    }
+}
+
 #[test]
 fn one_flipped_bit_does_not_make_a_recovery_wait_for_a_server() {
     for seed in 0..18 {
@@ -155,6 +169,27 @@ fn a_stale_table_catches_up_past_damage_in_one_replica() {
     assert_reaches(&["damaged_records", "catch_ups"], 9, |seed| {
         table_catches_up(seed, Fault::DamageLogs { harm: flip(seed), both: false })
     });
+}
+
+/// The second server shows nothing of the missed changes, and the third goes away `ahead` of the first one's return.
+fn log_of_stale_table_is_blank(seed: u64, ahead: u64) -> Plan {
+    let mut plan = table_catches_up(seed, Fault::DamageLogs { harm: Harm::Blank, both: false });
+    plan.scenes[0].acts.push(((900 - ahead) * MILLI, server(2), Fault::Pause(SECOND)));
+    // No node is killed.
+    plan.scenes[1].acts.pop();
+    plan
+}
+
+#[test]
+fn a_stale_table_does_not_catch_up_on_a_blank_replica_while_the_other_is_away() {
+    assert_reaches(&["logs damaged", "catch_ups"], 9, |seed| log_of_stale_table_is_blank(seed, 5));
+}
+
+/// An open bug. With one server left, a steward joins anew, and its kept segments then pass for spares.
+#[test]
+#[should_panic(expected = "Linearizable")]
+fn a_stale_table_does_not_catch_up_on_the_blank_replica_of_a_node_that_has_left() {
+    assert_passes(100, |seed| log_of_stale_table_is_blank(seed, 100));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use hotshard_format::batch::{Entry, IN_TAIL, Update};
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Proposal, Stale, Writers};
+use hotshard_map::{Proposal, SegmentState, Stale, Writers};
 
 use crate::advance::Advancing;
 use crate::context::Context;
@@ -21,6 +21,7 @@ use crate::pace::{Every, Pace};
 use crate::purpose::Purpose;
 use crate::recovery::Changes;
 use crate::steward::log::missed::Missed;
+use crate::steward::log::segments::Segments;
 use crate::steward::shard::load::bulk_rate;
 
 const SEGMENTS_AT_ONCE: usize = 4;
@@ -94,7 +95,7 @@ impl CatchUp {
         }
     }
 
-    fn begin(&mut self, ctx: &Context, shards: &[ShardId]) {
+    fn begin(&mut self, ctx: &Context, shards: &[ShardId], own: &Segments) {
         let mut tables: Vec<&Stale> = Vec::new();
         for &shard in shards {
             let row = ctx.shard(shard);
@@ -119,7 +120,12 @@ impl CatchUp {
         let log = ctx.map.all_segments().filter_map(|(segment, row)| {
             let writer = row.state.writer().filter(needed)?;
             let start = Address { segment, born: row.born, offset: 0 };
-            Some((LogReader::new(&ctx.map, start, |server| !ctx.pool.is_healthy(server)), writer))
+            let reader = LogReader::new(&ctx.map, start, |server| !ctx.pool.is_healthy(server));
+            // A member has a segment kept only if it has committed there.
+            let is_kept =
+                row.state == SegmentState::Kept(writer) && ctx.map.members.contains_key(&writer);
+            let is_used = is_kept || own.has_missed(segment);
+            Some((reader.used(is_used), writer))
         });
         let tails = ctx.map.additions.tails_in_place.iter();
         let tails = tails.filter(|(writer, _)| needed(writer) && upheld(Rule::CatchUpWithTails));
@@ -169,7 +175,10 @@ impl CatchUp {
                     let (_, writer) = self.unread.remove(which);
                     self.doom(writer);
                 }
-                Some(Found::Damaged) | None => waiting += 1,
+                Some(Found::Unsure) if passes_for_spare(ctx, reader.place()) => {
+                    drop(self.unread.remove(which))
+                }
+                Some(Found::Damaged | Found::Unsure) | None => waiting += 1,
                 // A segment that is gone was not needed: the map drops a stale table with any part
                 // of its log.
                 Some(Found::End | Found::Lost | Found::Freed) => drop(self.unread.remove(which)),
@@ -177,12 +186,17 @@ impl CatchUp {
         }
     }
 
-    pub fn poll(&mut self, ctx: &mut Context, shards: &[ShardId], missed: &Missed) {
+    pub fn poll(
+        &mut self,
+        ctx: &mut Context,
+        shards: &[ShardId],
+        (own, missed): (&Segments, &Missed),
+    ) {
         if self.is_idle() {
             if !self.every.due(ctx.now, LOOK) {
                 return;
             }
-            self.begin(ctx, shards);
+            self.begin(ctx, shards, own);
             missed.uncommitted().for_each(|update| self.add(update));
         }
         if self.targets.is_empty() {
@@ -218,4 +232,13 @@ impl CatchUp {
     fn is_idle(&self) -> bool {
         self.targets.is_empty() && self.slots.is_done()
     }
+}
+
+/// Whether a segment that is blank from `at` on, and not known to be used, need not be waited for.
+///
+/// Another member soon seals a spare that has a replica out of reach. But the map keeps an evicted
+/// node's spares, and waiting for those would let any two absent servers stop a shard.
+fn passes_for_spare(ctx: &Context, at: Address) -> bool {
+    let writer = ctx.map.segment(at.segment).and_then(|row| row.state.writer());
+    at.offset == 0 && writer.is_none_or(|it| it == ctx.me || !ctx.map.members.contains_key(&it))
 }

@@ -55,6 +55,11 @@ impl Open {
         self.stream == Some(Stream::Missed)
     }
 
+    /// Whether a stale table may need it. What was not committed here is appended elsewhere.
+    fn has_missed(&self) -> bool {
+        self.missed.is_some() && self.needed > BatchNumber(0)
+    }
+
     fn is_on(&self, server: ServerId) -> bool {
         self.replicas.iter().any(|replica| replica.server == server)
     }
@@ -162,6 +167,11 @@ impl Segments {
         }
     }
 
+    /// Whether the segment is open here, has taken missed changes, and has a committed batch.
+    pub fn has_missed(&self, id: SegmentId) -> bool {
+        self.open.iter().any(|open| open.next.segment == id && open.has_missed())
+    }
+
     pub fn follow_trim(&mut self, trim: BatchNumber) {
         self.open.iter_mut().for_each(|open| open.trimmed.follow(trim));
     }
@@ -214,7 +224,7 @@ impl Segments {
         let sealable = self.open.iter().filter(|open| open.closed).filter(is_done);
         let (mut segments, mut kept) = (Vec::new(), Vec::new());
         for open in sealable {
-            let list = if open.missed.is_some() { &mut kept } else { &mut segments };
+            let list = if open.has_missed() { &mut kept } else { &mut segments };
             list.push((open.next.segment, open.next.born));
         }
         // A recovery with no room pins all that lies past the mark, so in a shortage it is kept current.

@@ -151,7 +151,7 @@ impl WriteBack {
     /// Logs what stale tables miss, and brings those that are back up to date.
     pub fn poll(&mut self, ctx: &mut Context, log: &mut Log, shards: &[ShardId]) {
         self.missed.poll(ctx, log, &mut self.catch_up);
-        self.catch_up.poll(ctx, shards, &self.missed);
+        self.catch_up.poll(ctx, shards, (&log.segments, &self.missed));
     }
 
     pub fn follow_map(&mut self, ctx: &mut Context) {

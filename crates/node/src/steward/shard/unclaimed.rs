@@ -143,7 +143,7 @@ impl Unclaimed {
                     }
                     continue;
                 }
-                Found::Damaged => self.unreadable.push(segment),
+                Found::Damaged | Found::Unsure => self.unreadable.push(segment),
                 Found::End | Found::Lost | Found::Freed => {}
             }
             self.updates.retain(|&(_, update)| !latest.outdoes(update));
