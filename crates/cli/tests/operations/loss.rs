@@ -319,8 +319,9 @@ fn accepting_the_loss_of_pooled_shards_keeps_the_values_that_are_cached() {
         let mut reads = redis::pipe();
         keys.iter().for_each(|key| _ = reads.cmd("HS.MGET").arg((20_000, key)));
         let replies: Vec<Vec<redis::Value>> = reads.query(&mut redis).unwrap_or_default();
-        replies.iter().filter(|reply| reply[0] == redis::Value::BulkString("1000".into())).count()
+        Vec::from_iter(replies.into_iter().map(|mut reply| reply.remove(0)))
     };
+    let whole = redis::Value::BulkString("1000".into());
     let (budgets, mut cached) = (Vec::from_iter(keys.iter().map(|key| (key, 1000))), 0);
     // A busy machine may cost a node its lease, and so its cache.
     eventually("values outlive the pool in a cache", || {
@@ -332,19 +333,26 @@ fn accepting_the_loss_of_pooled_shards_keeps_the_values_that_are_cached() {
             values();
             local.cluster.status().is_ok_and(|it| it["lost"].as_u64() >= Some(SHARDS.into()))
         });
-        cached = values();
+        cached = values().iter().filter(|&value| *value == whole).count();
         cached > 0
     });
     let mut accept = Running::start(&mut local.command("accept-loss"));
+    let mut absent = BTreeSet::new();
     eventually("the loss is accepted", || {
-        values();
+        for (key, value) in keys.iter().zip(values()) {
+            assert!(value != whole || !absent.contains(key), "{key} came back");
+            absent.extend((value == redis::Value::Nil).then_some(key));
+        }
         accept.0.try_wait().unwrap().is_some_and(|status| status.success())
     });
     let store = local.embed();
-    let saved = || Vec::from_iter(keys.iter().filter(|key| read(&store, key).unwrap().is_some()));
+    let saved =
+        || Vec::from_iter(keys.iter().filter_map(|key| Some((key, read(&store, key).unwrap()?))));
     let before = saved();
     assert!(!before.is_empty(), "none of {cached} cached keys is left");
+    assert!(before.iter().all(|(key, value)| value == b"1000" && !absent.contains(key)));
     // They are in the pool again, and not only in the caches.
+    (0..3).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
     (0..3).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
     assert_eq!(saved(), before);
 }
