@@ -85,11 +85,12 @@ fn results_behind_stalled_writes_leave_half_of_the_buffers_to_other_clients() {
         }
         rig.until(|rig| rig.state().fetched > LEFT_BY_WRITERS / 2);
         let reply = rig.client().ask(&format!("MGET {keys}"));
-        assert!(reply.len() > 2_000_000, "{reply}");
         std::thread::sleep(3 * SWEEP);
         let held = rig.state().fetched - reply.len();
-        assert!(held <= MAX_HELD - LEFT_BY_WRITERS + crowd.len() * LEAST_SHARE, "{read}: {held}");
+        // A server with unfinished writes would not stop after a failure.
         rig.state().holds_writes = false;
+        assert!(reply.len() > 2_000_000, "{reply}");
+        assert!(held <= MAX_HELD - LEFT_BY_WRITERS + crowd.len() * LEAST_SHARE, "{read}: {held}");
         crowd.iter_mut().for_each(|client| _ = client.replies(2));
     }
 }
