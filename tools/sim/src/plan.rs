@@ -96,6 +96,8 @@ pub struct Load {
     pub hurried_percent: u64,
     pub delete_percent: u64,
     pub expiring_percent: u64,
+    /// The time at which those keys all expire. Otherwise each write draws one.
+    pub expire_at: Option<Nanos>,
     /// One job in this many begins a scan of all keys.
     pub scan_every: Option<usize>,
     /// Whether the keys do not fit in the pool.

@@ -27,6 +27,9 @@ impl Workload {
     }
 
     fn expiry(&self, place: usize, now: Nanos, dice: &mut Dice) -> Expiry {
+        if let Some(at) = self.load.expire_at.filter(|_| self.keys[place].expiring) {
+            return Expiry::At(UnixMillis(FIRST_WALL + at / MILLI));
+        }
         match dice.below(if self.keys[place].expiring { 5 } else { 1 }) {
             0 => Expiry::Never,
             1 => Expiry::Keep,

@@ -91,3 +91,32 @@ fn an_overload_of_pooled_shards_ends_no_write_as_unknown() {
     assert!(tally.counts["TRYAGAIN"] > 100, "{:#?}", tally.counts);
     assert_none(&tally, &["UNKNOWN", "live servers marked down"]);
 }
+
+/// Clients store values of 100 KB well within what the links carry, and all expire in the same instant.
+/// Reading them takes the links several seconds. Any that stayed would make the run's closing read an overload.
+fn large_values_expire(seed: u64, at: Nanos) -> Plan {
+    let mut plan = slow_links(seed, 2, 4_000_000);
+    (plan.setup.segment_bytes, plan.setup.region_bytes) = (2 << 20, 160 << 20);
+    plan.setup.node_memory = 1 << 20;
+    plan.load = Load {
+        keys: 3000,
+        hot_keys: 3000,
+        most_value_bytes: 100_000,
+        overfull: true,
+        rate: 10,
+        write_percent: 70,
+        expiring_percent: 100,
+        expire_at: Some(at),
+        span: 70 * SECOND,
+        ..plan.load
+    };
+    plan.setup.first_buckets = 128;
+    plan
+}
+
+#[test]
+fn large_values_that_expire_together_hold_up_no_request() {
+    let tally = assert_passes(2, |seed| large_values_expire(seed, 55 * SECOND));
+    assert!(tally.counts["expirations"] > 500, "{:#?}", tally.counts);
+    assert_none(&tally, &["UNKNOWN", "live servers marked down"]);
+}

@@ -1,5 +1,6 @@
 //! The work that frees space in the pool, which no request waits for.
 
+mod allowance;
 pub mod clean;
 mod effort;
 pub mod passed;

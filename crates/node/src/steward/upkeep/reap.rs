@@ -3,8 +3,10 @@
 
 use std::time::Duration;
 
+use hotshard_format::Fingerprint;
 use hotshard_format::ids::ShardId;
 
+use super::allowance::Allowance;
 use super::timers::Timers;
 use crate::context::Context;
 use crate::pace::{Every, Pace, Rate};
@@ -27,6 +29,8 @@ const PAGE_CHECKS: u64 = 8;
 /// The most checks of one shard that are under way, and the most pages.
 const CHECKS_AT_ONCE: u32 = 256;
 const PAGES_AT_ONCE: usize = 4;
+/// That many checks of records below this size come to 256 KiB.
+const SMALL: u32 = 1 << 10;
 /// The least time between the starts of two walks over all shards. One starts this long before a
 /// key that has no timer is due.
 const REST: Duration = Duration::from_secs(1);
@@ -43,13 +47,14 @@ pub struct Reaper {
     speeds: [u64; 2],
     firing: Pace,
     checking: Pace,
+    allowance: Allowance,
     walking: Option<(ShardId, Walk)>,
     /// That shard has come from another node, so none of its older keys has a timer.
     is_first_walk: bool,
     fetching: usize,
     queue: Vec<ShardId>,
-    /// The tags of expiring records in the last pages.
-    found: Vec<u32>,
+    /// The tags and sizes of expiring records in the last pages.
+    found: Vec<(u32, u32)>,
     rest: Every,
 }
 
@@ -63,9 +68,12 @@ impl Reaper {
         spare: Option<u64>,
     ) {
         if self.tick.due(ctx.now, TICK) {
-            self.set_speeds(ctx, timers, spare);
+            let (records, bytes) = std::mem::take(&mut timers.written);
+            self.allowance.review(ctx.now, queues, bytes);
+            self.set_speeds(ctx, records, spare);
             self.plan_walk(ctx, shards, timers);
         }
+        self.allowance.follow(ctx.now, queues);
         while self.fire(ctx, shards, queues, timers).is_some() {}
         while self.checking.free_at() <= ctx.now && self.walk(ctx, shards, queues).is_some() {}
         if self.walking.is_some() && self.speeds[1] > LEAST_CHECKS {
@@ -78,11 +86,11 @@ impl Reaper {
         !shard.lacks_timers && self.walking.is_none_or(|(id, _)| id != shard.id)
     }
 
-    fn set_speeds(&mut self, ctx: &Context, timers: &mut Timers, spare: Option<u64>) {
+    fn set_speeds(&mut self, ctx: &Context, written: u64, spare: Option<u64>) {
         let expirations = ctx.counters.expirations + ctx.counters.id_records_expired;
         let expired = expirations - std::mem::replace(&mut self.expirations, expirations);
         self.expired.count(expired, ctx.now);
-        self.written.count(std::mem::take(&mut timers.written), ctx.now);
+        self.written.count(written, ctx.now);
         let speed = spare.unwrap_or(SPEEDS.1).max(SPEEDS.0).max(2 * self.written.per_second());
         // Writes are refused until the walk has ended, if the time that has passed is wrong.
         let least = if ctx.wall.0 > ctx.expiry_from.0 {
@@ -113,7 +121,7 @@ impl Reaper {
         queues: &mut KeyQueues,
         timers: &mut Timers,
     ) -> Option<()> {
-        let (at, of) = timers.first(ctx)?;
+        let (at, of, size) = timers.first(ctx)?;
         let due = ctx.now + at.left(ctx);
         let due = due.max(self.firing.free_at());
         // A shard that is held up must not hold up the others' timers.
@@ -122,12 +130,37 @@ impl Reaper {
             ctx.wake_at(due.max(ctx.now + GATHER));
             return None;
         }
-        timers.cancel(at, of);
-        self.firing.spend(ctx.last_pool_round, 1, self.speeds[0]);
         match shards.get_mut(of.shard()) {
-            Some(shard) if shard.in_upkeep < CHECKS_AT_ONCE => queues.ask_upkeep(shard, of.tag()),
+            Some(shard) if shard.in_upkeep < CHECKS_AT_ONCE => {
+                self.check(ctx, shard, queues, (of.tag(), size))?;
+            }
             Some(shard) => shard.lacks_timers = true,
             None => {}
+        }
+        timers.cancel(at, of);
+        self.firing.spend(ctx.last_pool_round, 1, self.speeds[0]);
+        Some(())
+    }
+
+    /// Has a record read, and deleted or given a timer, unless the links have no room for it yet.
+    fn check(
+        &mut self,
+        ctx: &mut Context,
+        shard: &mut ShardState,
+        queues: &mut KeyQueues,
+        (tag, size): (u32, u32),
+    ) -> Option<()> {
+        // The checks of a shard that is held up all go on at once, so only a few bytes of them may gather.
+        if !shard.takes_writes(ctx) {
+            match size < SMALL {
+                true => queues.ask_upkeep(shard, tag),
+                false => shard.lacks_timers = true,
+            }
+        } else if self.allowance.admits(ctx, Fingerprint::new(shard.id, tag), size) {
+            queues.ask_upkeep(shard, tag);
+        } else {
+            ctx.wake_at(ctx.now + GATHER);
+            return None;
         }
         Some(())
     }
@@ -150,8 +183,9 @@ impl Reaper {
         shard.lacks_timers &= begun;
         self.is_first_walk = !shard.was_walked;
         self.walking = Some((id, walk));
-        if let Some(tag) = self.found.pop_if(|_| shard.in_upkeep < CHECKS_AT_ONCE) {
-            queues.ask_upkeep(shard, tag);
+        if let Some(&found) = self.found.last().filter(|_| shard.in_upkeep < CHECKS_AT_ONCE) {
+            self.check(ctx, shard, queues, found)?;
+            self.found.pop();
             self.checking.spend(ctx.last_pool_round, 1, self.speeds[1]);
             return Some(());
         }
@@ -185,6 +219,6 @@ impl Reaper {
 
     fn visit(&mut self, shard: &ShardState, page: u32) {
         let expiring = shard.index.used_slots(page).filter(|slot| slot.is_expiring());
-        self.found.extend(expiring.map(|slot| slot.tag()));
+        self.found.extend(expiring.map(|slot| (slot.tag(), slot.size())));
     }
 }

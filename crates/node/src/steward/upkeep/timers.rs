@@ -2,7 +2,7 @@
 //!
 //! A timer too many costs a read. One too few costs a walk, and must be noted, so that no key is overlooked.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
@@ -18,6 +18,7 @@ const BYTES: u64 = 32;
 /// Timers take at most this part of the node's memory, and are within these numbers.
 const PART_OF_MEMORY: u64 = 16;
 const COUNTS: (u64, u64) = (8, 1 << 22);
+const SIZE_UNIT: u32 = 64;
 
 /// When a record is to go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,7 +52,8 @@ impl End {
 /// The timers of one kind of [`End`].
 #[derive(Default)]
 struct Queue {
-    due: BTreeSet<(End, Fingerprint)>,
+    /// With the size of the record, in `SIZE_UNIT`s. A pooled shard's slots are not at hand to tell it.
+    due: BTreeMap<(End, Fingerprint), u16>,
     /// The earliest of those that there was no room for.
     dropped_from: Option<End>,
 }
@@ -59,8 +61,8 @@ struct Queue {
 #[derive(Default)]
 pub struct Timers {
     queues: [Queue; 2],
-    /// How many records with an expiry time were written since this was last taken.
-    pub written: u64,
+    /// How many records with an expiry time were written since this was last taken, and their bytes.
+    pub written: (u64, u64),
 }
 
 impl Timers {
@@ -73,13 +75,14 @@ impl Timers {
     }
 
     /// With no room in a node of this `memory`, the latest timer of the commoner kind is dropped.
-    pub fn set(&mut self, at: End, of: Fingerprint, memory: u64) {
+    pub fn set(&mut self, at: End, of: Fingerprint, size: u32, memory: u64) {
         let most = (memory / PART_OF_MEMORY / BYTES).clamp(COUNTS.0, COUNTS.1);
-        self.queue(at).due.insert((at, of));
+        let units = size.div_ceil(SIZE_UNIT).try_into().unwrap_or(u16::MAX);
+        self.queue(at).due.insert((at, of), units);
         if self.bytes() > most * BYTES
             && let Some(queue) = self.queues.iter_mut().max_by_key(|queue| queue.due.len())
         {
-            let dropped = queue.due.pop_last().map(|(at, _)| at);
+            let dropped = queue.due.pop_last().map(|((at, _), _)| at);
             queue.dropped_from = queue.dropped_from.into_iter().chain(dropped).min();
         }
     }
@@ -88,16 +91,18 @@ impl Timers {
         self.queue(at).due.remove(&(at, of));
     }
 
-    pub fn first(&self, ctx: &Context) -> Option<(End, Fingerprint)> {
-        let firsts = self.queues.iter().filter_map(|queue| queue.due.first().copied());
-        firsts.min_by_key(|(at, _)| at.left(ctx))
+    /// The timer that is due soonest, with the size of its record.
+    pub fn first(&self, ctx: &Context) -> Option<(End, Fingerprint, u32)> {
+        let firsts = self.queues.iter().filter_map(|queue| queue.due.first_key_value());
+        let (&(at, of), &units) = firsts.min_by_key(|((at, _), _)| at.left(ctx))?;
+        Some((at, of, u32::from(units) * SIZE_UNIT))
     }
 
     /// Whether a key's timer, kept or dropped, is for `time` or earlier.
     pub fn may_have_key_until(&self, time: UnixMillis) -> bool {
         let Queue { due, dropped_from } = &self.queues[0];
-        due.first()
-            .map(|(at, _)| at)
+        due.first_key_value()
+            .map(|((at, _), _)| at)
             .into_iter()
             .chain(dropped_from)
             .any(|at| *at <= End::Key(time))
@@ -121,7 +126,7 @@ mod tests {
         let (mut timers, ctx) = (Timers::default(), Context::new(Config::for_tests()));
         let key = |at| End::Key(UnixMillis(at));
         for at in (1..=20).rev().chain(1..=20) {
-            timers.set(key(at), Fingerprint(at), 0);
+            timers.set(key(at), Fingerprint(at), 100, 0);
         }
         timers.cancel(key(1), Fingerprint(1));
         assert_eq!((timers.first(&ctx).unwrap().0, timers.bytes()), (key(2), 7 * BYTES));

@@ -290,6 +290,10 @@ impl KeyQueues {
             u32::from(std::mem::replace(&mut queue.upkeep, Upkeep::Due) == Upkeep::Unasked);
     }
 
+    pub fn is_in_upkeep(&self, of: Fingerprint) -> bool {
+        self.find(of).and_then(|id| self.get(id)).is_some_and(|it| it.upkeep != Upkeep::Unasked)
+    }
+
     #[inline]
     pub fn find(&self, of: Fingerprint) -> Option<QueueId> {
         self.active.find(of)

@@ -125,7 +125,8 @@ impl WriteStep<'_> {
         // Ids stay in a record until it is next written, which a crowded pool cannot wait for.
         if state.ids.added > 0 && self.ctx.map.globals.space == Space::Crowded {
             let at = End::Ids(state.ids.newest_until());
-            self.timers.set(at, self.id.of, self.ctx.config.memory_budget);
+            let size = record.map_or(0, |record| record.length() as u32);
+            self.timers.set(at, self.id.of, size, self.ctx.config.memory_budget);
         }
         self.log(position, old, record, Change::Value(cached.map(Into::into)), (replies, limit));
         Ok(())

@@ -201,8 +201,11 @@ impl WriteStep<'_> {
         self.log.close_if_long(ctx);
         ctx.counters.records += 1;
         if let Some(at) = record.and_then(End::of) {
-            self.timers.set(at, self.id.of, ctx.config.memory_budget);
-            self.timers.written += u64::from(stream != Stream::Moved);
+            self.timers.set(at, self.id.of, new.size(), ctx.config.memory_budget);
+            if stream != Stream::Moved {
+                self.timers.written.0 += 1;
+                self.timers.written.1 += u64::from(new.size());
+            }
         }
         let room = |slot: Slot| match slot.is_empty() {
             true => 0,

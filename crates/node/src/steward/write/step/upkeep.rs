@@ -86,7 +86,7 @@ impl WriteStep<'_> {
             let sheds = self.sheds_ids() && record.is_some_and(|it| self.has_only_old_ids(it));
             if !expired && !sheds && !self.is_in_victim(slot) && !self.is_forfeit(slot) {
                 if let Some(at) = end {
-                    self.timers.set(at, self.id.of, self.ctx.config.memory_budget);
+                    self.timers.set(at, self.id.of, slot.size(), self.ctx.config.memory_budget);
                 }
                 continue;
             }
