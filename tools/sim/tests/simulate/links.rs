@@ -120,3 +120,30 @@ fn large_values_that_expire_together_hold_up_no_request() {
     assert!(tally.counts["expirations"] > 500, "{:#?}", tally.counts);
     assert_none(&tally, &["UNKNOWN", "live servers marked down"]);
 }
+
+/// Keys of one shard expire so often, and the pool is so far, that some are always being deleted.
+#[test]
+fn keys_that_keep_expiring_hold_up_no_cleaning() {
+    let tally = assert_passes(2, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.latency, plan.setup.first_buckets) = (3 * MILLI, 512);
+        (plan.setup.segment_bytes, plan.setup.region_bytes) = (64 << 10, 6 << 20);
+        plan.load = Load {
+            keys: 3000,
+            hot_keys: 3000,
+            most_value_bytes: 500,
+            overfull: true,
+            filled_percent: 0,
+            rate: 3000,
+            write_percent: 100,
+            hurried_percent: 0,
+            expiring_percent: 80,
+            span: 15 * SECOND,
+            ..plan.load
+        };
+        plan
+    });
+    assert!(tally.counts["expirations"] > 10_000, "{:#?}", tally.counts);
+    assert!(tally.counts["relocations"] > 200, "{:#?}", tally.counts);
+    assert_none(&tally, &["maps with no room", "TRYAGAIN"]);
+}

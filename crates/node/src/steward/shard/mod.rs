@@ -55,6 +55,8 @@ pub struct ShardState {
     pub id: ShardId,
     /// Key queues that are to relocate or expire a record.
     pub in_upkeep: u32,
+    /// Those of them that the cleaner has asked. While keys keep expiring, the rest never all end.
+    pub relocating: u32,
     pub index: Index,
     pub epoch: Epoch,
     stage: Stage,
@@ -138,6 +140,7 @@ impl ShardState {
             renewal: Renewal::default(),
             exposed: 0,
             in_upkeep: 0,
+            relocating: 0,
             lacks_timers: true,
             was_walked: false,
             load: ShardLoad { shard: id, ..ShardLoad::default() },
@@ -258,6 +261,7 @@ impl ShardState {
         assert_eq!(self.exposed as usize, changes.iter().filter(|change| change.exposed).count());
         assert!(changes.iter().all(|change| change.batch < *needed));
         assert_eq!(self.in_upkeep as usize, in_upkeep);
+        assert!(self.relocating <= self.in_upkeep);
         assert_eq!(self.cache.bytes, self.cache.recount());
         assert_eq!(self.histories.bytes(), self.histories.recount());
     }

@@ -138,7 +138,7 @@ impl Cleaner {
             self.found.pop_front();
             self.effort.record(bytes, ctx.now);
             if let Some(shard) = shards.get_mut(of.shard()) {
-                queues.ask_upkeep(shard, of.tag());
+                queues.ask_relocation(shard, of.tag());
                 shard.cleaning.relocates = true;
             }
             return Some(());
@@ -211,11 +211,11 @@ impl Cleaner {
                 let unclaimed = Unclaimed::new(ctx, &shard.index).map(Box::new);
                 shard.cleaning = Cleaning { round, awaitings, unclaimed, ..Cleaning::default() };
             }
-            under_way += u64::from(shard.in_upkeep);
+            under_way += u64::from(shard.relocating);
             if shard.cleaning.relocates
                 && matches!(shard.cleaning.stage, Stage::Unwalked | Stage::Relocating)
             {
-                relocating += shard.in_upkeep as usize;
+                relocating += shard.relocating as usize;
             }
             if shard.cleaning.stage == Stage::Unwalked {
                 let unasked = shard.cleaning.walk.pages_left(shard);
@@ -235,7 +235,7 @@ impl Cleaner {
             let (needed, stage) = (shard.needed(), &mut shard.cleaning.stage);
             // A round with nothing to move must end even if the log is out of room, since it may be what
             // makes room. The walk has seen no change that is not committed.
-            if *stage == Stage::Relocating && (shard.in_upkeep == 0 || !shard.cleaning.relocates) {
+            if *stage == Stage::Relocating && (shard.relocating == 0 || !shard.cleaning.relocates) {
                 *stage = Stage::Flushing(needed.min(log.committed));
             }
             match *stage {

@@ -104,6 +104,8 @@ pub struct KeyQueue {
     /// The KiB of the pass that it has, or zero.
     pass: u16,
     upkeep: Upkeep,
+    /// The cleaner waits for that upkeep to end.
+    relocates: bool,
     /// The chunks of ids to read or write, after upkeep and before any write.
     #[expect(clippy::box_collection, reason = "few queues have any, and all are loaded whole")]
     chores: Option<Box<Vec<Chore>>>,
@@ -181,6 +183,7 @@ impl KeyQueue {
 
     pub fn end_upkeep(&mut self, shard: &mut ShardState) {
         shard.in_upkeep -= u32::from(std::mem::take(&mut self.upkeep) != Upkeep::Unasked);
+        shard.relocating -= u32::from(std::mem::take(&mut self.relocates));
     }
 
     /// Has upkeep end when the logged change is published, unless it is asked for again before that.
@@ -288,6 +291,13 @@ impl KeyQueues {
         let queue = self.open(Fingerprint::new(shard.id, tag));
         shard.in_upkeep +=
             u32::from(std::mem::replace(&mut queue.upkeep, Upkeep::Due) == Upkeep::Unasked);
+    }
+
+    /// Asks for upkeep that also counts in the shard's `relocating`.
+    pub fn ask_relocation(&mut self, shard: &mut ShardState, tag: u32) {
+        self.ask_upkeep(shard, tag);
+        let queue = self.open(Fingerprint::new(shard.id, tag));
+        shard.relocating += u32::from(!std::mem::replace(&mut queue.relocates, true));
     }
 
     pub fn is_in_upkeep(&self, of: Fingerprint) -> bool {
@@ -507,7 +517,7 @@ impl KeyQueues {
         let all = self.active.iter().map(|(id, _)| id);
         for id in Vec::from_iter(all.filter(|id| id.of.shard() == shard)) {
             let queue = self.active.get_mut(id).expect("it was there a moment ago");
-            (queue.upkeep, queue.chores) = (Upkeep::Unasked, None);
+            (queue.upkeep, queue.relocates, queue.chores) = (Upkeep::Unasked, false, None);
             if queue.logged.take().is_some() {
                 queue.stage = Stage::Stalled;
                 self.stalled.push(id);
