@@ -29,9 +29,12 @@ Bounding it only while writes wait gave none there, but the simulator, at 4 MB/s
 
 ## What is open
 
-At 4 MB/s the simulator still refuses a write during cleaning, and `cleaning_still_refuses_an_update_on_links_with_room` expects that. It passed with further changes that are not in the code:
-among them, a server counts as stopped only after twice its standing queue, so that fewer appends are sent twice. Those changes move `frozen_past_expiry` onto a failing seed.
-That script serves an expired key in 7 of its first 100 seeds with or without them, which must be fixed first.
+The case `updates_refused_without_fault`, at 20 MB/s, no longer shows it. Three more runs, after [relocations were counted apart from expiry](bug-expiry-starves-cleaning.md), each refused none of about 24,000 overwrites
+while 16,000 to 18,000 records were relocated. The links were about a third full.
+
+At 4 MB/s the simulator still refuses writes. `cleaning_refuses_no_update_on_links_with_room` passes with its two seeds, but in another developer's search 15 of the first 60 failed, so a change that shifts the traces may fail it.
+Eight of those were in the run's closing burst of 1,000 deletes, which reads 10 MB at once. The other seven were under the steady load, mostly after about 250 ms of waiting for the log during a round.
+Letting writes that had waited 50 ms take turns with upkeep left 12 of 60, and was not kept.
 
 ## Cost
 
