@@ -26,4 +26,4 @@ The tester's script had 545 refusals and batches of 1.8 s just before the fix. A
 
 ## Cost
 
-A flag for each key queue and a counter for each shard. No format changes.
+A counter for each shard. No format changes. The mark was first a flag of its own, which took a key queue past four cache lines, so it is part of the state of its upkeep.

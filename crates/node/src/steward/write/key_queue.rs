@@ -91,6 +91,15 @@ enum Upkeep {
     Due,
     /// Its logged change is all that there was to do.
     Ending,
+    /// The same two, if the cleaner has asked. A flag beside them would take a queue past four cache lines.
+    RelocationDue,
+    RelocationEnding,
+}
+
+impl Upkeep {
+    fn relocates(self) -> bool {
+        matches!(self, Self::RelocationDue | Self::RelocationEnding)
+    }
 }
 
 #[derive(Default)]
@@ -104,8 +113,6 @@ pub struct KeyQueue {
     /// The KiB of the pass that it has, or zero.
     pass: u16,
     upkeep: Upkeep,
-    /// The cleaner waits for that upkeep to end.
-    relocates: bool,
     /// The chunks of ids to read or write, after upkeep and before any write.
     #[expect(clippy::box_collection, reason = "few queues have any, and all are loaded whole")]
     chores: Option<Box<Vec<Chore>>>,
@@ -122,7 +129,7 @@ impl KeyQueue {
     pub fn task(&self) -> Option<Task> {
         if self.logged().is_some() {
             None
-        } else if self.upkeep == Upkeep::Due {
+        } else if matches!(self.upkeep, Upkeep::Due | Upkeep::RelocationDue) {
             Some(Task::Upkeep)
         } else if self.chores.is_some() {
             Some(Task::Chore)
@@ -182,13 +189,14 @@ impl KeyQueue {
     }
 
     pub fn end_upkeep(&mut self, shard: &mut ShardState) {
+        shard.relocating -= u32::from(self.upkeep.relocates());
         shard.in_upkeep -= u32::from(std::mem::take(&mut self.upkeep) != Upkeep::Unasked);
-        shard.relocating -= u32::from(std::mem::take(&mut self.relocates));
     }
 
     /// Has upkeep end when the logged change is published, unless it is asked for again before that.
     pub fn end_upkeep_when_published(&mut self) {
-        self.upkeep = Upkeep::Ending;
+        self.upkeep =
+            if self.upkeep.relocates() { Upkeep::RelocationEnding } else { Upkeep::Ending };
     }
 
     #[inline]
@@ -289,15 +297,16 @@ impl KeyQueues {
     /// Has the tag's records relocated if they are in victims, and deleted if they have expired.
     pub fn ask_upkeep(&mut self, shard: &mut ShardState, tag: u32) {
         let queue = self.open(Fingerprint::new(shard.id, tag));
-        shard.in_upkeep +=
-            u32::from(std::mem::replace(&mut queue.upkeep, Upkeep::Due) == Upkeep::Unasked);
+        let due = if queue.upkeep.relocates() { Upkeep::RelocationDue } else { Upkeep::Due };
+        shard.in_upkeep += u32::from(std::mem::replace(&mut queue.upkeep, due) == Upkeep::Unasked);
     }
 
     /// Asks for upkeep that also counts in the shard's `relocating`.
     pub fn ask_relocation(&mut self, shard: &mut ShardState, tag: u32) {
         self.ask_upkeep(shard, tag);
         let queue = self.open(Fingerprint::new(shard.id, tag));
-        shard.relocating += u32::from(!std::mem::replace(&mut queue.relocates, true));
+        shard.relocating +=
+            u32::from(!std::mem::replace(&mut queue.upkeep, Upkeep::RelocationDue).relocates());
     }
 
     pub fn is_in_upkeep(&self, of: Fingerprint) -> bool {
@@ -499,7 +508,7 @@ impl KeyQueues {
             self.committed.push(id);
             return None;
         }
-        if queue.upkeep == Upkeep::Ending {
+        if matches!(queue.upkeep, Upkeep::Ending | Upkeep::RelocationEnding) {
             queue.end_upkeep(shard);
         }
         queue.stage = Stage::Running;
@@ -517,7 +526,7 @@ impl KeyQueues {
         let all = self.active.iter().map(|(id, _)| id);
         for id in Vec::from_iter(all.filter(|id| id.of.shard() == shard)) {
             let queue = self.active.get_mut(id).expect("it was there a moment ago");
-            (queue.upkeep, queue.relocates, queue.chores) = (Upkeep::Unasked, false, None);
+            (queue.upkeep, queue.chores) = (Upkeep::Unasked, None);
             if queue.logged.take().is_some() {
                 queue.stage = Stage::Stalled;
                 self.stalled.push(id);
