@@ -37,6 +37,8 @@ pub(crate) struct Shared {
     pub second: Second,
     pub ages: Ages,
     pub stock: Stock,
+    /// See [`Control::set_forked`].
+    pub is_forked: bool,
     clock: Clock,
 }
 
@@ -59,8 +61,19 @@ impl Control {
         leases.follow(&state.map, clock.at(now.moment));
         let (group, moves, ages, stock) = Default::default();
         let second = Second::new(&state.map, now.moment);
-        let shared =
-            Shared { seed, config, state, leases, group, moves, second, ages, stock, clock };
+        let shared = Shared {
+            seed,
+            config,
+            state,
+            leases,
+            group,
+            moves,
+            second,
+            ages,
+            stock,
+            is_forked: false,
+            clock,
+        };
         Self { shared, feed: Feed::default(), leader: None, outbox: Vec::new() }
     }
 
@@ -102,6 +115,12 @@ impl Control {
     pub fn caught_up(&mut self, now: Now) {
         self.shared.clock.advance(now.moment);
         self.shared.leases.caught_up = true;
+    }
+
+    /// Says whether the log may be a fork. Coordinators out of reach may then still use a server that is
+    /// down here, so it stays in the map until it is shown to be gone.
+    pub fn set_forked(&mut self, is_forked: bool) {
+        self.shared.is_forked = is_forked;
     }
 
     /// Says whether this coordinator leads. Repeating a value does nothing.

@@ -11,7 +11,7 @@
 //!
 //! Newcomers that are a majority mark more than half of the servers, and then wait until the
 //! assurance and the leases of those before them have run out. A server that is down and holds
-//! nothing is left out of both counts, unless a takeover is pending: it may look so only in the fork.
+//! nothing is left out of both counts, unless it has become so only in the fork of a pending takeover.
 
 use std::collections::BTreeMap;
 use std::io;

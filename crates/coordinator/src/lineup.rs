@@ -47,6 +47,8 @@ pub struct Pool {
     pub listed: usize,
     /// Where each server that is listed by a name was last found, by incarnation.
     pub sockets: BTreeMap<u64, SocketAddr>,
+    /// The [outages](State::outages) of the servers that were left out before any fork began.
+    pub excused: BTreeSet<(u64, MapVersion)>,
 }
 
 impl Pool {
@@ -61,6 +63,7 @@ impl Pool {
             servers: counting.map(|(_, it)| (it.address.clone(), it.incarnation)).collect(),
             listed: map.servers.len(),
             sockets: state.sockets().collect(),
+            excused: BTreeSet::new(),
         }
     }
 
@@ -77,9 +80,13 @@ impl Pool {
 }
 
 /// Stores the pool of this coordinator's own map, if that is news.
-pub fn follow_pool(shared: &Shared, pool: &Pool) {
-    let own = shared.log.notes().lineup.pool;
-    if pool.version >= own.version && *pool != (Pool { version: pool.version, ..own }) {
+pub fn follow_pool(shared: &Shared, state: &State, mut pool: Pool) {
+    let Lineup { pool: own, takeover, .. } = shared.log.notes().lineup;
+    let is_excused = |outage: &(u64, MapVersion)| {
+        own.excused.contains(outage) || !takeover.is_pending() && !pool.has(outage.0)
+    };
+    pool.excused = state.outages().filter(is_excused).collect();
+    if pool.version >= own.version && pool != (Pool { version: pool.version, ..own }) {
         shared.log.note_soon(|notes| notes.lineup.pool = pool.clone());
     }
 }

@@ -109,6 +109,7 @@ impl Target {
             return false;
         };
         match (successor, view.state.last_replicas(id)) {
+            (Successor::Elsewhere, _) if view.is_forked => false,
             (Successor::SamePlace, 0) => true,
             (Successor::SamePlace, _) | (Successor::Elsewhere, 0) => self.has_lasted(view),
             (Successor::Elsewhere, _) => false,

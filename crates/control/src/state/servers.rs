@@ -55,6 +55,12 @@ impl State {
         known.filter_map(|(id, socket)| Some((self.map.servers.get(id)?.incarnation, *socket)))
     }
 
+    /// The incarnation of each server that is down, with the version at which it went down.
+    pub fn outages(&self) -> impl Iterator<Item = (u64, MapVersion)> {
+        let down = self.map.servers.iter().filter(|(_, row)| !row.up);
+        down.map(|(id, row)| (row.incarnation, self.pool.arenas[id].since))
+    }
+
     pub(crate) fn server_at(&self, address: &str) -> Option<ServerId> {
         self.map.servers.iter().find(|(_, row)| row.address == address).map(|(id, _)| *id)
     }

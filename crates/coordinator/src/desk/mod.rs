@@ -141,6 +141,7 @@ impl Desk {
         let mut outputs = Vec::new();
         loop {
             let now = clock::now();
+            self.control.set_forked(self.shared.log.takeover().is_pending());
             let due = self.control.poll(now, &mut outputs);
             let doubt = era::doubt(&self.shared, now.moment);
             outputs.drain(..).for_each(|output| self.carry_out(output, doubt, now));
@@ -165,7 +166,7 @@ impl Desk {
             event_batch.drain(..).for_each(|event| self.handle(event, now));
             if has_news && self.caught_up {
                 let pool = Pool::of(self.control.state(), &self.shared.monitor.status());
-                lineup::follow_pool(&self.shared, &pool);
+                lineup::follow_pool(&self.shared, self.control.state(), pool.clone());
                 self.shared.era.follow(pool);
                 self.shared.fitness.reach.follow(self.control.state(), &self.configured);
             }

@@ -42,7 +42,8 @@ pub struct Round {
     /// Fewer than half have.
     pub is_blind: bool,
     /// The test for a map that may have forked. Every server in it has shown a sound stamp, or those that
-    /// have not are fewer than those with an entry. One that was added in the fork has none.
+    /// have not are fewer than those with an entry. One that was added in the fork has none, and one that
+    /// was down and empty before the fork is not counted.
     pub outweighs_the_rest: bool,
 }
 
@@ -51,13 +52,16 @@ pub async fn visit_all(shared: &Shared, pool: &Pool, raise: Raise) -> Round {
     let found: Vec<(u64, Stamp)> = join_all(visits).await.into_iter().flatten().collect();
     let servers = BTreeMap::from_iter(found.iter().copied().filter(|it| pool.has(it.0)));
     let with_an_entry = servers.values().filter(|it| it.last > (0, 0)).count();
-    let unread = pool.listed - servers.len();
+    let excused = pool.excused.iter().filter(|(it, _)| !servers.contains_key(it)).count();
+    let unread = pool.listed - servers.len() - excused;
     Round {
         stamp: found.iter().fold(Stamp::default(), |all, (_, one)| all.join(*one)),
         least_era: found.iter().map(|(_, it)| it.era).min(),
         is_majority: servers.len() > pool.servers.len() / 2 || pool.listed == 0,
         is_blind: servers.len() * 2 < pool.servers.len(),
-        outweighs_the_rest: unread == 0 || unread < with_an_entry,
+        outweighs_the_rest: unread == 0 && !servers.is_empty()
+            || unread < with_an_entry
+            || pool.listed == 0,
     }
 }
 

@@ -12,7 +12,8 @@ use crate::admin::memory_server;
 use crate::disks::put_back_older;
 use crate::group::{A_WHILE, Group, Launch, copy_folder, eventually};
 use crate::majority::formed;
-use crate::node::{Link, Node};
+use crate::names::MOVABLE_NAME;
+use crate::node::{Link, Node, Witness};
 
 /// For longer than a takeover lasts, none of three sends a map or claims to lead, and then all say `why`.
 pub fn assert_no_node_is_served(group: &Group, why: &str) {
@@ -112,15 +113,8 @@ fn a_pool_that_lost_power_too_is_made_anew() {
 fn newcomers_neither_add_nor_remove_their_way_to_a_majority_of_the_pool() {
     let (mut old, _servers, mut witness) = with_copies(3);
     formed(&old);
-    come_to_rest(&old, &[0, 1, 2]);
-    old.kill_all();
-    let mut new = Group::new(3);
-    new.cluster = old.cluster.clone();
-    copy_folder(&old.folder(2), &new.folder(2));
-    let theirs = new.cluster.servers[1..].to_vec();
-    cut(&new, &[0, 1, 2], &theirs);
-    (0..2).for_each(|id| new.start(id));
-    new.processes[2] = Some(Launch { vouch: true, ..new.launch(2) }.spawn());
+    let theirs = old.cluster.servers[1..].to_vec();
+    let new = replace_all(&mut old, |new| cut(new, &[0, 1, 2], &theirs));
     let _added = memory_server(&new.spare_address(5));
     new.client().add_server(&new.spare_address(5)).unwrap();
     assert_no_node_is_served(&new, "read and mark");
@@ -128,4 +122,63 @@ fn newcomers_neither_add_nor_remove_their_way_to_a_majority_of_the_pool() {
     assert!(matches!(&removed, Err(Error::Impossible(why)) if why.contains("still use it")));
     heal(&new, &[0, 1, 2], &theirs);
     witness.commit(&new);
+}
+
+/// Kills all, and starts newcomers at other addresses with one of the folders.
+fn replace_all(old: &mut Group, prepare: impl Fn(&Group)) -> Group {
+    come_to_rest(old, &[0, 1, 2]);
+    old.kill_all();
+    let mut new = Group::new(3);
+    new.cluster = old.cluster.clone();
+    copy_folder(&old.folder(2), &new.folder(2));
+    prepare(&new);
+    (0..2).for_each(|id| new.start(id));
+    new.processes[2] = Some(Launch { vouch: true, ..new.launch(2) }.spawn());
+    new
+}
+
+/// The second server runs on, for all that they know beside the old majority.
+#[test]
+fn a_new_server_under_the_name_of_one_that_is_out_of_reach_ends_no_takeover() {
+    let (mut old, mut witness) = (Group::new(3), Witness::default());
+    let [near, far] = [0, 1].map(|nth| old.spare_address(nth));
+    let _servers = [&near, &far].map(|at| memory_server(at));
+    old.cluster.servers = vec![near, far.replace("127.0.0.1", MOVABLE_NAME.to_str().unwrap())];
+    old.start_all();
+    formed(&old);
+    let _namesake = memory_server(&far.replace("127.0.0.1", "127.0.0.2"));
+    let new = replace_all(&mut old, |new| (0..3).for_each(|id| new.mislead(id)));
+    // A leader takes 3 s to believe a namesake, and a takeover 3.5 s to end.
+    (0..3).for_each(|_| assert_no_node_is_served(&new, "read and mark"));
+    new.client().remove_server(&new.cluster.servers[1], true).unwrap();
+    witness.commit(&new);
+}
+
+#[test]
+fn a_power_cut_waits_for_an_empty_server_only_if_that_was_up_before() {
+    for was_dead in [true, false] {
+        let (mut group, servers, mut witness) = with_copies(3);
+        formed(&group);
+        let address = group.spare_address(2);
+        let mut empty = Some(memory_server(&address));
+        group.client().add_server(&address).unwrap();
+        if was_dead {
+            empty = None;
+            let is_idle = |id| {
+                let servers = group.view(id).status.server_list;
+                servers.iter().any(|it| !it.up && it.segments + it.tables == 0)
+            };
+            eventually("it is down and empty", || (0..3).all(is_idle).then_some(()));
+        }
+        come_to_rest(&group, &[0, 1, 2]);
+        group.kill_all();
+        drop((servers, empty));
+        let _servers = Vec::from_iter(group.cluster.servers.iter().map(|at| memory_server(at)));
+        (0..3).for_each(|id| group.start(id));
+        if !was_dead {
+            (0..3).for_each(|_| assert_no_node_is_served(&group, "read and mark"));
+            group.client().remove_server(&address, true).unwrap();
+        }
+        witness.commit(&group);
+    }
 }
