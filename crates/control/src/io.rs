@@ -176,4 +176,10 @@ pub enum Refusal {
     ServerLost,
     #[error("it was evicted before it had left; if it still runs it rejoins, so drain it again")]
     NodeEvicted,
+    #[error(
+        "earlier coordinators may still use memory servers that are out of reach: {}; start them, or \
+         make sure that each is off for good and run `hotshard remove --lose-data`",
+        .0.join(", ").escape_debug()
+    )]
+    MayBeInUse(Vec<String>),
 }

@@ -54,9 +54,9 @@ impl Leader {
         let has_last_replica =
             |id: &&ServerId| !map.servers[*id].up && view.state.last_replicas(**id) > 0;
         let away = Vec::from_iter(map.servers.keys().filter(has_last_replica));
-        if !away.is_empty() && !give_up_servers {
-            let addresses = away.iter().map(|id| map.servers[id].address.clone());
-            return Err(Refusal::MayReturn(addresses.collect()));
+        if !away.is_empty() && (view.is_forked || !give_up_servers) {
+            let refusal = if view.is_forked { Refusal::MayBeInUse } else { Refusal::MayReturn };
+            return Err(refusal(away.iter().map(|id| map.servers[id].address.clone()).collect()));
         }
         self.servers.probes.confirm(waited, view)?;
         // Servers are given up first, since a recovery may be waiting for one of them.

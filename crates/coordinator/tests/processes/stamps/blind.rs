@@ -2,7 +2,8 @@
 
 use std::time::Instant;
 
-use hotshard_coordinator::admin::Error;
+use hotshard_control::Request;
+use hotshard_coordinator::admin::{Error, Refusal};
 use hotshard_format::ids::MapVersion;
 use hotshard_map::{Renewal, ToCoordinator, ToNode};
 use hotshard_wire::Role;
@@ -181,4 +182,20 @@ fn a_power_cut_waits_for_an_empty_server_only_if_that_was_up_before() {
         }
         witness.commit(&group);
     }
+}
+
+#[test]
+fn accepting_a_loss_gives_no_server_up_during_a_takeover() {
+    let (mut old, _servers, mut witness) = with_copies(3);
+    formed(&old);
+    let pool = old.cluster.servers.clone();
+    let new = replace_all(&mut old, |new| cut(new, &[0, 1, 2], &pool));
+    eventually("it is refused", || {
+        let request = Request::AcceptLoss { give_up_servers: true, waited: A_WHILE };
+        matches!(new.client().request(request), Err(Error::Refused(Refusal::MayBeInUse(_))))
+            .then_some(())
+    });
+    assert_no_node_is_served(&new, "read and mark");
+    heal(&new, &[0, 1, 2], &pool);
+    witness.commit(&new);
 }
