@@ -128,6 +128,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-await-misses-deadline](bug-await-misses-deadline.md) | 2027-01-07 | Only `.wait()` on a batch kept its deadline when the node's thread was held up. |
 | [bug-batch-lost-its-keys](bug-batch-lost-its-keys.md) | 2027-01-07 | A batch that outlived its node read the empty key. |
 | [bug-batch-used-again](bug-batch-used-again.md) | 2027-01-07 | A batch that was used again kept too much. |
+| [bug-blank-replica-ends-a-log](bug-blank-replica-ends-a-log.md) | 2027-01-07 | A replica that was all zeros was taken for an empty log. |
 | [bug-blind-start](bug-blind-start.md) | 2027-01-07 | Coordinators that started without the pool never checked their folders. |
 | [bug-callers-stall-their-node](bug-callers-stall-their-node.md) | 2027-01-07 | A burst of large reads, or one slow caller, got a bidder's own node evicted. |
 | [bug-clock-step-forgets-ids](bug-clock-step-forgets-ids.md) | 2027-01-07 | A step of the wall clocks made ids be forgotten. |
@@ -141,6 +142,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-damaged-batch-ends-the-log](bug-damaged-batch-ends-the-log.md) | 2027-01-07 | A damaged batch was taken for the end of the log. |
 | [bug-damaged-batch-frees-a-segment](bug-damaged-batch-frees-a-segment.md) | 2027-01-07 | A damaged first batch got a live segment freed. |
 | [bug-damaged-record-aborts-recoverers](bug-damaged-record-aborts-recoverers.md) | 2027-01-07 | A damaged record in a tail aborted every recoverer. |
+| [bug-damaged-record-stalls-rounds](bug-damaged-record-stalls-rounds.md) | 2027-01-07 | A damaged record and an absent server stalled every cleaning round. |
+| [bug-dead-empty-server-held-up-a-power-cut](bug-dead-empty-server-held-up-a-power-cut.md) | 2027-01-07 | A server that was dead before a power cut stopped the restore. |
 | [bug-deletes-use-up-the-pool](bug-deletes-use-up-the-pool.md) | 2027-01-07 | Deletes used up a pool whose tables could not be repaired. |
 | [bug-departed-nodes-keep-room](bug-departed-nodes-keep-room.md) | 2027-01-07 | Nodes that had left for good kept the pool crowded. |
 | [bug-drain-says-empty](bug-drain-says-empty.md) | 2027-01-07 | `drain` called a server empty that had only restarted. |
@@ -154,7 +157,8 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-expired-key-stopped-dumps](bug-expired-key-stopped-dumps.md) | 2027-01-07 | With one server left, an expired key stopped every scan. |
 | [bug-expired-keys-stay-after-a-move](bug-expired-keys-stay-after-a-move.md) | 2027-01-07 | Expired keys stayed for very long after a move. |
 | [bug-expired-keys-stop-scans](bug-expired-keys-stop-scans.md) | 2027-01-07 | Thousands of expired keys stopped scans and dumps with one server left. |
-| [bug-expiry-starves-lookups](bug-expiry-starves-lookups.md) | 2027-01-07 | Large values that expire together starve lookups (open). |
+| [bug-expiry-starves-cleaning](bug-expiry-starves-cleaning.md) | 2027-01-07 | Keys that kept expiring stopped cleaning and repair. |
+| [bug-expiry-starves-lookups](bug-expiry-starves-lookups.md) | 2027-01-07 | Large values that expire together starve lookups. |
 | [bug-failed-add-stays](bug-failed-add-stays.md) | 2027-01-07 | An `add` that failed stayed in force. |
 | [bug-far-coordinators](bug-far-coordinators.md) | 2027-01-07 | With 80 ms between coordinators, a failover took 3 to 5 s. |
 | [bug-first-grants-hide-a-wrong-clock](bug-first-grants-hide-a-wrong-clock.md) | 2027-01-07 | The first grants after a freeze let a wrong wall clock delete keys. |
@@ -168,6 +172,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-frozen-reader-serves-expired-keys](bug-frozen-reader-serves-expired-keys.md) | 2027-01-07 | A thawed reader served another node's expired key. |
 | [bug-frozen-steward-applies-after-unknown](bug-frozen-steward-applies-after-unknown.md) | 2027-01-07 | A frozen steward applied a write after it had ended as `UNKNOWN`. |
 | [bug-getex-takes-the-budget](bug-getex-takes-the-budget.md) | 2027-01-07 | Stalled `GETEX`s took all the room for replies. |
+| [bug-growth-counted-twice](bug-growth-counted-twice.md) | 2027-01-07 | A pool refused new keys below its limit, since growth was counted twice. |
 | [bug-healed-link-moves-the-lead](bug-healed-link-moves-the-lead.md) | 2027-01-07 | A link that healed moved the lead, and got a node evicted. |
 | [bug-health-without-leader](bug-health-without-leader.md) | 2027-01-07 | The last coordinator of three said that it was healthy. |
 | [bug-hidden-limits-of-transactions](bug-hidden-limits-of-transactions.md) | 2027-01-07 | Transactions within the stated limits were refused. |
@@ -187,11 +192,13 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-load-misreads](bug-load-misreads.md) | 2027-01-07 | `load` stored the wrong thing from eight kinds of file. |
 | [bug-load-overshot-crowded](bug-load-overshot-crowded.md) | 2027-01-07 | A bulk load overshot the limit for new keys. |
 | [bug-load-rate-burst](bug-load-rate-burst.md) | 2027-01-07 | `load --rate` made up for a stall in one burst. |
+| [bug-long-batches-shut-short-ones-out](bug-long-batches-shut-short-ones-out.md) | 2027-01-07 | A few clients with long batches made every short read fail. |
 | [bug-long-packets-dropped](bug-long-packets-dropped.md) | 2027-01-07 | A node whose long packets were dropped got shards again and again. |
 | [bug-lost-folder-revives-replaced-run](bug-lost-folder-revives-replaced-run.md) | 2027-01-07 | A lost folder let a replaced coordinator count again. |
 | [bug-misrouted-name-was-a-witness](bug-misrouted-name-was-a-witness.md) | 2027-01-07 | A name that led to the wrong server counted as a witness. |
 | [bug-moved-coordinator-looks-like-a-freeze](bug-moved-coordinator-looks-like-a-freeze.md) | 2027-01-07 | A coordinator that moved to another host looked like a freeze. |
 | [bug-moving-shard-counted-twice](bug-moving-shard-counted-twice.md) | 2027-01-07 | A rolling restart made a pool with room `Crowded`. |
+| [bug-namesake-ends-takeover](bug-namesake-ends-takeover.md) | 2027-01-07 | A new server under a cut-off server's name ended a pending takeover. |
 | [bug-no-trouble-without-stewards](bug-no-trouble-without-stewards.md) | 2027-01-07 | A node reported no trouble while no shard had a steward. |
 | [bug-node-away-fills-pool](bug-node-away-fills-pool.md) | 2027-01-07 | A load filled a crowded pool while a node was away. |
 | [bug-node-joins-wrong-cluster](bug-node-joins-wrong-cluster.md) | 2027-01-07 | One wrong address of three made a node join another cluster. |
@@ -223,6 +230,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-restart-with-one-down](bug-restart-with-one-down.md) | 2027-01-07 | Of three coordinators, one was down and one restarted, and the store stopped. |
 | [bug-restarted-coordinators-hide-a-freeze](bug-restarted-coordinators-hide-a-freeze.md) | 2027-01-07 | Coordinators that restarted, or were frozen too, hid a steward's freeze. |
 | [bug-restore-does-not-fit](bug-restore-does-not-fit.md) | 2027-01-07 | A restore did not fit in the pool that had held the data. |
+| [bug-results-behind-stalled-writes](bug-results-behind-stalled-writes.md) | 2027-01-07 | Results behind stalled writes could take all of the port's buffers. |
 | [bug-retries-wedged-the-log](bug-retries-wedged-the-log.md) | 2027-01-07 | Retried appends used up the segments for good. |
 | [bug-room-after-loss](bug-room-after-loss.md) | 2027-01-07 | Status and drain promised room that was not there. |
 | [bug-ruined-record-was-tryagain](bug-ruined-record-was-tryagain.md) | 2027-01-07 | A record with no good replica was TRYAGAIN for ever, and nothing was said to be lost. |

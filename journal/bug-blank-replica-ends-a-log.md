@@ -57,3 +57,5 @@ That half would be cured if a recovery had blank segments sealed and not kept, w
 
 Writing a footer to each spare was weighed, and not built. It is not enough: a node and a server that die together just after an allocation leave a spare without one, and the recovery would wait with no damage at all.
 The map would also have to record that a spare has its footers, before the first append.
+
+We tried once to show it on real processes, by zeroing a paused steward's open segments and then killing it. No key was wrong, probably because its writes had already reached the tables.

@@ -163,7 +163,8 @@ impl World {
                 self.tally.add("writes answered past their deadlines", is_late.into());
                 let action = translate::action(&sent.write);
                 let reply = translate::reply(&action, result);
-                self.write_ended(&open, self.now(), sent, action, reply);
+                // Its answer may come later, but it takes effect by its deadline or never.
+                self.write_ended(&open, self.now().min(open.deadline), sent, action, reply);
             }
             (Done::Lookups(lookups), None) => self.lookups_ended(&open, ticket, &lookups),
             (Done::Scan(Ok(page)), None) => self.page_ended(open, page),
