@@ -172,6 +172,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-frozen-reader-serves-expired-keys](bug-frozen-reader-serves-expired-keys.md) | 2027-01-07 | A thawed reader served another node's expired key. |
 | [bug-frozen-steward-applies-after-unknown](bug-frozen-steward-applies-after-unknown.md) | 2027-01-07 | A frozen steward applied a write after it had ended as `UNKNOWN`. |
 | [bug-getex-takes-the-budget](bug-getex-takes-the-budget.md) | 2027-01-07 | Stalled `GETEX`s took all the room for replies. |
+| [bug-give-up-ends-takeover](bug-give-up-ends-takeover.md) | 2027-01-07 | `accept-loss --give-up-down-servers` ended a pending takeover. |
 | [bug-growth-counted-twice](bug-growth-counted-twice.md) | 2027-01-07 | A pool refused new keys below its limit, since growth was counted twice. |
 | [bug-healed-link-moves-the-lead](bug-healed-link-moves-the-lead.md) | 2027-01-07 | A link that healed moved the lead, and got a node evicted. |
 | [bug-health-without-leader](bug-health-without-leader.md) | 2027-01-07 | The last coordinator of three said that it was healthy. |

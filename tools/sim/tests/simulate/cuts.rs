@@ -66,18 +66,35 @@ fn when_each_node_misses_some_server_the_fewest_are_left_out() {
 }
 
 /// The leader gives up two servers before it learns of the one node that reaches the second.
+fn one_node_reaches_the_second_server(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.servers, plan.setup.shards, plan.load.span) = (4, 8, SECOND);
+    let first = Host::Coordinator(0);
+    plan.scenes = vec![at(0, Who::Host(first), &[(0, Who::Subject, Fault::Elect { lag: 0 })])];
+    let cuts = Cuts::default().between(nodes(&[2]), nodes(&[0, 1]).and(Hosts::only(first)));
+    let second = server(1 + seed as usize % 3);
+    plan.cuts = vec![cuts.between(Hosts::NODES, server(0)).between(nodes(&[0, 1]), second)];
+    plan
+}
+
 #[test]
 fn the_lead_stays_with_the_coordinator_whose_group_reaches_all_data() {
-    assert_reaches(&["shards with only stale tables", "hand-overs of the lead"], 6, |seed| {
-        let mut plan = plan(seed);
-        (plan.setup.servers, plan.setup.shards, plan.load.span) = (4, 8, SECOND);
-        let first = Host::Coordinator(0);
-        plan.scenes = vec![at(0, Who::Host(first), &[(0, Who::Subject, Fault::Elect { lag: 0 })])];
-        let cuts = Cuts::default().between(nodes(&[2]), nodes(&[0, 1]).and(Hosts::only(first)));
-        let second = server(1 + seed as usize % 3);
-        plan.cuts = vec![cuts.between(Hosts::NODES, server(0)).between(nodes(&[0, 1]), second)];
-        plan
-    });
+    let paths = ["shards with only stale tables", "hand-overs of the lead"];
+    assert_reaches(&paths, 6, one_node_reaches_the_second_server);
+}
+
+/// An open bug: a server that some nodes are still cut from can come up, and go down again too late.
+#[test]
+#[should_panic(expected = "Progress")]
+fn those_cuts_always_settle_in_time() {
+    assert_passes(300, one_node_reaches_the_second_server);
+}
+
+/// An open bug: a recovery that ends as links heal can deal shards to nodes that still count as cut off.
+#[test]
+#[should_panic(expected = "evicted because links healed")]
+fn a_recovery_that_waited_for_a_cut_server_gets_nobody_evicted() {
+    assert_passes(1, |_| Plan::random(883).with_damaged_logs());
 }
 
 /// Many groups are of nearly one size, and each coordinator has others to choose from.
