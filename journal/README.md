@@ -255,6 +255,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-tables-took-the-reserve](bug-tables-took-the-reserve.md) | 2027-01-07 | Repair of tables took the room that deletes need. |
 | [bug-takeover-shrinks-the-pool](bug-takeover-shrinks-the-pool.md) | 2027-01-07 | `add` and `remove` gave new coordinators a majority of the pool (open with `--lose-data`). |
 | [bug-takeover-with-a-stale-log](bug-takeover-with-a-stale-log.md) | 2027-01-07 | Newcomers took the pool over with a log that the old majority had left behind. |
+| [bug-tangled-cuts-settle-late](bug-tangled-cuts-settle-late.md) | 2027-01-07 | Tangled cuts can settle late, or evict a node as they heal (open). |
 | [bug-thawed-steward-ruins-slots](bug-thawed-steward-ruins-slots.md) | 2027-01-07 | A thawed steward called its heir's slots lost. |
 | [bug-thawed-write-back-replaces-damage](bug-thawed-write-back-replaces-damage.md) | 2027-01-07 | A thawed steward could put an old slot over its heir's damaged one. |
 | [bug-transaction-on-a-large-hash](bug-transaction-on-a-large-hash.md) | 2027-01-07 | A transaction on a large hash was never applied. |
