@@ -184,6 +184,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-inline-before-auth](bug-inline-before-auth.md) | 2027-01-07 | Inline commands escaped the limits before `AUTH`. |
 | [bug-interrupted-drain](bug-interrupted-drain.md) | 2027-01-07 | A drain that nobody waited for stopped all puts. |
 | [bug-interrupted-load](bug-interrupted-load.md) | 2027-01-07 | An interrupted load from a pipe succeeded. |
+| [bug-joins-in-doubt-take-the-seats](bug-joins-in-doubt-take-the-seats.md) | 2027-01-07 | A leader in doubt admitted nodes that it could not tell. |
 | [bug-large-puts-refused-early](bug-large-puts-refused-early.md) | 2027-01-07 | Large puts in a pipeline were refused without waiting their turn. |
 | [bug-large-reads-hold-up-small](bug-large-reads-hold-up-small.md) | 2027-01-07 | Large reads held up small ones. |
 | [bug-last-node-forgot-its-clock-was-wrong](bug-last-node-forgot-its-clock-was-wrong.md) | 2027-01-07 | The last node forgot that its clock was wrong. |

@@ -220,6 +220,8 @@ impl Desk {
             ToCoordinator::Era { asked, server, stamp } if link.asked_for_era >= Some(asked) => {
                 return stamps::note(&self.shared, server, stamp, asked);
             }
+            // The node would never hear that it was admitted, and would leave its seat taken.
+            ToCoordinator::Join(..) if era::doubt(&self.shared, now.moment).is_some() => return,
             _ => {}
         }
         self.control.received(id, message, now);

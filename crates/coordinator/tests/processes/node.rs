@@ -64,7 +64,7 @@ impl Node {
         eventually("a node joins", || Self::try_join(group, group.leader()).ok())
     }
 
-    fn try_join(group: &Group, leader: usize) -> io::Result<Self> {
+    pub fn try_join(group: &Group, leader: usize) -> io::Result<Self> {
         let link = Link::dial(&group.addresses[leader], Role::Node)?;
         let (map, others, renewed) = (Map::default(), Vec::new(), Instant::now());
         let mut node = Self { map, member: None, leader: link, others, renewed };

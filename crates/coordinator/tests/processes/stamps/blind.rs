@@ -121,6 +121,11 @@ fn newcomers_neither_add_nor_remove_their_way_to_a_majority_of_the_pool() {
     assert_no_node_is_served(&new, "read and mark");
     let removed = new.client().remove_server(&theirs[0], false);
     assert!(matches!(&removed, Err(Error::Impossible(why)) if why.contains("still use it")));
+    let members = || new.view(new.leader()).status.node_list.len();
+    let before = members();
+    assert!((0..20).all(|_| Node::try_join(&new, new.leader()).is_err()));
+    std::thread::sleep(2 * A_WHILE);
+    assert!(members() <= before, "a node that hears no map was given a seat");
     heal(&new, &[0, 1, 2], &theirs);
     witness.commit(&new);
 }
