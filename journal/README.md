@@ -146,6 +146,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-dead-empty-server-held-up-a-power-cut](bug-dead-empty-server-held-up-a-power-cut.md) | 2027-01-07 | A server that was dead before a power cut stopped the restore. |
 | [bug-deletes-use-up-the-pool](bug-deletes-use-up-the-pool.md) | 2027-01-07 | Deletes used up a pool whose tables could not be repaired. |
 | [bug-departed-nodes-keep-room](bug-departed-nodes-keep-room.md) | 2027-01-07 | Nodes that had left for good kept the pool crowded. |
+| [bug-drain-ends-takeover](bug-drain-ends-takeover.md) | 2027-01-07 | A drain ended a pending takeover. |
 | [bug-drain-says-empty](bug-drain-says-empty.md) | 2027-01-07 | `drain` called a server empty that had only restarted. |
 | [bug-dump-across-loss](bug-dump-across-loss.md) | 2027-01-07 | A dump that spanned an accepted loss succeeded. |
 | [bug-dump-evicts-stewards](bug-dump-evicts-stewards.md) | 2027-01-07 | A dump got healthy stewards evicted. |
@@ -232,7 +233,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-restart-with-one-down](bug-restart-with-one-down.md) | 2027-01-07 | Of three coordinators, one was down and one restarted, and the store stopped. |
 | [bug-restarted-coordinators-hide-a-freeze](bug-restarted-coordinators-hide-a-freeze.md) | 2027-01-07 | Coordinators that restarted, or were frozen too, hid a steward's freeze. |
 | [bug-restore-does-not-fit](bug-restore-does-not-fit.md) | 2027-01-07 | A restore did not fit in the pool that had held the data. |
-| [bug-results-behind-stalled-writes](bug-results-behind-stalled-writes.md) | 2027-01-07 | Results behind stalled writes could take all of the port's buffers. |
+| [bug-results-behind-stalled-writes](bug-results-behind-stalled-writes.md) | 2027-01-07 | Results behind stalled writes could take all of the port's buffers (open). |
 | [bug-retries-wedged-the-log](bug-retries-wedged-the-log.md) | 2027-01-07 | Retried appends used up the segments for good. |
 | [bug-room-after-loss](bug-room-after-loss.md) | 2027-01-07 | Status and drain promised room that was not there. |
 | [bug-ruined-record-was-tryagain](bug-ruined-record-was-tryagain.md) | 2027-01-07 | A record with no good replica was TRYAGAIN for ever, and nothing was said to be lost. |

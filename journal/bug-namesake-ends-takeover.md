@@ -23,4 +23,4 @@ The cost is that a server which really has moved during a pending takeover needs
 
 ## What is left
 
-A fork also drops a server that is draining and holds nothing, and `drain` is not refused during a takeover. This was read, and not reproduced.
+A fork also drops a server that is draining and holds nothing. [A new drain is refused](bug-drain-ends-takeover.md) for that reason.

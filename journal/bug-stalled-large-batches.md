@@ -42,4 +42,4 @@ Each batch of the port counts one more reference.
 
 ## What is left
 
-For the first 200 ms of a pause, stalled batches beyond the bound keep their room. Results that wait behind a stalled *write* have [a bound of their own](bug-results-behind-stalled-writes.md).
+For the first 200 ms of a pause, stalled batches beyond the bound keep their room. Results that wait behind a stalled *write* have [no bound of their own](bug-results-behind-stalled-writes.md).

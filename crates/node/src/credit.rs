@@ -37,14 +37,13 @@ pub struct Account {
     drawn: AtomicUsize,
     refunded: AtomicUsize,
     waiting: AtomicUsize,
-    leaves: AtomicUsize,
 }
 
 impl Account {
     /// An account with nothing drawn.
     pub fn new(credit: &Arc<Credit>) -> Arc<Self> {
-        let (drawn, refunded, waiting, leaves) = Default::default();
-        Arc::new(Self { credit: credit.clone(), drawn, refunded, waiting, leaves })
+        let (drawn, refunded, waiting) = Default::default();
+        Arc::new(Self { credit: credit.clone(), drawn, refunded, waiting })
     }
 
     /// The bytes of its batches' allowances that they have given back.
@@ -55,11 +54,6 @@ impl Account {
     /// Says how many bytes the client holds until its batches end, with their whole allowances.
     pub fn set_waiting(&self, bytes: usize) {
         self.waiting.store(bytes, Relaxed);
-    }
-
-    /// Has its batches draw nothing of the last so many free bytes.
-    pub fn leave(&self, bytes: usize) {
-        self.leaves.store(bytes, Relaxed);
     }
 
     /// What it keeps from the others meanwhile. Only half of what is free is lent, so a loan counts twice.
@@ -84,9 +78,7 @@ impl Loan {
 
     pub fn draw(&mut self, bytes: usize) -> bool {
         let Credit { drawn, limit, .. } = &*self.account.credit;
-        let (half, leaves) = (limit.load(Relaxed), self.account.leaves.load(Relaxed));
-        let limit = half.min(half.saturating_mul(2).saturating_sub(leaves));
-        let more = |all: usize| Some(all + bytes).filter(|all| *all <= limit);
+        let more = |all: usize| Some(all + bytes).filter(|all| *all <= limit.load(Relaxed));
         let fits = self.drawn + bytes <= self.most + self.refunded
             && drawn.fetch_update(Relaxed, Relaxed, more).is_ok();
         if fits {

@@ -5,9 +5,6 @@
 //! connection's share would then never be finished, so one connection at a time, in the order of
 //! asking, is *favoured*: it may go past its share until its oldest reply is whole. That long
 //! reply is not counted against connections that hold little, so they need not wait for their turn.
-//!
-//! A write may wait for a steward that is down, and cannot be ended early as a lookup can. The results
-//! behind it wait too, so they get none of the last half of the budget.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,8 +18,6 @@ use crate::limits::{LEAST_SHARE, MAX_HELD};
 const SPARE_PARTS: usize = 512;
 /// A connection that holds little stays within this, which is room for any one value.
 const MODEST: usize = 2 * MAX_LIST_BYTES;
-/// What the jobs behind an unfinished write leave free.
-pub const LEFT_BY_WRITERS: usize = MAX_HELD / 2;
 
 #[derive(Default)]
 pub struct Budget {
@@ -40,8 +35,6 @@ pub struct Budget {
 #[derive(Clone, Copy, Debug)]
 pub struct Share {
     pub room: usize,
-    /// The part of that for jobs behind an unfinished write.
-    pub behind_write: usize,
     /// What a batch may set aside although it does not expect to need it.
     pub spare: usize,
     pub favoured: bool,
@@ -68,11 +61,8 @@ impl Budget {
         let beside_long =
             (MAX_HELD + self.long.map_or(0, |(_, held)| held)).saturating_sub(self.held());
         let modest = (beside_long / 2).clamp(LEAST_SHARE, MODEST);
-        let room = (self.free().saturating_sub(own) / 2).max(modest.saturating_sub(own));
-        let upper = self.free().saturating_sub(LEFT_BY_WRITERS);
         Share {
-            room,
-            behind_write: room.min(upper.max(LEAST_SHARE.saturating_sub(own))),
+            room: (self.free().saturating_sub(own) / 2).max(modest.saturating_sub(own)),
             spare: self.free().saturating_sub(MAX_HELD / 2) / SPARE_PARTS,
             favoured: self.favoured == Some(id),
         }

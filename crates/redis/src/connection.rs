@@ -8,7 +8,7 @@ use hotshard_client::{Account, Done, Job};
 
 use crate::backend::Backend;
 use crate::backlog::Backlog;
-use crate::budget::{Budget, LEFT_BY_WRITERS, Share};
+use crate::budget::{Budget, Share};
 use crate::census::Census;
 use crate::commands::{Context, Facts, Server, Session};
 use crate::delivery::Delivery;
@@ -330,7 +330,6 @@ impl Connection {
     pub fn count(&mut self, budget: &mut Budget) {
         let held = self.replies.held() + self.schedule.held();
         self.account.set_waiting(held.saturating_sub(self.replies.output.whole()));
-        self.account.leave(if self.schedule.is_writing() { LEFT_BY_WRITERS } else { 0 });
         budget.count(self.id, &mut self.counted, held.saturating_sub(self.account.refunded()));
     }
 

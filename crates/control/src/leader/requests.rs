@@ -62,6 +62,9 @@ impl Leader {
                 false => Err(Refusal::Unknown),
             };
         };
+        if view.is_forked {
+            return Err(Refusal::MayBeInUse(vec![row.address.clone()]));
+        }
         let revision = view.state.roster.revision;
         if !row.draining {
             // Until the cluster has formed, no server holds anything.

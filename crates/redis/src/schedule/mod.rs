@@ -54,8 +54,6 @@ pub struct Schedule {
     hasher: RandomState,
     /// The latest unfinished write of each key.
     writers: HashMap<u64, Place>,
-    /// The places of the writes, from the oldest that is unfinished.
-    writes: VecDeque<Place>,
     /// The unfinished commands that have several writes, by their first places.
     parts: HashMap<Place, Parts>,
     reads: Reads,
@@ -166,10 +164,6 @@ impl Schedule {
         self.reads.bytes() + self.returned_bytes
     }
 
-    pub fn is_writing(&self) -> bool {
-        !self.writes.is_empty()
-    }
-
     /// Whether a command has made it grow past what any pipeline of small ones would.
     pub fn is_oversized(&self) -> bool {
         self.steps.capacity().max(self.reads.capacity()) > 2 * WINDOW
@@ -180,7 +174,6 @@ impl Schedule {
         self.steps.shrink_to(2 * self.steps.len());
         self.ready.shrink_to(2 * self.ready.len());
         self.writers.shrink_to(2 * self.writers.len());
-        self.writes.shrink_to(2 * self.writes.len());
         self.parts.shrink_to(2 * self.parts.len());
         self.reads.shrink();
     }
@@ -220,7 +213,6 @@ impl Schedule {
         self.close_batch();
         let hash = self.hasher.hash_one(key);
         let writer = self.writers.insert(hash, self.end());
-        self.writes.push_back(self.end());
         let blockers = self.reads.before_write(hash).into_iter().chain(writer);
         let weight = 2 + write.payload() / WEIGHT_BYTES;
         let work = Work::Write {
@@ -433,9 +425,6 @@ impl Schedule {
     /// Marks a step as final, and lets the steps go that waited only for it.
     fn release(&mut self, place: Place) {
         self.step(place).is_final = true;
-        while self.writes.front().is_some_and(|oldest| self.peek(*oldest).is_final) {
-            self.writes.pop_front();
-        }
         for dependent in std::mem::take(&mut self.step(place).dependents) {
             let step = self.step(dependent);
             step.blockers -= 1;

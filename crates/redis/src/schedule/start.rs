@@ -26,19 +26,14 @@ struct Next {
     is_round: bool,
     /// Whether nothing of its connection comes before it.
     is_first: bool,
-    is_behind_write: bool,
     /// The least room that it needs.
     bytes: usize,
     due: Due,
 }
 
 impl Next {
-    fn room(&self, share: Share) -> usize {
-        if self.is_behind_write { share.behind_write } else { share.room }
-    }
-
     fn fits(&self, share: Share) -> bool {
-        self.bytes <= self.room(share) || (self.is_first && share.favoured)
+        self.bytes <= share.room || (self.is_first && share.favoured)
     }
 }
 
@@ -81,7 +76,7 @@ impl Schedule {
             match (next.is_round, next.fits(share)) {
                 (true, true) => {
                     let room =
-                        if share.favoured && next.is_first { usize::MAX } else { next.room(share) };
+                        if share.favoured && next.is_first { usize::MAX } else { share.room };
                     let mut lookups = self.reads.start_round(room, spares.take());
                     lookups.lend(account, 0);
                     submit(ROUND, Job::Lookups(lookups), deadline, deadline);
@@ -102,9 +97,7 @@ impl Schedule {
                     }
                 }
             }
-            let taken = self.held().saturating_sub(held);
-            share.room = share.room.saturating_sub(taken);
-            share.behind_write = share.behind_write.saturating_sub(taken);
+            share.room = share.room.saturating_sub(self.held().saturating_sub(held));
         }
     }
 
@@ -128,11 +121,9 @@ impl Schedule {
                 let Job::Lookups(mut lookups) = self.take_job(place) else {
                     unreachable!("a batch's job is its lookups");
                 };
-                let room = next.room(share);
-                let allowance = self.expected(keys).max(share.spare).min(room);
-                lookups.follow(self.started - charge);
+                let allowance = self.expected(keys).max(share.spare).min(share.room);
                 lookups.allow(allowance);
-                lookups.lend(account, if next.due.firm { room - allowance } else { 0 });
+                lookups.lend(account, if next.due.firm { share.room - allowance } else { 0 });
                 if self.reads.start(place, allowance) {
                     return Some(Job::Lookups(lookups));
                 }
@@ -152,7 +143,6 @@ impl Schedule {
             place: stuck.place,
             is_round: true,
             is_first: stuck.is_first && stuck.place == self.first,
-            is_behind_write: self.is_behind_write(stuck.place),
             bytes: stuck.bytes,
             due: stuck.due,
         });
@@ -175,12 +165,7 @@ impl Schedule {
         // The schedule takes no command once it is full, which bounds those with a deadline.
         let has_deadline = step.due.firm && matches!(step.work, Work::Lookups { .. });
         let has_room = is_first || has_deadline || self.started + self.charge(place) <= WINDOW;
-        let (is_behind_write, due) = (self.is_behind_write(place), step.due);
-        has_room.then_some(Next { place, is_round: false, is_first, is_behind_write, bytes, due })
-    }
-
-    fn is_behind_write(&self, place: Place) -> bool {
-        self.writes.front().is_some_and(|oldest| *oldest < place)
+        has_room.then_some(Next { place, is_round: false, is_first, bytes, due: step.due })
     }
 
     fn deadline(&self, due: Due) -> Instant {
@@ -228,7 +213,7 @@ mod tests {
         let (mut schedule, taken) = (Schedule::default(), Instant::now());
         let deadline = taken + LEAST_WRITE_TIME;
         schedule.write(b"key", Write::Increment(1), taken, deadline);
-        let share = Share { room: usize::MAX, behind_write: 0, spare: 0, favoured: false };
+        let share = Share { room: usize::MAX, spare: 0, favoured: false };
         let (account, mut ends) = (Account::new(&Arc::default()), Vec::new());
         let submit = |_, _, deadline, in_doubt| ends.push((deadline, in_doubt));
         schedule.start(taken, (share, &account), &mut Spares::default(), submit);

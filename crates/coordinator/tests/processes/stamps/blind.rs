@@ -121,6 +121,10 @@ fn newcomers_neither_add_nor_remove_their_way_to_a_majority_of_the_pool() {
     assert_no_node_is_served(&new, "read and mark");
     let removed = new.client().remove_server(&theirs[0], false);
     assert!(matches!(&removed, Err(Error::Impossible(why)) if why.contains("still use it")));
+    let servers = new.view(new.leader()).status.server_list;
+    let far = servers.iter().find(|it| it.address == theirs[0]).unwrap().id;
+    let drained = new.client().drain_server(far, |_| panic!("a drain began"));
+    assert!(matches!(drained, Err(Error::Refused(_))), "{drained:?}");
     let members = || new.view(new.leader()).status.node_list.len();
     let before = members();
     assert!((0..20).all(|_| Node::try_join(&new, new.leader()).is_err()));
