@@ -195,6 +195,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-load-misreads](bug-load-misreads.md) | 2027-01-07 | `load` stored the wrong thing from eight kinds of file. |
 | [bug-load-overshot-crowded](bug-load-overshot-crowded.md) | 2027-01-07 | A bulk load overshot the limit for new keys. |
 | [bug-load-rate-burst](bug-load-rate-burst.md) | 2027-01-07 | `load --rate` made up for a stall in one burst. |
+| [bug-lone-old-table-serves-old-value](bug-lone-old-table-serves-old-value.md) | 2027-01-07 | A lone table of an earlier release can serve an old value (open). |
 | [bug-long-batches-shut-short-ones-out](bug-long-batches-shut-short-ones-out.md) | 2027-01-07 | A few clients with long batches made every short read fail. |
 | [bug-long-packets-dropped](bug-long-packets-dropped.md) | 2027-01-07 | A node whose long packets were dropped got shards again and again. |
 | [bug-lost-folder-revives-replaced-run](bug-lost-folder-revives-replaced-run.md) | 2027-01-07 | A lost folder let a replaced coordinator count again. |
