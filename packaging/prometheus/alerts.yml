@@ -97,7 +97,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Writers on {{ $labels.instance }} are not being told the outcome."
-          action: Look for a node or a memory server that this node reaches only part of the time.
+          action: Look for a node that this one reaches only part of the time, or for times at which it reaches under two memory servers.
 
       - alert: HotshardWritesRefused
         expr: rate(hotshard_node_writes_refused_total[2m]) / rate(hotshard_node_writes_total[2m]) > 0.01
