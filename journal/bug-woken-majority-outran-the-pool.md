@@ -19,6 +19,8 @@ A coordinator takes the others' word only if it has ended a round of visits that
 
 `stamps::a_majority_that_wakes_waits_for_a_slow_pool`. It depends on a race, so it does not fail every time without the fix.
 
+That was [not enough](bug-woken-majority-gave-up-on-the-pool.md).
+
 ## What it cost
 
 After all coordinators were paused while the pool is silent, the first commit takes up to 2 s longer.

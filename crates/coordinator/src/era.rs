@@ -12,6 +12,9 @@
 //! Newcomers that are a majority mark more than half of the servers, and then wait until the
 //! assurance and the leases of those before them have run out. A server that is down and holds
 //! nothing is left out of both counts, unless it has become so only in the fork of a pending takeover.
+//!
+//! All may have been paused together and replaced by copies of their folders. So after a pause that is
+//! long enough for that, the others' confirmation counts only once the pool has been read again.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -71,6 +74,9 @@ struct Known {
     consulted: bool,
     /// When the last round of visits began that has ended, whatever it found.
     tried: Option<Moment>,
+    /// When this process was last seen to run, and when it last woke from a long pause.
+    ran: Option<Moment>,
+    woke: Option<Moment>,
     taking_over: bool,
     /// The pool has refused the last attempt to start.
     refused: bool,
@@ -83,6 +89,15 @@ struct Known {
 impl Known {
     fn has_pool(&self) -> bool {
         self.servers.as_ref().is_some_and(|servers| !servers.is_empty())
+    }
+
+    /// Whether a whole takeover could have passed in a pause, and the pool has not been read since.
+    fn has_slept(&mut self, now: Moment) -> bool {
+        if self.ran.is_some_and(|at| now - at >= LAST_LEASES) {
+            self.woke = Some(now);
+        }
+        self.ran = self.ran.max(Some(now));
+        self.has_pool() && self.visited < self.woke
     }
 }
 
@@ -142,9 +157,10 @@ impl Watch {
         self.known.lock().taking_over
     }
 
-    /// Whether so long has passed since it last tried the pool that a whole takeover could have.
-    pub fn has_slept(&self, now: Moment) -> bool {
-        self.known.lock().tried.is_some_and(|at| now - at >= LAST_LEASES)
+    /// Whether a whole takeover could have passed in a pause, or since it last tried the pool.
+    pub fn may_have_missed_a_takeover(&self, now: Moment) -> bool {
+        let known = &mut *self.known.lock();
+        known.has_slept(now) || known.tried.is_some_and(|at| now - at >= LAST_LEASES)
     }
 
     /// How long ago the pool last showed nothing later than `era`.
@@ -169,11 +185,16 @@ pub fn pool_assures<'a>(shared: &Shared, mut rest: impl Iterator<Item = &'a Acco
         || rest.any(|it| it.assured_for.is_some_and(|age| age < ASSURANCE))
 }
 
+/// It is called many times a second, which is how a pause is noticed.
 pub fn doubt(shared: &Shared, now: Moment) -> Option<Doubt> {
     let (era, takeover) = (shared.log.era(), shared.log.takeover());
-    let known = shared.era.known.lock();
+    let known = &mut *shared.era.known.lock();
+    let by_others = match known.has_slept(now) {
+        true => shared.roster.assured_by_pool(),
+        false => shared.roster.assured(now),
+    };
     let is_recent = |at: Option<Moment>| at.is_some_and(|at| now - at < less_drift(ASSURANCE));
-    let assured = || known.consulted && is_recent(known.visited.max(shared.roster.assured(now)));
+    let assured = || known.consulted && is_recent(known.visited.max(by_others));
     if known.marked > era {
         Some(Doubt::Outdated)
     } else if takeover.is_refused_by(known.furthest) {

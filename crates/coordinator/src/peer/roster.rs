@@ -212,8 +212,12 @@ impl Roster {
 
     /// When the others last showed that no majority had been replaced, this run among it.
     pub fn assured(&self, now: Moment) -> Option<Moment> {
-        let by_pool = self.peers.borrow().iter().map(|peer| peer.assured).max().flatten();
-        by_pool.max(self.confirmed_by_all(now))
+        self.assured_by_pool().max(self.confirmed_by_all(now))
+    }
+
+    /// When the pool last showed that to one of the others.
+    pub fn assured_by_pool(&self) -> Option<Moment> {
+        self.peers.borrow().iter().map(|peer| peer.assured).max().flatten()
     }
 
     /// Sends `gossip` to every other coordinator, in place of any that is still unsent.

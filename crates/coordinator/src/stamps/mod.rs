@@ -215,7 +215,7 @@ fn has_witnesses(shared: &Shared, stamp: Stamp, asks_others: bool) -> bool {
     };
     let by_pool = || shared.stamps.pool_covers(&lineup.pool, stamp);
     // The others may have been paused and replaced together with this one.
-    let asks_others = asks_others && !shared.era.has_slept(clock::now().moment);
+    let asks_others = asks_others && !shared.era.may_have_missed_a_takeover(clock::now().moment);
     let by_others = || asks_others && shared.roster.others().iter().all(has_stored);
     !shared.era.is_past(lineup.era) && (by_pool() || by_others())
 }

@@ -16,8 +16,11 @@ use tokio::sync::oneshot;
 use crate::group::{Group, PATIENCE, eventually};
 use crate::node::{Link, Node, Witness};
 
+/// It takes no memory in advance. With all tests at once that would be many gigabytes, and faulting
+/// them in stalls this process, and with it every other test's servers, proxies and nodes.
 pub fn memory_server(address: &str) -> Running {
-    let config = hotshard_memory_server::Config::new(address.parse().unwrap(), 256 << 20);
+    let mut config = hotshard_memory_server::Config::new(address.parse().unwrap(), 256 << 20);
+    config.prefault = false;
     Server::bind(config).unwrap().spawn().unwrap()
 }
 

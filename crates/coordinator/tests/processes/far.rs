@@ -50,6 +50,7 @@ fn a_commit_that_follows_another_takes_one_round_trip() {
     let detour = |target: String| proxy(ROUND_TRIP, move || target.clone());
     let detours: Vec<String> = group.addresses.iter().cloned().map(detour).collect();
     for id in 0..3 {
+        group.skip_syncs(id);
         let mut coordinators = detours.clone();
         coordinators[id].clone_from(&group.addresses[id]);
         group.processes[id] = Some(Launch { coordinators, ..group.launch(id) }.spawn());

@@ -31,6 +31,11 @@ impl Group {
         fs::write(self.folder(id).with_extension("hung"), "").unwrap();
     }
 
+    /// For a test that times something else. A process that is killed loses nothing by it.
+    pub fn skip_syncs(&self, id: usize) {
+        fs::write(self.folder(id).with_extension("unsynced"), "").unwrap();
+    }
+
     /// For coordinator `id`, [`crate::names::MOVABLE_NAME`] leads to 127.0.0.2 from now on.
     pub fn mislead(&self, id: usize) {
         fs::write(self.folder(id).with_extension("misled"), "").unwrap();
@@ -50,6 +55,9 @@ impl Group {
 extern "C" fn fdatasync(file: c_int) -> c_int {
     while holds("hung") {
         sleep(Duration::from_millis(20));
+    }
+    if holds("unsynced") {
+        return 0;
     }
     // SAFETY: The call takes no pointer.
     unsafe { libc::syscall(libc::SYS_fdatasync, file) as c_int }

@@ -51,6 +51,37 @@ fn come_to_rest(group: &Group, ids: &[usize]) {
     });
 }
 
+/// Pauses those that `is_paused` picks by their id and the leader's, with no entry on its way.
+/// Returns the leader, and the index of the last entry.
+fn pause_at_rest(group: &Group, is_paused: impl Fn(usize, usize) -> bool) -> (usize, u64) {
+    let all = Vec::from_iter(0..group.addresses.len());
+    eventually("they are paused at rest", || {
+        come_to_rest(group, &all);
+        let leader = group.leader();
+        let last = group.health(leader).applied;
+        let ends_there = |id: &usize| {
+            let health = group.health(*id);
+            (health.applied, health.log_entries) == (last, last + 1)
+        };
+        all.iter().all(ends_there).then_some(())?;
+        let (paused, running): (Vec<_>, Vec<_>) =
+            all.iter().partition(|id| is_paused(**id, leader));
+        let signal = |signal| {
+            paused
+                .iter()
+                .flat_map(|id: &usize| &group.processes[*id])
+                .for_each(|it| it.signal(signal));
+        };
+        signal(Signal::STOP);
+        let is_stamped_further = |at: &String| read_stamp(at).0.last.1 > last;
+        if running.iter().all(ends_there) && !group.cluster.servers.iter().any(is_stamped_further) {
+            return Some((leader, last));
+        }
+        signal(Signal::CONT);
+        None
+    })
+}
+
 fn stay_asking(group: &Group, ids: &[usize]) {
     thread::sleep(2 * A_WHILE);
     assert!(ids.iter().all(|id| group.health(*id).phase == Phase::Asking));
@@ -141,9 +172,8 @@ fn two_that_are_cut_from_the_pool_commit_nothing_without_the_third() {
         group.start_all();
     }
     witness.commit(&group);
-    come_to_rest(&group, &[0, 1, 2]);
-    let [leader, follower, third] = group.roles();
-    let applied = group.health(leader).applied;
+    let (leader, applied) = pause_at_rest(&group, |id, leader| id == leader);
+    let [follower, third] = [1, 2].map(|nth| (leader + nth) % 3);
     group.kill(leader);
     let withholds = |id| group.view(id).status.problems.concat().contains("withholds");
     eventually("one says why", || (withholds(follower) || withholds(third)).then_some(()));
@@ -299,7 +329,13 @@ fn a_majority_that_is_vouched_for_goes_on_below_the_stamps() {
 #[test]
 fn a_majority_that_runs_on_commits_nothing_once_it_is_replaced() {
     let (old, _servers, witness) = with_copies(3);
-    commits_nothing_once_replaced(old, witness);
+    commits_nothing_once_replaced(old, witness, false);
+}
+
+#[test]
+fn a_majority_that_wakes_out_of_reach_of_the_pool_commits_and_grants_nothing() {
+    let (old, _servers, witness) = with_copies(3);
+    commits_nothing_once_replaced(old, witness, true);
 }
 
 /// The old ones have each other's word sooner than the pool's.
@@ -313,20 +349,39 @@ fn a_majority_that_wakes_waits_for_a_slow_pool() {
     old.start_all();
     formed(&old);
     witness.commit(&old);
-    commits_nothing_once_replaced(old, witness);
+    commits_nothing_once_replaced(old, witness, false);
 }
 
-fn commits_nothing_once_replaced(mut old: Group, mut witness: Witness) {
-    come_to_rest(&old, &[0, 1, 2]);
-    let (mut new, leader) = (Group::new(3), old.leader());
-    let applied = old.health(leader).applied;
-    (0..3).for_each(|id| old.process(id).signal(Signal::STOP));
+#[test]
+fn all_that_wake_out_of_reach_of_the_pool_go_on_once_it_answers() {
+    let (mut group, _servers, mut witness) = with_copies(3);
+    formed(&group);
+    let pool = group.cluster.servers.clone();
+    pause_at_rest(&group, |_, _| true);
+    blind::cut(&group, &[0, 1, 2], &pool);
+    thread::sleep(3 * A_WHILE);
+    (0..3).for_each(|id| group.process(id).signal(Signal::CONT));
+    thread::sleep(A_WHILE);
+    let says_why = |id| group.view(id).status.problems.concat().contains("too few memory servers");
+    eventually("all say why", || (0..3).all(says_why).then_some(()));
+    blind::heal(&group, &[0, 1, 2], &pool);
+    witness.commit(&group);
+}
+
+fn commits_nothing_once_replaced(mut old: Group, mut witness: Witness, is_cut: bool) {
+    let mut new = Group::new(3);
+    let (leader, applied) = pause_at_rest(&old, |_, _| true);
     (0..3).for_each(|id| copy_folder(&old.folder(id), &new.folder(id)));
     new.start_all();
+    if is_cut {
+        blind::cut(&old, &[0, 1, 2], &old.cluster.servers);
+    }
     (0..3).for_each(|id| old.process(id).signal(Signal::CONT));
     let client = Client::new(old.addresses.clone(), None).with_timeout(A_WHILE);
     assert!(client.remove_server(&old.cluster.servers[0], true).is_err());
     assert_eq!((0..3).map(|id| old.health(id).applied).max(), Some(applied));
+    let says_why = |id| old.view(id).status.problems.concat().contains("serves no node");
+    eventually("all are in doubt", || (0..3).all(says_why).then_some(()));
     // A new leader would commit an entry.
     old.kill(leader);
     thread::sleep(2 * A_WHILE);
@@ -356,18 +411,29 @@ pub fn run_verb(server: &str, verb: Verb) -> Vec<u8> {
     link.frame().unwrap().split_off(1)
 }
 
+/// A server's stamp, and whether its checksum is right.
+fn read_stamp(server: &str) -> (Stamp, bool) {
+    let bytes = run_verb(server, Verb::Read { offset: region::ERA, length: 40 });
+    let word = |nth: usize| u64::from_le_bytes(bytes.as_chunks().0[nth]);
+    let stamp = Stamp { era: word(0), term: word(1), last: (word(2), word(3)) };
+    (stamp, stamp.encode()[4] == word(4))
+}
+
 #[test]
 fn a_damaged_stamp_shuts_nobody_out_and_is_mended() {
     let (group, _servers, _) = with_copies(3);
-    let run = |verb: Verb| run_verb(&group.cluster.servers[0], verb);
-    let era = run(Verb::Read { offset: region::ERA, length: 8 });
-    run(Verb::Write { offset: region::ERA + 2, bytes: &[era[2] ^ 0x10] });
-    eventually("it is mended", || {
-        let bytes = run(Verb::Read { offset: region::ERA, length: 40 });
-        let word = |nth: usize| u64::from_le_bytes(bytes.as_chunks().0[nth]);
-        let stamp = Stamp { era: word(0), term: word(1), last: (word(2), word(3)) };
-        (bytes[..8] == era && stamp.last.1 > 0 && stamp.encode()[4] == word(4)).then_some(())
-    });
+    let server = &group.cluster.servers[0];
+    for bit in [20, 63] {
+        let era = read_stamp(server).0.era;
+        run_verb(
+            server,
+            Verb::Write { offset: region::ERA, bytes: &(era ^ 1 << bit).to_le_bytes() },
+        );
+        eventually("it is mended", || {
+            let (stamp, is_sound) = read_stamp(server);
+            (stamp.era == era && stamp.last.1 > 0 && is_sound).then_some(())
+        });
+    }
     for address in &group.addresses {
         eventually("it grants a lease", || {
             Node::join(&group).ask_for_lease(address).ok()?.lease_from

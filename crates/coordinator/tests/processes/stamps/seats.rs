@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 
 use super::blind::{assert_no_node_is_served, cut, heal};
-use super::{come_to_rest, stay_asking};
+use super::{come_to_rest, pause_at_rest, stay_asking};
 use crate::admin::memory_server;
 use crate::far::proxy;
 use crate::faults::refusal;
@@ -70,10 +70,9 @@ impl Sites {
         (0..few).for_each(|id| near.client().drain_coordinator(id as u64).unwrap());
         witness.commit(&near);
         let node = formed(&near);
-        come_to_rest(&near, &Vec::from_iter(0..count.into()));
+        let (_, applied) = pause_at_rest(&near, |id, _| id >= few);
         let far: Vec<Process> = near.processes[few..].iter_mut().flat_map(Option::take).collect();
-        far.iter().for_each(|process| process.signal(Signal::STOP));
-        let (far_addresses, applied) = (near.addresses[few..].to_vec(), near.health(0).applied);
+        let far_addresses = near.addresses[few..].to_vec();
         Self {
             near,
             proxies,

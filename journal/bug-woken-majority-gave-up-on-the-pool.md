@@ -1,0 +1,41 @@
+# Replaced coordinators that woke went on if one visit to the pool failed
+
+Date: 2027-01-08
+
+## Who found it, and how it showed
+
+CI found it. `a_majority_that_wakes_waits_for_a_slow_pool` saw three coordinators commit a `remove` after they had been paused and replaced by copies of their folders.
+Two more tests of the coordinators failed in the same run, and their messages were cut off.
+
+## The cause
+
+The system was wrong. The [earlier fix](bug-woken-majority-outran-the-pool.md) had a woken coordinator *try* the pool before it took the others' word. A visit that failed counted as a try, so a pool that was out of reach,
+or took over 1 s, let them commit. Leases had no such guard at all: the three confirmed each other as they woke, and granted.
+
+On CI both servers were marked down although they ran. They and their proxies are threads of the test process, where each server faulted in 256 MiB as it started. We infer that this stalled the process.
+Slow syncs alone, of up to 1.5 s, reproduced nothing. Pausing the test process for 1.1 s at random failed two of the three tests.
+
+## The fix
+
+A coordinator notices a pause of 3.5 s or more, which is the least that a takeover lasts. From then on the others' word counts for neither entries nor leases, until it or a node has read half of the servers
+(`Known::has_slept` in `coordinator/src/era.rs`). Another coordinator's reading is enough for leases.
+
+Originals that were never paused still go on without the pool, as all three must when only they are cut from it. They cannot tell that from having been copied. `docs/internals/who-counts.md` lists the limit.
+
+## The tests
+
+`stamps::a_majority_that_wakes_out_of_reach_of_the_pool_commits_and_grants_nothing` fails without the fix at the same assertion as on CI, and needs no race.
+`stamps::all_that_wake_out_of_reach_of_the_pool_go_on_once_it_answers` fails without it too.
+
+The tests had faults of their own. No limit or assertion was loosened.
+
+| Fault | Change |
+|---|---|
+| They took 1.5 s without an entry to mean that none would come. One that came just before the pause, as when a server is marked down, was blamed on the replaced. We saw that fail `a_majority_with_empty_folders_shuts_its_predecessors_out`. | `pause_at_rest` checks the logs and the stamps after the pause, and begins again if an entry was on its way. |
+| `two_that_are_cut_from_the_pool_commit_nothing_without_the_third` had the same gap before it killed the leader. It failed in none of 98 runs here, so that is only the likely cause. | The same. |
+| The servers stalled the test process. | They take no memory in advance. |
+| `a_commit_that_follows_another_takes_one_round_trip` timed the disk too, and failed with syncs of 80 ms. | Its coordinators skip their syncs. |
+
+## What it cost
+
+If most coordinators wake from such a pause while neither they nor the nodes reach half of the servers, they change nothing and grant no lease until the pool answers, its servers restart in place, or they are restarted.
