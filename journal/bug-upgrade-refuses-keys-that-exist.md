@@ -1,4 +1,4 @@
-# An upgrade with a memory server down refused keys that exist
+# An upgrade with a memory server down refuses keys (open)
 
 Date: 2027-01-07
 
@@ -12,7 +12,9 @@ One of three memory servers died before an upgrade from 0.1.0 or 0.2.0 had rewri
 
 That fix took in no bucket with old slots while the other table was stale. Zeros can only hide a key, so it refused far more than it had to.
 
-## The fix
+## The fix that was undone
+
+It [served old values](bug-lone-old-table-serves-old-value.md), so the [last section](#why-it-stays-open) holds today. The sections up to there describe the attempt.
 
 A lookup or a write now takes in its two buckets from the one table, with their old slots noted as *unconfirmed* (`steward/shard/fetch.rs`, `index.rs`).
 
@@ -48,3 +50,22 @@ At first it wiped the slots before the upgrade, and in half of the runs all 500 
 ## What it costs
 
 Meanwhile those keys are not cached, and a lookup's reply has one more slot. No format changed.
+
+## Why it stays open
+
+Date: 2027-01-08
+
+With one old table in reach, each kind of request rests on something that damage can forge, and only the other table can tell.
+
+| Request | It rests on | What looks the same |
+|---|---|---|
+| Reading or changing a key that exists | Its slot being its last | An earlier content of the slot, whose record and trailer are sound |
+| Reading an absent key, or a scan | No slot having the key | A wiped slot |
+| Putting a new key | The same, and an empty place | A wiped slot, of this key or of another |
+| Cleaning | No slot pointing into a victim | A wiped or misled slot, whose record would be freed before the other table could bring it back |
+
+So a steward that serves the undamaged cluster also answers wrongly in a damaged one, and it waits instead. Buckets that were upgraded or loaded before the server went down are served as usual.
+
+Keys whose own slots have been written since the upgrade could be served beside old slots. That was dropped: it needs all of the undone code, and helps hardly any key if the server was down from the start.
+
+The outage ends when the server is back, restarts or is removed, which `status` asks for. The case `server_dies_in_an_upgrade` is expected to fail.

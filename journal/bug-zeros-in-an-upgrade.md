@@ -31,7 +31,7 @@ At first it passed without the fix, because it killed the old nodes, and the rep
 
 ## What it costs, and what it does not cover
 
-This is the cost of the first fix. [A later one](bug-upgrade-refuses-keys-that-exist.md) serves the keys that exist.
+[An attempt](bug-upgrade-refuses-keys-that-exist.md) to serve the keys that exist was undone.
 
 Availability, with no damage at all. If a memory server goes down before the upgrade's walk has ended, its shards refuse the keys whose buckets are neither upgraded nor in memory, and no cleaning round can end.
 That lasts until the server is back or an operator removes it. The walk does about 25 MB of a table a second and steward, and an owned shard is safe sooner, once it is loaded.

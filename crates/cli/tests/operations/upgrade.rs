@@ -300,13 +300,21 @@ fn ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss() {
 }
 
 /// Upgrades 500 keys while memory server 1 is paused, and the other's table has this many slots wiped.
-fn upgraded_with_one_table(policy: &str, wiped: usize) -> (Local, Content) {
+/// It also gives the table as it was before each key's last write.
+fn upgraded_with_one_table(policy: &str, wiped: usize) -> (Local, Content, Vec<u128>) {
     let mut local = released_cluster_with(policy, |spec| {
         one_shard(spec);
         spec.nodes = NODES;
     });
-    let content = local.fill(500);
-    let (cells, used) = tables_alike(&local, content.len());
+    let mut content = local.fill(500);
+    let (earlier, used) = tables_alike(&local, content.len());
+    content.values_mut().for_each(|value| value.iter_mut().for_each(|byte| *byte = !*byte));
+    let () = local.redis(0).mset(&Vec::from_iter(&content)).unwrap();
+    let mut cells = Vec::new();
+    eventually("both tables have the last writes", || {
+        cells = tables_alike(&local, content.len()).0;
+        used.iter().all(|&at| cells[at] != earlier[at])
+    });
     // A killed steward's log would be replayed, which fills the slots again.
     for (role, index) in everything_but_the_pool() {
         local.cluster.signal(role, index, Signal::TERM).unwrap();
@@ -322,42 +330,42 @@ fn upgraded_with_one_table(policy: &str, wiped: usize) -> (Local, Content) {
     });
     eventually("its table is stale", || local.json("status")["shards_stale"] == 1);
     assert!(problems(&local).contains("still being upgraded"));
-    (local, content)
+    (local, content, earlier)
 }
 
+/// Flipped bits can make a slot of an earlier release lead to an older record of its key, which is no less sound.
 #[test]
 #[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
-fn one_old_table_serves_the_keys_that_it_has_and_loses_none_that_it_lacks() {
-    const WIPED: usize = 100;
+fn one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_away() {
+    /// The bits of a slot's offset and segment.
+    const LOCATION: u128 = (1 << 84) - (1 << 41);
     for policy in ["planner", "pooled"] {
-        let (mut local, mut content) = upgraded_with_one_table(policy, 0);
-        // Only now is there no log left whose replay would fill the slots again.
+        let (mut local, content, earlier) = upgraded_with_one_table(policy, 0);
+        // Only now is there no log left whose replay would put the slots right again.
         let used = table(&local, 0).into_iter().enumerate().filter(|&(_, cell)| cell as u32 != 0);
-        flip(&local, 0, used.take(WIPED));
+        let used = Vec::from_iter(used);
+        flip(&local, 0, used[..100].iter().copied());
+        let misled = used[100..200].iter().map(|&(at, cell)| (at, (cell ^ earlier[at]) & LOCATION));
+        flip(&local, 0, misled.clone());
         // A write needs two servers.
         local.cluster.add(Role::MemoryServer).unwrap();
         succeeds(&mut local.command("add memory-server-2"));
         let (store, keys) = (local.embed(), Vec::from_iter(content.keys().cloned()));
-        let mut served = Vec::new();
-        eventually("each key that has a slot is served", || {
+        for _ in 0..2 {
             let reads = Vec::from_iter(keys.iter().map(|key| (key, store.get(key))));
-            let answers = reads.into_iter().filter_map(|(key, it)| Some((key, it.wait().ok()?)));
-            served = Vec::from_iter(answers.map(|(key, value)| {
+            for (key, value) in
+                reads.into_iter().filter_map(|(key, it)| Some((key, it.wait().ok()?)))
+            {
                 assert_eq!(value.as_ref(), Some(&content[key]));
-                key
-            }));
-            served.len() == keys.len() - WIPED
-        });
-        for &key in served.iter().step_by(4) {
-            eventually("the key is written", || store.put(key, "new").wait().is_ok());
-            content.insert(key.clone(), "new".into());
+            }
         }
-        // Any place that a new key took might be a wiped one's.
-        let unseen = keys.iter().filter(|key| !served.contains(key)).cloned();
+        // A put that rests on a wrong slot loses the key's ids, and a new key may take a wiped one's place.
         let fresh = (0..100).map(|nth| format!("fresh:{nth}").into_bytes());
-        let puts = Vec::from_iter(unseen.chain(fresh).map(|key| store.put(key, "wrong")));
+        let puts = Vec::from_iter(keys.into_iter().chain(fresh).map(|key| store.put(key, "wrong")));
         assert!(puts.into_iter().all(|put| put.wait().is_err()));
 
+        // Two slots that lead to sound records of one key would count as lost.
+        flip(&local, 0, misled);
         local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap();
         eventually("all is well", || local.json("status")["healthy"] == true);
         local.assert_holds(0, &content);
@@ -370,7 +378,7 @@ fn one_old_table_serves_the_keys_that_it_has_and_loses_none_that_it_lacks() {
 #[ignore = "needs an earlier release's binary in HOTSHARD_OLD_RELEASE"]
 fn zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away() {
     for (policy, is_wiped) in [("planner", true), ("pooled", true), ("pooled", false)] {
-        let (local, content) = upgraded_with_one_table(policy, if is_wiped { 500 } else { 0 });
+        let (local, content, _) = upgraded_with_one_table(policy, if is_wiped { 500 } else { 0 });
         let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
         let keys = Vec::from_iter(content.keys());
         let read = || client.get_connection()?.mget::<_, Vec<Option<Vec<u8>>>>(&keys);

@@ -204,7 +204,7 @@ impl Steward {
             (kept, Usage { timers: self.writes.timers.bytes(), ..Usage::default() });
         self.shards.for_each(|shard| {
             planned += self.rebuilder.review(ctx, shard, planned);
-            self.loader.review(ctx, shard, self.log.finished);
+            self.loader.review(shard, self.log.finished);
             self.renewer.review(ctx, shard, &mut self.writes.queues);
             used.add(shard);
         });

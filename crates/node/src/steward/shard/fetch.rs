@@ -14,7 +14,7 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use hotshard_format::cell::Cell;
 use hotshard_format::ids::{Epoch, MapVersion, ServerId};
-use hotshard_format::slot::{BUCKET_SLOTS, buckets_of};
+use hotshard_format::slot::buckets_of;
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
@@ -164,9 +164,8 @@ impl ShardState {
         let numbers = || self.runs(&fetch).into_iter().flatten();
         let needs_both = !ctx.map.has_checks(self.id) || matches!(fetch.waiter, Waiter::Renewal);
         let bounds = Bounds::new(&ctx.map, self.index.buckets());
-        let are_sure = || !numbers().any(|at| self.index.has_unconfirmed(at));
-        if first.is_none() && !needs_both && are_sure() && bounds.are_plain(bytes, numbers()) {
-            self.install(&fetch, bytes, &[]);
+        if first.is_none() && !needs_both && bounds.are_plain(bytes, numbers()) {
+            self.install(&fetch, bytes);
             return Some(Fetched::Installed { flaws: 0 });
         }
         let runs = self.runs(&fetch);
@@ -183,7 +182,7 @@ impl ShardState {
                 return (!self.read(ctx, other, fetch)).then_some(Fetched::Failed);
             }
             (None, Some(_)) if needs_both => return Some(Fetched::Failed),
-            (None, None) if self.unconfirmed(ctx, &fetch, &[(tables[0], bytes)]).is_none() => {
+            (None, None) if self.needs_stale_table(ctx, &runs, bytes) => {
                 return Some(Fetched::Failed);
             }
             (None, _) => vec![(tables[0], bytes)],
@@ -198,31 +197,15 @@ impl ShardState {
         None
     }
 
-    /// For each bucket, a bit for each slot that the `opinions` leave unconfirmed: it is of an older format,
-    /// and a table is missing. Such a cell has no check, and a wiped one is the same as an unused one.
-    ///
-    /// It gives nothing for a page that has any, since scans, the cleaner and rebuilds need all of its keys.
-    fn unconfirmed(
-        &self,
-        ctx: &Context,
-        fetch: &Fetch,
-        opinions: &[(Extent, &[u8])],
-    ) -> Option<Vec<u16>> {
-        let are_all = opinions.len() == ctx.shard(self.id).tables.all_replicas().count();
-        if are_all || ctx.map.has_checks(self.id) {
-            return Some(Vec::new());
-        }
+    /// Whether the only current table has cells of an older format here, while a stale one may return.
+    /// Such a cell has no check, and a wiped one is the same as an unused one.
+    fn needs_stale_table(&self, ctx: &Context, runs: &[Range<u32>], bytes: &[u8]) -> bool {
+        let mut buckets = bytes.chunks(BUCKET_BYTES as usize).zip(runs.iter().cloned().flatten());
         let is_old = |cell: Cell| cell.sound().is_none() && !cell.has_a_check();
-        let slots_in = |(bytes, bucket): (&[u8], u32)| {
-            let is_here = self.index.has_bucket(bucket);
-            Cell::all_in(bytes).zip(0..).fold(0, |slots, (cell, at)| {
-                let was = self.index.is_unconfirmed(bucket * BUCKET_SLOTS as u32 + at);
-                slots | u16::from(if is_here { was } else { is_old(cell) }) << at
-            })
-        };
-        let buckets = opinions[0].1.chunks(BUCKET_BYTES as usize);
-        let all = Vec::from_iter(buckets.zip(self.runs(fetch).into_iter().flatten()).map(slots_in));
-        (fetch.page.is_none() || all.iter().all(|&slots| slots == 0)).then_some(all)
+        !ctx.map.has_checks(self.id)
+            && !ctx.shard(self.id).tables.stale.is_empty()
+            && buckets
+                .any(|(bytes, at)| !self.index.has_bucket(at) && Cell::all_in(bytes).any(is_old))
     }
 
     /// Whether the buckets are plain but for cells that were never written, and differ only by
@@ -284,22 +267,18 @@ impl ShardState {
     ) -> Fetched {
         let numbers = self.runs(fetch).into_iter().flatten();
         let renews = matches!(fetch.waiter, Waiter::Renewal);
-        let Some(unconfirmed) = self.unconfirmed(ctx, fetch, opinions) else {
-            return Fetched::Failed;
-        };
-        let Some((good, flaws)) =
-            Reconciling::run(ctx, (self, queues), renews, numbers, opinions, &unconfirmed)
+        let Some((good, flaws)) = Reconciling::run(ctx, (self, queues), renews, numbers, opinions)
         else {
             return Fetched::Failed;
         };
         // What is kept in memory, and how fast it is loaded, is for the loader to say.
         if !renews {
-            self.install(fetch, &good, &unconfirmed);
+            self.install(fetch, &good);
         }
         Fetched::Installed { flaws }
     }
 
-    fn install(&mut self, fetch: &Fetch, bytes: &[u8], unconfirmed: &[u16]) {
+    fn install(&mut self, fetch: &Fetch, bytes: &[u8]) {
         let runs = self.runs(fetch);
         for read in self.unproven.values_mut() {
             read.were_here |=
@@ -308,9 +287,8 @@ impl ShardState {
         if let Some(page) = fetch.page {
             return self.index.install_page(page, bytes);
         }
-        for (at, bytes) in bytes.chunks(BUCKET_BYTES as usize).enumerate() {
-            let slots = unconfirmed.get(at).copied().unwrap_or_default();
-            self.index.install_unconfirmed(runs[at].start, bytes, slots);
+        for (run, bytes) in runs.into_iter().zip(bytes.chunks(BUCKET_BYTES as usize)) {
+            self.index.install_bucket(run.start, bytes);
         }
     }
 }
@@ -318,7 +296,7 @@ impl ShardState {
 #[cfg(test)]
 mod tests {
     use hotshard_format::ids::{SegmentId, ShardId};
-    use hotshard_format::slot::Slot;
+    use hotshard_format::slot::{BUCKET_SLOTS, Slot};
     use hotshard_format::time::Moment;
 
     use super::super::judge::tests::with_tables;

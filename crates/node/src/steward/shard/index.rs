@@ -3,11 +3,8 @@
 //! A bucket that is here is the truth: it shows every visible write, written back or not. One that
 //! is not here has no write outstanding, so the primary table is the truth. An owner loads all pages
 //! and keeps them; other stewards fetch buckets as writes need them, and soon drop them.
-//!
-//! The exception is a single bucket with *unconfirmed* slots, which are of an older pool format and
-//! were read from one table while the other was stale. It leads to records, but shows no key to be absent.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::cell::Cell;
@@ -122,8 +119,6 @@ pub struct Index {
     pub tally: Tally,
     /// Single buckets whose pages are not here.
     loose: FxHashMap<u32, Resident<Box<Bucket>>>,
-    /// For each of those that has unconfirmed slots, a bit for each.
-    unconfirmed: BTreeMap<u32, u16>,
     /// Those of the `lost` that are only [awaited](Slot::is_awaited).
     awaited: BTreeSet<u32>,
     /// How often a slot has come to be awaited.
@@ -138,8 +133,8 @@ impl Index {
     pub fn new(buckets: u32) -> Self {
         let pages = (0..buckets.div_ceil(PAGE_BUCKETS)).map(|_| None).collect();
         let tally = Tally::new(buckets.div_ceil(PAGE_BUCKETS));
-        let (loose, lost, unconfirmed, awaited, paged, keys, awaitings) = Default::default();
-        Self { buckets, pages, lost, loose, paged, keys, tally, unconfirmed, awaited, awaitings }
+        let (loose, lost, awaited) = Default::default();
+        Self { buckets, pages, lost, loose, paged: 0, keys: 0, tally, awaited, awaitings: 0 }
     }
 
     pub fn buckets(&self) -> u32 {
@@ -193,34 +188,7 @@ impl Index {
         self.awaited.range(buckets.start * SLOTS..buckets.end * SLOTS).next().is_some()
     }
 
-    pub fn has_unconfirmed(&self, bucket: u32) -> bool {
-        self.unconfirmed.contains_key(&bucket)
-    }
-
-    pub fn is_unconfirmed(&self, position: u32) -> bool {
-        let slots = self.unconfirmed.get(&(position / SLOTS));
-        slots.is_some_and(|slots| slots & 1 << (position % SLOTS) != 0)
-    }
-
-    /// Only a single bucket can have unconfirmed slots.
-    #[inline]
-    fn may_have_unconfirmed(&self) -> bool {
-        self.paged < self.buckets && !self.unconfirmed.is_empty()
-    }
-
-    #[inline]
-    fn confirm(&mut self, position: u32) {
-        if self.may_have_unconfirmed()
-            && let Some(slots) = self.unconfirmed.get_mut(&(position / SLOTS))
-        {
-            *slots &= !(1 << (position % SLOTS));
-            if *slots == 0 {
-                self.unconfirmed.remove(&(position / SLOTS));
-            }
-        }
-    }
-
-    /// Puts what has been found out in place of a slot that was awaited or unconfirmed.
+    /// Puts what has been found out in place of a slot that was awaited.
     pub fn settle(&mut self, position: u32, slot: Slot) {
         match self.has_bucket(position / SLOTS) {
             true => self.set(position, slot),
@@ -331,11 +299,6 @@ impl Index {
         if self.has_lost_slots() {
             self.add_lost(tag, &mut found);
         }
-        if self.may_have_unconfirmed() {
-            // Any unconfirmed slot may have had the tag, and one awaited slot stands for them all.
-            let unsure = numbers.into_iter().find(|&bucket| self.has_unconfirmed(bucket));
-            found.extend(unsure.map(|bucket| (bucket * SLOTS, Slot::LOST)));
-        }
         Some(found)
     }
 
@@ -360,10 +323,8 @@ impl Index {
         Some((number * SLOTS + at, bucket.get(at as usize), mask.count_ones() == 1))
     }
 
-    /// Keeps the bucket with this position in memory until the log has finished `batch`, which changes
-    /// the slot. Its record has been read for that, and has borne it out.
+    /// Keeps the bucket with this position in memory until the log has finished `batch`.
     pub fn pin(&mut self, position: u32, batch: BatchNumber) {
-        self.confirm(position);
         let needed = self.bucket_mut(position / SLOTS).1;
         *needed = batch.next().max(*needed);
     }
@@ -372,7 +333,6 @@ impl Index {
         let (bucket, at) = (self.bucket_mut(position / SLOTS).0, (position % SLOTS) as usize);
         let old = bucket.get(at);
         bucket.set(at, slot);
-        self.confirm(position);
         self.tally.follow(page_of(position), old.is_visible(), slot.is_visible());
         self.note_loss(position, slot);
         if self.has_page(position / SLOTS / PAGE_BUCKETS) {
@@ -388,12 +348,6 @@ impl Index {
         }
     }
 
-    /// The same for a bucket with a bit in `slots` for each that is unconfirmed.
-    pub fn install_unconfirmed(&mut self, at: u32, bytes: &[u8], slots: u16) {
-        self.unconfirmed.extend((slots != 0 && !self.has_bucket(at)).then_some((at, slots)));
-        self.install_bucket(at, bytes);
-    }
-
     /// Takes in a page from the primary table, but for the buckets that are here already. Buckets
     /// beyond the end of `bytes` are empty.
     pub fn install_page(&mut self, page: u32, bytes: &[u8]) {
@@ -403,7 +357,6 @@ impl Index {
         let (mut needed, mut stored) = (BatchNumber(0), bytes.chunks(BUCKET_BYTES as usize));
         let merge = |at| match (stored.next(), self.loose.remove(&at)) {
             (_, Some(loose)) => {
-                self.unconfirmed.remove(&at);
                 needed = needed.max(loose.needed);
                 *loose.buckets
             }
@@ -421,7 +374,6 @@ impl Index {
     /// `finished`. Of many pages it drops only a part, so as not to hold up requests.
     pub fn shed(&mut self, finished: BatchNumber) {
         self.loose.retain(|_, loose| loose.needed > finished);
-        self.unconfirmed.retain(|at, _| self.loose.contains_key(at));
         if self.paged == 0 {
             return;
         }
@@ -431,12 +383,6 @@ impl Index {
             self.paged -= page.buckets.len() as u32;
             self.keys -= page.buckets.iter().map(Bucket::keys).sum::<u32>();
         }
-    }
-
-    /// The same for only the buckets that have unconfirmed slots.
-    pub fn shed_unconfirmed(&mut self, finished: BatchNumber) {
-        self.unconfirmed
-            .retain(|at, _| self.loose[at].needed > finished || self.loose.remove(at).is_none());
     }
 
     /// The slots of a bucket that is here, empty ones too.

@@ -54,11 +54,7 @@ impl Loader {
     }
 
     /// Queues the shard's load if its whole index is wanted, and else drops what is not needed.
-    pub fn review(&mut self, ctx: &Context, shard: &mut ShardState, finished: BatchNumber) {
-        if ctx.shard(shard.id).tables.stale.is_empty() {
-            // The next request has them read from all the tables that there are.
-            shard.index.shed_unconfirmed(finished);
-        }
+    pub fn review(&mut self, shard: &mut ShardState, finished: BatchNumber) {
         if !shard.loading.keep && shard.rebuild.is_none() && shard.loading.slotless.is_none() {
             shard.index.shed(finished);
             shard.loading.cursor = 0;

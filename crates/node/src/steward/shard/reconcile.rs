@@ -38,15 +38,12 @@ pub struct Reconciling<'a> {
 impl<'a> Reconciling<'a> {
     /// Gives the good bytes of the buckets with these `numbers`, and how many flaws the tables had
     /// there. It gives nothing if some position cannot be told yet.
-    ///
-    /// A bucket that stays `unconfirmed` is not mended, since that would give a guess a check.
     pub fn run(
         ctx: &'a mut Context,
         (shard, queues): (&'a mut ShardState, &'a mut KeyQueues),
         renews: bool,
         numbers: impl Iterator<Item = u32>,
         opinions: &[(Extent, &[u8])],
-        unconfirmed: &[u16],
     ) -> Option<(Vec<u8>, u32)> {
         let (has_checks, is_written) = (ctx.map.has_checks(shard.id), ctx.map.is_written(shard.id));
         let (flaws, damaged, unsettled, mut good): (_, _, _, Vec<u8>) = Default::default();
@@ -54,8 +51,7 @@ impl<'a> Reconciling<'a> {
             Self { ctx, shard, queues, renews, has_checks, is_written, flaws, damaged, unsettled };
         for (at, bucket) in numbers.enumerate() {
             let parts = opinions.iter().map(|&(table, all)| (table, &all[at * BUCKET..][..BUCKET]));
-            let is_sure = unconfirmed.get(at).is_none_or(|&slots| slots == 0);
-            good.extend(it.bucket(bucket, &ArrayVec::<_, 2>::from_iter(parts), is_sure));
+            good.extend(it.bucket(bucket, &ArrayVec::<_, 2>::from_iter(parts)));
         }
         it.ctx.note_damaged_slots(it.shard.id, it.damaged);
         (it.unsettled == 0).then_some((good, it.flaws))
@@ -73,16 +69,12 @@ impl<'a> Reconciling<'a> {
             && !Cell::all_in(bytes).all(|cell| !self.is_written && cell.is_blank() || is_slot(cell))
     }
 
-    fn bucket(&mut self, bucket: u32, opinions: &[(Extent, &[u8])], is_sure: bool) -> [u8; BUCKET] {
+    fn bucket(&mut self, bucket: u32, opinions: &[(Extent, &[u8])]) -> [u8; BUCKET] {
         let (first, mut good) = (opinions[0].1, [0; BUCKET]);
-        if !is_sure && self.shard.index.has_bucket(bucket) {
-            return good;
-        }
         if self.has_checks
             && opinions.iter().all(|&(_, bytes)| bytes == first)
             && self.bounds().are_plain(first, [bucket])
             && !self.shard.index.awaits_in(bucket..bucket + 1)
-            && !self.shard.index.has_unconfirmed(bucket)
         {
             good.copy_from_slice(first);
             return good;
@@ -102,7 +94,7 @@ impl<'a> Reconciling<'a> {
             let right = Cell::of(slot);
             *new = *right.as_bytes();
             for (&cell, (flawed, rewritten)) in cells.iter().zip(&mut marked) {
-                if is_sure && cell != right && !slot.is_awaited() && self.is_flawed(bucket, cell) {
+                if cell != right && !slot.is_awaited() && self.is_flawed(bucket, cell) {
                     *flawed |= 1 << at;
                     *rewritten |= u32::from(self.rewrites(position, slot, cell)) << at;
                 }
@@ -124,7 +116,7 @@ impl<'a> Reconciling<'a> {
         let (bucket, buckets) = (position / BUCKET_SLOTS as u32, index.buckets());
         let here = index.has_bucket(bucket).then(|| index.slots(bucket));
         let here = here.and_then(|mut slots| slots.nth(position as usize % BUCKET_SLOTS));
-        if let Some(slot) = here.filter(|it| !it.is_awaited() && !index.is_unconfirmed(position)) {
+        if let Some(slot) = here.filter(|&slot| !slot.is_awaited()) {
             index.note_loss(position, slot);
             return Some(slot);
         }
@@ -210,7 +202,7 @@ mod tests {
         shard.index.settle(3, Slot::lost_in(0, 1));
         let bytes = Cell::of(Slot::UNUSED).as_bytes().repeat(BUCKET_SLOTS);
         let parts = (&mut shard, &mut KeyQueues::default());
-        Reconciling::run(&mut ctx, parts, true, 0..1, &[(table, &bytes)], &[]).unwrap();
+        Reconciling::run(&mut ctx, parts, true, 0..1, &[(table, &bytes)]).unwrap();
         assert!(!shard.index.has_lost_slots() && shard.index.tally.of_table() == Some(0));
     }
 }

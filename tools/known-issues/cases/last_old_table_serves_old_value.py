@@ -1,15 +1,15 @@
 """A budget is spent 2,000 times under an earlier release. One bit of its slot flips in one table, so that it leads to an older record.
-The other table's server is paused across the upgrade.
+The other table's server restarts during the upgrade.
 
 Right: a refusal, or the last value. --control: no bit flips.
 """
 
-import os
 import random
 
 import pool
 import rig
 from connection import Connection
+from upgrade import from_old_release
 
 OFFSET_BIT, KEY_AT = 41, 24
 
@@ -27,18 +27,12 @@ def bits_that_lead_to_older_records(servers, slot, last):
 
 
 def case(control):
-    rig.need(os.environ.get("HOTSHARD_OLD_RELEASE"), "set HOTSHARD_OLD_RELEASE to the binary of 0.2.0")
-    c = rig.Cluster(nodes=2, shards=1, memory="128MiB", coordinator_flags=["--policy", "pooled", "--expected-keys", 2000])
-    for process in c.all:
-        process.wrapper = ["sh", "-c", 'shift; exec "$HOTSHARD_OLD_RELEASE" "$@"', "sh"]
-    try:
-        for process in c.all:
-            process.start()
-        rig.need(rig.wait(lambda: all(map(rig.serves, c.nodes)), 30), "the earlier release does not serve")
+    flags = ["--policy", "pooled", "--expected-keys", 2000]
+    with from_old_release(rig.Cluster(nodes=2, shards=1, memory="128MiB", coordinator_flags=flags)) as c:
         client = Connection(c.nodes[0])
         client.surely([("SET", "budget", 9000)])
         rig.sleep(0.5)
-        flipped, away = [server for server in c.servers if used_slots(server)]
+        flipped, lost = [server for server in c.servers if used_slots(server)]
         (at,) = used_slots(flipped)
         for nth in range(2040):
             client("SET", "other", "x" * random.randrange(60))
@@ -53,16 +47,13 @@ def case(control):
             rig.sleep(0.1)
         for process in [*c.nodes, *c.coordinators]:
             process.kill()
-            process.wrapper = []
         if not control:
             pool.Region(flipped).flip(at, OFFSET_BIT + bits[-1])
-        away.pause()
-        for process in [*c.coordinators, *c.nodes]:
+        lost.kill()
+        for process in [lost, *c.coordinators, *c.nodes]:
             process.start()
         rig.sleep(3)
         read = pool.get(c.nodes[0], [b"budget"], 4)[b"budget"]
-    finally:
-        c.__exit__()
     return isinstance(read, bytes) and read != last, f"{last} was confirmed, and {read} was read"
 
 
