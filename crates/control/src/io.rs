@@ -177,8 +177,8 @@ pub enum Refusal {
     #[error("it was evicted before it had left; if it still runs it rejoins, so drain it again")]
     NodeEvicted,
     #[error(
-        "earlier coordinators may still use memory servers that are out of reach: {}; start them, or \
-         make sure that each is off for good and run `hotshard remove --lose-data`",
+        "earlier coordinators may still use memory servers that are out of reach: {}; bring each \
+         back, or if it is off for good start an empty one at its IP address and port",
         .0.join(", ").escape_debug()
     )]
     MayBeInUse(Vec<String>),

@@ -47,7 +47,7 @@ pub enum Doubt {
     #[error("{}", takeover::LEFT_BEHIND)]
     LeftBehind,
     #[error(
-        "it must first read and mark more than half of the memory servers that held the data, to check its folder and shut out any coordinators that were replaced; start them, or `hotshard remove --lose-data` those that are off for good"
+        "it must first read and mark more than half of the memory servers that held the data, to check its folder and shut out any coordinators that were replaced; bring them back, or for each that is off for good start an empty one at its IP address and port"
     )]
     TakingOver,
     #[error("it reaches too few memory servers, so it cannot tell whether it has been replaced")]

@@ -190,6 +190,12 @@ pub fn displaced(shared: &Shared) -> Vec<u64> {
     shared.roster.others().iter().filter(has_moved).map(|peer| peer.id).collect()
 }
 
+/// Whether the run that gave this account has inherited the newest claim to its id that any of `all` knows.
+pub fn is_heir(id: u64, account: &Account, all: &[(u64, Account)]) -> bool {
+    let claim = all.iter().filter_map(|(_, it)| it.lineup.claims.get(&id)).max();
+    claim.is_some_and(|it| it.is_inherited_by(account.seat))
+}
+
 /// How a starting coordinator and the others stand to those that served before.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Arrivals {
@@ -215,8 +221,7 @@ impl Arrivals {
             let has_served = accounts.iter().any(|(_, it)| it.lineup.sockets.contains_key(id));
             let is_new = moved || empty && !has_served || account.lineup.newcomer;
             newcomers.extend(is_new.then_some(*id));
-            let claim = accounts.iter().filter_map(|(_, it)| it.lineup.claims.get(id)).max();
-            let is_heir = claim.is_some_and(|it| it.is_inherited_by(account.seat));
+            let is_heir = is_heir(*id, account, accounts);
             renewed.extend((is_new || empty && !is_heir).then_some(*id));
             unseated += u8::from(!is_heir);
             // One that has given up a fork was let in when its takeover began.

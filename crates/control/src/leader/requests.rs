@@ -1,5 +1,7 @@
 //! Operators' requests.
 
+use std::net::SocketAddr;
+
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_map::{MemberState, Proposal};
 
@@ -87,7 +89,12 @@ impl Leader {
         if !*view.state.roster.addresses.get(&address).ok_or(Refusal::Unknown)? {
             return Ok(Progress::Done);
         }
-        let server = view.state.server_at(&address).filter(|_| !lose_data);
+        let server = view.state.server_at(&address);
+        if let Some(socket) = server.filter(|_| view.has_rivals).and_then(|it| socket_of(it, view))
+        {
+            return Err(Refusal::MayBeInUse(vec![socket.to_string()]));
+        }
+        let server = server.filter(|_| !lose_data);
         if let Some(last_replicas @ 1..) = server.map(|server| view.state.last_replicas(server)) {
             return Err(Refusal::LastReplicas(last_replicas));
         }
@@ -121,4 +128,11 @@ impl Leader {
         }
         Ok(Progress::Pending(shards.into()))
     }
+}
+
+/// Where another process would show that this server is gone. An earlier release did not store where a
+/// name led, and then nothing can show it.
+fn socket_of(server: ServerId, view: View) -> Option<SocketAddr> {
+    let listed = view.map.servers[&server].address.parse().ok();
+    listed.or(view.state.additions.sockets.get(&server).copied())
 }

@@ -48,6 +48,9 @@ impl ServerWatch {
     }
 
     pub(super) fn decide(&mut self, view: View, steps: &mut Vec<Step>) {
+        if view.is_forked {
+            steps.extend(call_off_drains(view));
+        }
         self.probes.decide(view, steps);
         self.judge(view, steps);
     }
@@ -97,4 +100,13 @@ impl ServerWatch {
             }
         }
     }
+}
+
+/// A drained server leaves the map with the first entry after which it is empty, and a fork must keep
+/// them all. So these go into a leader's first entry, each at the revision that the one before it leaves.
+fn call_off_drains(view: View) -> impl Iterator<Item = Step> {
+    let draining = view.map.servers.iter().filter(|(_, row)| row.draining);
+    let call_off =
+        |((&server, _), revision)| Step::DrainServer { server, draining: false, revision };
+    draining.zip(view.state.roster.revision..).map(call_off)
 }

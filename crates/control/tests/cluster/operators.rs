@@ -50,6 +50,24 @@ fn a_server_is_added_and_another_drained_and_restarted() {
     cluster.within(ms(500), |c| c.status().memory_servers == 3);
 }
 
+/// The replaced coordinators may still count on it, and a smaller pool has a smaller majority.
+#[test]
+fn a_drain_that_began_before_a_fork_does_not_end_in_it() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.load(50);
+    cluster.within(ms(10_000), |c| {
+        ask(c, Request::DrainServer(ServerId(1))) == Ok(Progress::Pending(0))
+            && c.map().servers[&ServerId(1)].draining
+    });
+    cluster.coordinators.iter_mut().for_each(|it| it.control.set_forked(true));
+    cluster.world.servers[0].answers = false;
+    cluster.elect(1);
+    cluster.run(ms(10_000));
+    assert!(cluster.map().servers.contains_key(&ServerId(1)));
+    cluster.coordinators.iter_mut().for_each(|it| it.control.set_forked(false));
+    complete(&mut cluster, Request::DrainServer(ServerId(1)), 10_000);
+}
+
 #[test]
 fn removing_a_server_loses_no_last_replica_unasked_and_outlasts_an_election() {
     let mut cluster = Cluster::formed(&Shape::default());

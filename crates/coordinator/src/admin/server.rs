@@ -21,7 +21,7 @@ use crate::{Error, Phase, Status, leadership, lineup, restart};
 const IDLE_LIMIT: Duration = Duration::from_secs(60);
 const MAY_BE_IN_USE: &str = "the coordinators have yet to check their map against the pool, so they \
     cannot tell what that server holds, or whether earlier coordinators still use it; bring it back \
-    within their reach, or make sure that it is off for good and pass --lose-data";
+    within their reach, or if it is off for good start an empty one at its IP address and port";
 
 pub async fn serve(shared: &Shared, mut connection: Connection) -> io::Result<()> {
     loop {

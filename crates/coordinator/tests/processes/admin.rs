@@ -19,9 +19,13 @@ use crate::node::{Link, Node, Witness};
 /// It takes no memory in advance. With all tests at once that would be many gigabytes, and faulting
 /// them in stalls this process, and with it every other test's servers, proxies and nodes.
 pub fn memory_server(address: &str) -> Running {
-    let mut config = hotshard_memory_server::Config::new(address.parse().unwrap(), 256 << 20);
-    config.prefault = false;
-    Server::bind(config).unwrap().spawn().unwrap()
+    let bind = || {
+        let mut config = hotshard_memory_server::Config::new(address.parse().unwrap(), 256 << 20);
+        config.prefault = false;
+        Server::bind(config).ok()
+    };
+    // Another test's child holds the socket of a server that has just stopped, until it has started.
+    eventually("the server can listen", bind).spawn().unwrap()
 }
 
 /// A cluster with two memory servers, which forms when a node joins.

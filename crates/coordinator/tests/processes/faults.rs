@@ -41,6 +41,10 @@ impl Group {
         fs::write(self.folder(id).with_extension("misled"), "").unwrap();
     }
 
+    pub fn lead_aright(&self, id: usize) {
+        fs::remove_file(self.folder(id).with_extension("misled")).unwrap();
+    }
+
     pub fn allow_dials(&self, id: usize, address: &str) {
         fs::remove_file(refusal(&self.folder(id), address)).unwrap();
     }

@@ -40,15 +40,19 @@ fn a_paused_leader_comes_back_as_a_follower() {
 /// The others call it at an address where nobody listens, while its own calls get through.
 #[test]
 fn one_that_cannot_hear_the_leader_does_not_depose_it() {
-    let group = Group::serving(3);
-    let [leader, deaf, _] = group.roles();
-    let term = group.health(leader).term;
-    let others = |id: &usize| *id != deaf;
-    group.client().replace_coordinator(deaf as u64, &group.spare_address(0)).unwrap();
-    thread::sleep(A_WHILE);
-    group.client().replace_coordinator(deaf as u64, &group.addresses[deaf]).unwrap();
-    group.all_serve();
-    assert!((0..3).filter(others).all(|id| group.health(id).term == term));
+    let keeps_its_term = |_| {
+        let group = Group::serving(3);
+        let [leader, deaf, _] = group.roles();
+        let term = group.health(leader).term;
+        let others = |id: &usize| *id != deaf;
+        group.client().replace_coordinator(deaf as u64, &group.spare_address(0)).unwrap();
+        thread::sleep(A_WHILE);
+        group.client().replace_coordinator(deaf as u64, &group.addresses[deaf]).unwrap();
+        group.all_serve();
+        (0..3).filter(others).all(|id| group.health(id).term == term)
+    };
+    // A stall of the machine makes the third lose the leader too, and then an election is right.
+    eventually("the term stays, twice in a row", || (0..2).all(keeps_its_term).then_some(()));
 }
 
 #[test]

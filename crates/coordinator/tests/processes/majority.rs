@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Instant;
 
-use hotshard_coordinator::admin::{Client, Error};
+use hotshard_coordinator::admin::{Client, Error, Refusal};
 use hotshard_coordinator::{Phase, Stamp};
 use hotshard_format::ids::MapVersion;
 use hotshard_map::{Errand, ToCoordinator, ToNode};
@@ -179,7 +179,7 @@ fn all_that_move_with_their_folders_can_be_told_where_the_pool_is() {
     (0..3).for_each(|id| group.start(id));
     let _server = memory_server(&group.spare_address(5));
     group.client().add_server(&group.spare_address(5)).unwrap();
-    group.cluster.servers.iter().for_each(|gone| group.client().remove_server(gone, true).unwrap());
+    let _empty = Vec::from_iter(group.cluster.servers.iter().map(|gone| memory_server(gone)));
     group.all_serve();
     witness.commit(&group);
 }
@@ -197,8 +197,12 @@ fn newcomers_wait_until_they_have_marked_most_of_the_pool() {
         assert_eq!(group.health(id).phase, Phase::CatchingUp);
         assert!(group.view(id).status.problems.concat().contains("more than half"));
     }
-    group.client().remove_server(&group.cluster.servers[1], true).unwrap();
+    let gone = &group.cluster.servers[1];
+    let removed = group.client().remove_server(gone, true);
+    assert!(matches!(removed, Err(Error::Refused(Refusal::MayBeInUse(_)))), "{removed:?}");
+    let _empty = memory_server(gone);
     group.all_serve();
+    group.client().remove_server(gone, true).unwrap();
 }
 
 #[test]

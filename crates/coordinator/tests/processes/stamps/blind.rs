@@ -152,7 +152,7 @@ fn replace_all(old: &mut Group, prepare: impl Fn(&Group)) -> Group {
 fn a_new_server_under_the_name_of_one_that_is_out_of_reach_ends_no_takeover() {
     let (mut old, mut witness) = (Group::new(3), Witness::default());
     let [near, far] = [0, 1].map(|nth| old.spare_address(nth));
-    let _servers = [&near, &far].map(|at| memory_server(at));
+    let [_near, original] = [&near, &far].map(|at| memory_server(at));
     old.cluster.servers = vec![near, far.replace("127.0.0.1", MOVABLE_NAME.to_str().unwrap())];
     old.start_all();
     formed(&old);
@@ -160,7 +160,11 @@ fn a_new_server_under_the_name_of_one_that_is_out_of_reach_ends_no_takeover() {
     let new = replace_all(&mut old, |new| (0..3).for_each(|id| new.mislead(id)));
     // A leader takes 3 s to believe a namesake, and a takeover 3.5 s to end.
     (0..3).for_each(|_| assert_no_node_is_served(&new, "read and mark"));
-    new.client().remove_server(&new.cluster.servers[1], true).unwrap();
+    let removed = new.client().remove_server(&new.cluster.servers[1], true);
+    assert!(matches!(&removed, Err(Error::Refused(Refusal::MayBeInUse(at))) if *at == [&*far]));
+    drop(original);
+    let _empty = memory_server(&far);
+    (0..3).for_each(|id| new.lead_aright(id));
     witness.commit(&new);
 }
 
