@@ -14,7 +14,7 @@ A takeover ends once it has marked most of the pool. A drained server that holds
 
 ## The fix
 
-`drain` of a server is refused while the log may be a fork (`leader/requests.rs`). A server that was already draining when the takeover began can still leave the map; we have not tried that.
+`drain` of a server is refused while the log may be a fork (`leader/requests.rs`). A server that was already draining when the takeover began could still leave the map, which was [fixed later](bug-earlier-drain-ends-takeover.md).
 
 ## The test
 

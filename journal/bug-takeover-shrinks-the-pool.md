@@ -1,4 +1,4 @@
-# `add` and `remove` gave new coordinators a majority of the pool (open with `--lose-data`)
+# `add` and `remove` gave new coordinators a majority of the pool
 
 Date: 2027-01-07
 
@@ -18,7 +18,7 @@ A plain `remove` is refused while a takeover is pending, and says why. The test 
 
 The cost is that a dead server may have to be removed with `--lose-data` though it holds no last replica.
 
-## Why `--lose-data` stays open
+## Why `--lose-data` stayed open at first
 
 Take two histories. In the first, two coordinators and half of the servers are destroyed. In the second, they are cut off with a node.
 
@@ -26,4 +26,4 @@ Take two histories. In the first, two coordinators and half of the servers are d
 - The far side of the second has lost one coordinator and half of the servers. With two servers, that is the loss which the store promises to survive, so it must go on.
 
 No message passes between the sides, so only the operator can tell the histories apart. A tie-breaking server would help only by making that server's death stop the store.
-`tools/known-issues/cases/removed_server_still_in_use.py` shows what a wrong word costs.
+The command is [now refused](bug-removed-server-still-in-use.md).
