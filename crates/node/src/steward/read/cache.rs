@@ -156,6 +156,14 @@ impl Cache {
         }
     }
 
+    /// Drops an entry, and recalls its copies.
+    pub fn remove(&mut self, ctx: &mut Context, of: Fingerprint) {
+        if let Some(mut cached) = self.entries.remove(&of.tag()) {
+            cached.recall(ctx, of);
+            self.bytes -= cached.bytes();
+        }
+    }
+
     pub fn tags(&self) -> impl Iterator<Item = u32> {
         self.entries.keys().copied()
     }

@@ -10,6 +10,8 @@ pub mod rebuild;
 mod reconcile;
 pub mod renew;
 pub mod reshape;
+#[cfg(test)]
+mod restoring_tests;
 mod set;
 mod size;
 mod stage;
@@ -17,6 +19,7 @@ mod tally;
 pub mod unclaimed;
 pub mod walk;
 
+use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
@@ -209,6 +212,12 @@ impl ShardState {
     #[inline]
     pub fn is_slotless(&self, tag: u32) -> bool {
         self.loading.slotless.as_ref().is_some_and(|tags| tags.contains(&tag))
+    }
+
+    /// Counts such a record as lost with the tables.
+    pub fn give_up_slotless(&mut self, ctx: &mut Context, tag: u32) {
+        self.cache.remove(ctx, Fingerprint::new(self.id, tag));
+        self.loading.slotless.iter_mut().for_each(|tags| _ = tags.remove(&tag));
     }
 
     /// An empty slot for a new record with this tag, and its position.

@@ -33,7 +33,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Renewal {
     /// In the pages before this, every table has been seen to hold only sound cells.
-    page: u32,
+    pub(super) page: u32,
     is_reading: bool,
     /// Unwritten tables have more than zeros somewhere before this page.
     spoiled_before: u32,
@@ -205,8 +205,8 @@ fn can_finish(ctx: &Context, shard: &ShardState) -> bool {
 }
 
 fn delete_lost(ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues) {
-    // A cached value would outlive its slot.
-    if !shard.renewal.may_delete {
+    // A cached value would outlive its slot. One that is being restored must get its new slot first.
+    if !shard.renewal.may_delete && !shard.is_restoring() {
         shard.cache.recall_all(ctx, shard.id);
         (shard.cache, shard.renewal.may_delete) = (Cache::default(), true);
     }

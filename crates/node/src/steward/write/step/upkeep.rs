@@ -72,7 +72,12 @@ impl WriteStep<'_> {
         known: impl ExactSizeIterator<Item = Known<'r>>,
     ) -> Result<(), Pause> {
         if let Some(record) = self.slotless_record().cloned() {
-            let (position, old) = self.shard.vacancy(self.id.of.tag()).ok_or(Pause::Stalled)?;
+            let tag = self.id.of.tag();
+            // It cannot wait for larger tables, since those wait for it.
+            let Some((position, old)) = self.shard.vacancy(tag) else {
+                self.shard.give_up_slotless(self.ctx, tag);
+                return Ok(());
+            };
             self.log(position, old, Some(record.get()), Change::Relocation, unasked());
             return Ok(());
         }
