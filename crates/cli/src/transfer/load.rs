@@ -204,7 +204,7 @@ fn load(args: &Args) -> Result<Summary> {
             .with_context(|| format!("only the first {count} rows were loaded: {name}"))?;
         ensure!(
             outset.has_kept_writes()?,
-            "data was lost or put out of reach while the load ran; run it again"
+            "data was lost or put out of reach while the load ran, or still is; run it again"
         );
         Ok(Summary::new(source.progress, counts).with_notes(source.notes))
     })

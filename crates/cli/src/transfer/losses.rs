@@ -36,7 +36,9 @@ impl Outset {
         let is_up = |id| now.server_list.iter().any(|server| server.id == id && server.up);
         let mut before = self.status.server_list.iter().filter(|server| server.up);
         let has_servers = before.all(|server| is_up(server.id));
-        Ok(now.era == self.status.era && (has_servers || now.unreadable == 0))
+        // A server that was added or came back meanwhile may have taken rows too.
+        let is_old_loss = has_servers && now.unreadable <= now.lost && now.lost <= self.status.lost;
+        Ok(now.era == self.status.era && (now.unreadable == 0 || is_old_loss))
     }
 }
 

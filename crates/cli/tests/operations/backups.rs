@@ -81,6 +81,27 @@ fn a_load_that_ends_just_after_a_power_cut_fails() {
 }
 
 #[test]
+fn a_load_fails_if_servers_that_were_added_meanwhile_die_with_data() {
+    let mut local = Local::with(|spec| {
+        (spec.memory_servers, spec.memory, spec.segment_bytes) = (2, 256 << 20, 4 << 20);
+    });
+    let mut load = piped_load(&local, "--rate 1000");
+    for nth in 2..4 {
+        local.cluster.add(Role::MemoryServer).unwrap();
+        succeeds(&mut local.command(&format!("add memory-server-{nth}")));
+    }
+    // The new servers have the most room, so they share some of the many segments that this takes.
+    let value = vec![7; 500_000];
+    for key in 0..200 {
+        eventually("a put is stored", || local.redis(0).set::<_, _, ()>(key, &value).is_ok());
+    }
+    (2..4).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    eventually("data is out of reach", || local.json("status")["unreadable"] != 0);
+    drop(load.0.stdin.take());
+    ends_with(load, "out of reach");
+}
+
+#[test]
 fn the_last_dump_from_before_a_loss_is_never_replaced() {
     let mut local = Local::start();
     // Nobody knows what has been lost since an older release made this one.
