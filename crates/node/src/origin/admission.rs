@@ -135,6 +135,10 @@ impl Admission {
         self.can_start().then(|| self.waiting.pop_front())?.map(|(id, _)| id)
     }
 
+    pub fn first(&self) -> Option<u64> {
+        self.waiting.front().map(|&(id, _)| id)
+    }
+
     pub fn can_start(&self) -> bool {
         let window = if self.narrow { NARROW.0 } else { WINDOW };
         let has_room = self.young[0] + self.young[1] < window && self.started < STARTED;

@@ -247,7 +247,7 @@ impl Origin {
         bulk.hold_back(is_tight, false, ctx.now);
         for (class, mut left) in self.quota.next(behind, shared).into_iter().enumerate() {
             while left > 0
-                && !(class == DEEP && self.slices.has_rest())
+                && !(class == DEEP && self.waits_for_slices())
                 && let Some(id) = self.admissions[class].next(ctx.now)
             {
                 let weight = self.start(ctx, id);
@@ -271,7 +271,7 @@ impl Origin {
     /// When a round would have something to do even if nothing comes in.
     pub fn wants_round(&self) -> Moment {
         let classes =
-            if self.slices.has_rest() { &self.admissions[..DEEP] } else { &self.admissions };
+            if self.waits_for_slices() { &self.admissions[..DEEP] } else { &self.admissions };
         if classes.iter().any(Admission::can_start) {
             return Moment::default();
         }

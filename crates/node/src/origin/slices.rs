@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
-use super::{Origin, Work};
+use super::{DEEP, Origin, Work};
 use crate::context::Context;
 
 /// The keys in a slice. The next follows once fewer are under way, or after `GAP`, since those may be stalled.
 const SLICE: usize = 512;
 const GAP: Duration = Duration::from_millis(1);
+/// A batch with more keys than this is long.
+const LONG: usize = 2 * SLICE;
 /// Batches are sliced for this long after a short one came.
 const COURTESY: Duration = Duration::from_secs(1);
 
@@ -35,15 +37,10 @@ impl Slices {
         self.until = now + COURTESY;
     }
 
-    /// While there is a rest, no other long batch may start.
-    pub fn has_rest(&self) -> bool {
-        self.rest.is_some()
-    }
-
     /// Which of these parts to ask for now. It keeps the others.
     #[inline]
     pub fn cut(&mut self, job: u64, parts: Range<usize>, now: Moment) -> Range<usize> {
-        if parts.len() <= 2 * SLICE || now >= self.until {
+        if parts.len() <= LONG || now >= self.until {
             return parts;
         }
         let end = parts.start + SLICE;
@@ -53,6 +50,12 @@ impl Slices {
 }
 
 impl Origin {
+    /// Whether the next deep batch is long and must wait, since only one can have a rest.
+    pub(super) fn waits_for_slices(&self) -> bool {
+        let next = || self.jobs.get(self.admissions[DEEP].first()?).map(|running| &running.work);
+        self.slices.rest.is_some() && matches!(next(), Some(Work::Lookups(it)) if it.len() > LONG)
+    }
+
     pub(super) fn next_slice(&self) -> Moment {
         let Some(Rest { job, parts, due }) = &self.slices.rest else { return Moment::NEVER };
         match self.jobs.get(*job).map(|running| &running.work) {
@@ -103,6 +106,17 @@ mod tests {
             assert!(short.is_some_and(|(_, job)| job.pass.has_started()), "{keys}");
             origin.audit();
         }
+    }
+
+    #[test]
+    fn a_batch_that_needs_no_slices_does_not_wait_for_those_of_another() {
+        let (mut origin, ctx) = (Origin::default(), &mut with_dead_steward());
+        for (ticket, keys) in [(0, 1), (0, 5000), (1, 300)] {
+            origin.submit(ctx, Ticket(ticket), batch(keys, 0), Moment::NEVER, true);
+            (0..20).for_each(|_| _ = origin.start_round(ctx, false));
+        }
+        let middling = origin.jobs.iter().find(|(_, job)| job.ticket == Ticket(1));
+        assert!(origin.slices.rest.is_some() && middling.unwrap().1.pass.has_started());
     }
 
     #[test]
