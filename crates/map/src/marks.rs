@@ -21,6 +21,8 @@ pub enum Mark {
     /// The shard's first tables are fresh memory, and its steward has yet to write their unused slots.
     /// It takes no write until then.
     Unwritten(ShardId),
+    /// A server that was needed for a slot is gone. Only the steward can tell whether the slot went with it.
+    Unsettled(ShardId),
 }
 
 /// Where damage lies.
@@ -62,6 +64,11 @@ impl Map {
     pub fn shards_with_lost_slots(&self) -> impl Iterator<Item = ShardId> {
         let from = self.additions.marks.range(Mark::LostSlots(ShardId(0))..);
         from.map_while(|mark| if let Mark::LostSlots(id) = *mark { Some(id) } else { None })
+    }
+
+    pub fn unsettled_shards(&self) -> impl Iterator<Item = ShardId> {
+        let from = self.additions.marks.range(Mark::Unsettled(ShardId(0))..);
+        from.map_while(|mark| if let Mark::Unsettled(id) = *mark { Some(id) } else { None })
     }
 
     /// In the order of the servers.

@@ -114,7 +114,8 @@ impl Context {
         let is_last = self.map.segment(at.segment).is_some_and(|row| row.replicas.len() == 1);
         if seen.turns < 2 && !is_last {
             let replicas = self.map.segment(at.segment).map(|row| row.replicas.clone());
-            self.need_servers(Place::Segment(at.segment), replicas.into_iter().flatten());
+            let others = replicas.into_iter().flatten().filter(|it| it.server != server);
+            self.need_servers(Place::Segment(at.segment), others);
             return Unreadable::ForNow;
         }
         self.damage.unreported.insert(at.segment, at.born);

@@ -78,6 +78,7 @@ impl World {
                     Mark::Unwritten(_) => ("first tables written", !is_set),
                     Mark::Doubtful(_) => ("doubtful tables gone over", !is_set),
                     Mark::Needed(..) => ("servers needed for damage", *is_set),
+                    Mark::Unsettled(_) => ("needed servers gone", *is_set),
                     Mark::LostSlots(_) => ("lost slots", *is_set),
                     Mark::LostRecords(_) => ("lost records", *is_set),
                 }),

@@ -374,6 +374,32 @@ fn a_slot_that_only_an_absent_server_has_costs_no_other_key_and_no_put() {
     }
 }
 
+/// While both servers are down, either may hold the only good slot for all that the map knows.
+#[test]
+fn losing_the_server_with_the_damaged_slot_loses_nothing() {
+    let mut local = cluster("pooled");
+    let content = local.fill(1);
+    let (cells, used) = table_at_rest(&local, 1);
+    (0..2).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
+    local.cluster.signal(Role::MemoryServer, 1, Signal::STOP).unwrap();
+    flip(&local, 0, [(used[0], cells[used[0]])]);
+    local.cluster.restart(Role::Node, 0).unwrap();
+    await_heir(&local, 2);
+    let needed = |local: &Local| problems(local).matches("may hold the only good replica").count();
+    eventually("the slot is awaited", || !answers(&local, 0) && needed(&local) == 1);
+    local.cluster.kill(Role::MemoryServer, 0).unwrap();
+    eventually("both servers are needed", || needed(&local) == 2);
+
+    local.cluster.restart(Role::MemoryServer, 0).unwrap();
+    eventually("the damaged one is gone", || needed(&local) == 1);
+    assert!(!problems(&local).contains("no good replica"));
+    local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap();
+    eventually("all is repaired", || local.json("status")["healthy"] == true);
+    local.assert_holds(0, &content);
+    assert_eq!(redis::cmd("HS.INCRBY").arg(("new", 1, "id")).query(&mut local.redis(0)), Ok(1));
+    assert_eq!(local.json("accept-loss")["were_lost"], 0);
+}
+
 /// The server that answers shows blank segments, and the cleaner is after them for their missing replicas.
 #[test]
 fn a_wiped_server_does_not_get_the_records_on_an_absent_one_freed() {

@@ -21,6 +21,7 @@ impl State {
     pub(super) fn lost_slots(&mut self, from: Incarnation, id: ShardId, epoch: Epoch) {
         if self.stewarded(from, id, epoch).is_some() {
             self.set_mark(Mark::LostSlots(id), true);
+            self.set_mark(Mark::Unsettled(id), false);
         }
     }
 
@@ -35,21 +36,25 @@ impl State {
         self.set_mark(Mark::Needed(id, place), is_down && self.loss_at(place).is_some());
     }
 
-    /// A replica is needed only until its server is back. If that is gone instead, the damage is a loss.
+    /// A replica is needed only until its server is back. If that is gone instead, a record is lost.
+    /// A slot may not be, since the server could have been the one with the damage.
     pub(super) fn review_needed(&mut self) {
         for (id, place) in Vec::from_iter(self.map.needed_replicas()) {
             self.needed(id, place);
             if let Some(loss) = self.loss_at(place).filter(|_| !self.map.servers.contains_key(&id))
             {
                 self.set_mark(loss, true);
+                if let Place::Tables(shard) = place {
+                    self.doubtful(shard);
+                }
             }
         }
     }
 
-    /// The mark for a loss at this place, if the map has the place.
+    /// The mark for the loss of a server that was needed at this place, if the map has the place.
     fn loss_at(&self, place: Place) -> Option<Mark> {
         match place {
-            Place::Tables(id) => self.map.shards.get(id.index()).map(|_| Mark::LostSlots(id)),
+            Place::Tables(id) => self.map.shards.get(id.index()).map(|_| Mark::Unsettled(id)),
             Place::Segment(id) => self.map.segment(id).map(|_| Mark::LostRecords(id)),
         }
     }
@@ -62,6 +67,7 @@ impl State {
             self.set_mark(Mark::Unchecked(id), false);
             self.set_mark(Mark::Unwritten(id), false);
             self.set_mark(Mark::Doubtful(id), false);
+            self.set_mark(Mark::Unsettled(id), false);
             let needed = self.map.needed_replicas().filter(|(_, at)| *at == Place::Tables(id));
             for (server, place) in Vec::from_iter(needed) {
                 self.set_mark(Mark::Needed(server, place), false);
