@@ -105,6 +105,9 @@ pub struct Additions {
     pub passed: Passed,
     /// The shards that have no key left which expires by that time. With the last one, it is forgotten.
     pub reaped: BTreeSet<ShardId>,
+    /// The unsealed and kept segments whose replicas were both given a footer. Any other has no batch that
+    /// counts, unless an older release wrote it.
+    pub footed: BTreeSet<SegmentId>,
 }
 
 /// A wall time that has passed for every node, whatever its clock says. It lets a steward call a key
@@ -157,6 +160,8 @@ pub enum Change {
     /// No shard is reaped up to the new time.
     Passed(Passed),
     Reaped(Vec<ShardId>),
+    /// It ends by itself when the segment's row has no writer any more.
+    Footed(SegmentId),
 }
 
 /// The changes that make `version` from the version before it.
@@ -182,6 +187,7 @@ impl Map {
                 (self.additions.passed, self.additions.reaped) = (passed, BTreeSet::new());
             }
             Change::Reaped(shards) => self.additions.reaped.extend(shards),
+            Change::Footed(id) => drop(self.additions.footed.insert(id)),
             Change::Rationed(since) => self.additions.rationed = since,
             Change::Packed(since) => self.additions.packed = since,
             Change::Ageing(ageing) => self.additions.ageing = ageing,
@@ -197,6 +203,9 @@ impl Map {
                 if self.segments.len() <= id.index() {
                     self.segments.resize(id.index() + 1, None);
                 }
+                if row.as_ref().and_then(|row| row.state.writer()).is_none() {
+                    self.additions.footed.remove(&id);
+                }
                 self.segments[id.index()] = row;
             }
         }
@@ -211,6 +220,11 @@ impl Map {
     #[inline]
     pub fn owes(&self, id: SegmentId, server: ServerId) -> bool {
         self.additions.owed.contains_key(&(id, server))
+    }
+
+    /// Whether both of the segment's replicas were given a footer, so that zeros there are damage.
+    pub fn is_footed(&self, id: SegmentId) -> bool {
+        self.additions.footed.contains(&id)
     }
 
     /// No member judges expiry by an earlier time than this, for as long as a key has such an expiry.

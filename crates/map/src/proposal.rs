@@ -100,4 +100,7 @@ pub enum Proposal {
     Needed { server: ServerId, place: Place },
     /// These shards have no key left that expires by the time that passed in this version.
     Reaped { raised: MapVersion, shards: Vec<ShardId> },
+    /// Both replicas of these segments have a footer. They are [footed](crate::Map::is_footed), if they are
+    /// open for this member and were born in the given versions. It `is_urgent` if the member has no spare.
+    Footed { segments: Vec<(SegmentId, MapVersion)>, is_urgent: bool },
 }

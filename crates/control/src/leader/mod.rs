@@ -261,6 +261,7 @@ fn is_routine(proposal: &Proposal, map: &Map) -> bool {
     map.globals.space.has_room()
         && match proposal {
             Proposal::Allocate { avoid, .. } => avoid.iter().all(Option::is_none),
+            Proposal::Footed { is_urgent, .. } => !is_urgent,
             Proposal::Seal { segments, .. } | Proposal::SealPlain { segments, .. } => {
                 !segments.is_empty()
             }

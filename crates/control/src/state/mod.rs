@@ -229,6 +229,7 @@ impl State {
             Proposal::SealPlain { trim, segments } => {
                 self.seal_log(from, trim, &segments, Self::seal_plain);
             }
+            Proposal::Footed { segments, .. } => self.footed(from, &segments),
             Proposal::Draft { shard, epoch, buckets } => self.draft(from, shard, epoch, buckets),
             Proposal::Reshape { shard, epoch, placement, adopt } => {
                 self.reshape(from, shard, epoch, placement, adopt);

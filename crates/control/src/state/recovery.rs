@@ -91,6 +91,9 @@ impl State {
         tail: Tail,
     ) {
         if let Some(mut row) = self.undecided(from, evicted, attempt) {
+            // A copy is written with its footers.
+            let named = tail.records.iter().chain(&tail.replies).map(|span| span.segment);
+            named.filter(|id| row.room.contains(id)).for_each(|id| self.note_footed(id));
             self.pin_in_place(evicted, &mut row, &tail);
             self.change(Change::Recovery(evicted, Some(Recovery { tail: Some(tail), ..row })));
             self.fenced(evicted);

@@ -81,6 +81,21 @@ impl State {
         Some(ids)
     }
 
+    pub(super) fn footed(&mut self, from: Incarnation, segments: &[(SegmentId, MapVersion)]) {
+        for &(id, born) in segments {
+            if self.segment_is(id, born, SegmentState::Open(from)) {
+                self.note_footed(id);
+            }
+        }
+    }
+
+    /// An older release wrote no footers.
+    pub(super) fn note_footed(&mut self, id: SegmentId) {
+        if !self.map.is_footed(id) && !self.is_of_older_release() {
+            self.change(Change::Footed(id));
+        }
+    }
+
     pub(super) fn seal_log(
         &mut self,
         from: Incarnation,

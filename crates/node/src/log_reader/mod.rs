@@ -79,8 +79,8 @@ pub enum Found {
     /// A batch that may have been committed, and that no replica within reach has a good head and
     /// trailer of. The reader stays there, and tries a replica that comes back.
     Damaged,
-    /// The replica that answers has no sign of a batch and no footer. A spare looks like that, and so
-    /// does a replica that was wiped. The reader stays there, and tries the other when it comes back.
+    /// The replica that answers has no sign of a batch and no footer, and is not known to have had one.
+    /// It may still have been wiped. The reader stays there, and tries the other when it comes back.
     Unsure,
     /// A footer says so, or all replicas were asked.
     End,
@@ -110,8 +110,8 @@ pub struct LogReader {
     is_stamped: bool,
     /// It was appended together with a footer.
     had_footer: bool,
-    /// A batch was committed in the segment, so each replica was given a footer.
-    is_used: bool,
+    /// Each replica is known to have been given a footer.
+    is_footed: bool,
     leap: Leap,
     /// The one to read first comes first.
     replicas: ArrayVec<Replica, 2>,
@@ -136,7 +136,7 @@ impl LogReader {
             known_end: None,
             is_stamped: false,
             had_footer: false,
-            is_used: false,
+            is_footed: map.is_footed(at.segment),
             leap: Leap::No,
             replicas,
             skipping: None,
@@ -162,11 +162,6 @@ impl LogReader {
     /// The footer by which it left batches out. That holds even if its replica has gone since.
     pub fn leapt_by(&self) -> Option<Footer> {
         if let Leap::Made(footer) = self.leap { Some(footer) } else { None }
-    }
-
-    /// Tells it whether a batch is known to have been committed in the segment.
-    pub fn used(self, is_used: bool) -> Self {
-        Self { is_used, ..self }
     }
 
     pub fn place(&self) -> Address {
@@ -331,10 +326,10 @@ impl LogReader {
         if self.known_end.is_some() || self.footers().any(|footer| footer.end <= self.at.offset) {
             return Found::End;
         }
-        // What took a footer may have taken the last batches too. Unless a batch was committed, a last
+        // What took a footer may have taken the last batches too. Unless the segment is footed, a last
         // replica may never have had one, since a recovery may have written its batches.
         let has_none = self.footers().next().is_none() && self.replicas.len() == 2;
-        if self.is_used || self.had_footer && has_none {
+        if self.is_footed || self.had_footer && has_none {
             Found::Damaged
         } else if self.unasked.is_empty() {
             Found::End
@@ -348,7 +343,7 @@ impl LogReader {
         self.leap = Leap::No;
         if let Some(footer) = footer.filter(|footer| footer.trimmed > 0) {
             (self.at.offset, self.leap) = (footer.trimmed, Leap::Made(footer));
-            (self.is_stamped, self.had_footer, self.is_used) = (true, true, true);
+            (self.is_stamped, self.had_footer, self.is_footed) = (true, true, true);
         }
         Ok(())
     }

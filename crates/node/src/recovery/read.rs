@@ -143,7 +143,7 @@ fn step(
                 Progress::Reading
             }
             Found::Damaged => Progress::Skipping,
-            // Every node has spares, so waiting when unsure would let one dead server stop all recoveries.
+            // It is unsure only of a segment that is not footed, and so was never appended to.
             found @ (Found::End | Found::Unsure | Found::Lost | Found::Freed) => {
                 scan.is_lost = matches!(found, Found::Lost);
                 scan.ends_in_both = reader.servers().count() == 2 && reader.unasked.is_empty();

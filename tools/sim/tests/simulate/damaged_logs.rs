@@ -68,9 +68,7 @@ fn zeros_over_the_last_batch_do_not_pass_for_the_end_of_the_log() {
     });
 }
 
-/// An open bug: a replica that is all zeros passes for a spare's, so the recovery does not wait for the other.
 #[test]
-#[should_panic(expected = "lost a write")]
 fn a_recovery_waits_for_the_other_replica_of_a_segment_that_is_all_zeros() {
     for seed in 0..20 {
         let mut plan = good_replica_is_away(seed, Harm::Blank);
@@ -185,9 +183,8 @@ fn a_stale_table_does_not_catch_up_on_a_blank_replica_while_the_other_is_away() 
     assert_reaches(&["logs damaged", "catch_ups"], 9, |seed| log_of_stale_table_is_blank(seed, 5));
 }
 
-/// An open bug. With one server left, a steward joins anew, and its kept segments then pass for spares.
+/// With one server left, a steward joins anew, so its kept segments are those of no member.
 #[test]
-#[should_panic(expected = "Linearizable")]
 fn a_stale_table_does_not_catch_up_on_the_blank_replica_of_a_node_that_has_left() {
     assert_passes(100, |seed| log_of_stale_table_is_blank(seed, 100));
 }

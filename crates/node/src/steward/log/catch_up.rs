@@ -119,13 +119,12 @@ impl CatchUp {
         let needed = |writer: &_| tables.iter().any(|stale| stale.writers.include(*writer));
         let log = ctx.map.all_segments().filter_map(|(segment, row)| {
             let writer = row.state.writer().filter(needed)?;
+            if row.state == SegmentState::Open(ctx.me) && !own.has_missed(segment) {
+                return None;
+            }
             let start = Address { segment, born: row.born, offset: 0 };
             let reader = LogReader::new(&ctx.map, start, |server| !ctx.pool.is_healthy(server));
-            // A member has a segment kept only if it has committed there.
-            let is_kept =
-                row.state == SegmentState::Kept(writer) && ctx.map.members.contains_key(&writer);
-            let is_used = is_kept || own.has_missed(segment);
-            Some((reader.used(is_used), writer))
+            Some((reader, writer))
         });
         let tails = ctx.map.additions.tails_in_place.iter();
         let tails = tails.filter(|(writer, _)| needed(writer) && upheld(Rule::CatchUpWithTails));
@@ -175,7 +174,8 @@ impl CatchUp {
                     let (_, writer) = self.unread.remove(which);
                     self.doom(writer);
                 }
-                Some(Found::Unsure) if passes_for_spare(ctx, reader.place()) => {
+                // The segment is not footed, so it was never appended to.
+                Some(Found::Unsure) if reader.place().offset == 0 => {
                     drop(self.unread.remove(which))
                 }
                 Some(Found::Damaged | Found::Unsure) | None => waiting += 1,
@@ -232,13 +232,4 @@ impl CatchUp {
     fn is_idle(&self) -> bool {
         self.targets.is_empty() && self.slots.is_done()
     }
-}
-
-/// Whether a segment that is blank from `at` on, and not known to be used, need not be waited for.
-///
-/// Another member soon seals a spare that has a replica out of reach. But the map keeps an evicted
-/// node's spares, and waiting for those would let any two absent servers stop a shard.
-fn passes_for_spare(ctx: &Context, at: Address) -> bool {
-    let writer = ctx.map.segment(at.segment).and_then(|row| row.state.writer());
-    at.offset == 0 && writer.is_none_or(|it| it == ctx.me || !ctx.map.members.contains_key(&it))
 }

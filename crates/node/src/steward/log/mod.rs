@@ -6,6 +6,7 @@
 //! replies too, or those are in a later batch.
 
 mod catch_up;
+mod first_footers;
 mod footers;
 mod growth;
 mod missed;

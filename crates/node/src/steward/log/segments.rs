@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::pace::Every;
 use crate::purpose::Purpose;
 use crate::steward::Steward;
+use crate::steward::log::first_footers::{FirstFooters, Preparer};
 use crate::steward::log::footers::Trimmed;
 use crate::steward::log::streams::Stream;
 
@@ -35,6 +36,8 @@ struct Open {
     needed: BatchNumber,
     trimmed: Trimmed,
     closed: bool,
+    /// Until the map says that it is footed.
+    first_footers: Option<FirstFooters>,
     /// That of its first batch, unless missed changes have taken it over.
     stream: Option<Stream>,
     /// When it last took missed changes.
@@ -42,6 +45,10 @@ struct Open {
 }
 
 impl Open {
+    fn takes_appends(&self) -> bool {
+        !self.closed && self.first_footers.is_none()
+    }
+
     fn room(&self, ctx: &Context) -> usize {
         if self.closed {
             0
@@ -78,6 +85,7 @@ pub struct Segments {
     packed: Option<MapVersion>,
     allocations: u64,
     allocating: Every,
+    preparer: Preparer,
     sealing: Every,
 }
 
@@ -97,24 +105,32 @@ impl Segments {
                 needed: BatchNumber(0),
                 trimmed: Trimmed::default(),
                 closed: false,
+                first_footers: Some(FirstFooters::default()),
                 stream: None,
                 missed: None,
             });
         }
     }
 
-    /// Closes the segments with a replica on a server that may take no more appends.
+    /// Closes the segments with a replica on a server that may take no more appends, and lets those
+    /// that are footed take some.
     pub fn follow_servers(&mut self, ctx: &Context) {
         for open in &mut self.open {
             open.closed |= !is_whole(ctx, &open.replicas);
+            open.first_footers.take_if(|_| ctx.map.is_footed(open.next.segment));
         }
         self.stale = true;
     }
 
-    /// A write on the broken link may be missing, and recovery would stop reading at the gap.
+    /// A write on the broken link may be missing, and recovery would stop reading at the gap. A first
+    /// footer may also come late, and replace a newer one.
     pub fn link_broke(&mut self, server: ServerId) {
-        for open in self.open.iter_mut().filter(|open| open.is_on(server) && open.next.offset > 0) {
-            open.closed = true;
+        let awaits = |open: &Open| open.first_footers.as_ref().is_some_and(|it| it.awaits(server));
+        if self.open.iter().any(|open| !open.closed && awaits(open)) {
+            self.preparer.failed();
+        }
+        for open in self.open.iter_mut().filter(|open| open.is_on(server)) {
+            open.closed |= open.next.offset > 0 || awaits(open);
         }
         self.stale = true;
     }
@@ -131,7 +147,8 @@ impl Segments {
         loop {
             let first = |usable: &dyn Fn(ServerId) -> bool| {
                 let fit = self.open.iter().enumerate().filter(|(_, open)| {
-                    !open.closed && open.replicas.iter().all(|replica| usable(replica.server))
+                    open.takes_appends()
+                        && open.replicas.iter().all(|replica| usable(replica.server))
                 });
                 let rank = |open: &Open| {
                     (open.stream != Some(stream), open.stream.is_some(), open.is_for_missed())
@@ -199,7 +216,8 @@ impl Segments {
 
     /// The bytes left in the emptiest segment that takes appends.
     pub fn most_room(&self, ctx: &Context) -> usize {
-        self.open.iter().map(|open| open.room(ctx)).max().unwrap_or(0)
+        let taking = self.open.iter().filter(|open| open.takes_appends());
+        taking.map(|open| open.room(ctx)).max().unwrap_or(0)
     }
 
     /// Notes that a batch of this length waits for room.
@@ -256,9 +274,17 @@ impl Segments {
         spares.into_iter().for_each(|open| open.closed = packed.is_some());
     }
 
+    fn prepare_new(&mut self, ctx: &mut Context) {
+        let has_spare = self.open.iter().any(|it| it.takes_appends() && it.next.offset == 0);
+        let open = self.open.iter_mut().filter(|open| !open.closed);
+        let new = open.filter_map(|it| Some((it.next, &it.replicas, it.first_footers.as_mut()?)));
+        self.preparer.poll(ctx, new, !has_spare);
+    }
+
     /// Asks for more segments if there are too few, or if all of them depend on one server.
     pub fn replenish(&mut self, ctx: &mut Context, has_shards: bool) {
         self.give_up_spares(ctx);
+        self.prepare_new(ctx);
         if !self.stale || !has_shards {
             return;
         }
