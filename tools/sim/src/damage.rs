@@ -50,7 +50,6 @@ impl World {
     pub(crate) fn damage_logs(&mut self, s: usize, harm: Harm, both: bool) {
         let s = *self.faults.damaged.get_or_insert(s);
         self.faults.excuses.data_lost |= both;
-        let checksums = Checksums::new(self.map().settings.seed);
         let logs = self.map().all_segments().filter(|(_, row)| row.state.writer().is_some());
         for (segment, row) in Vec::from_iter(logs.map(|(id, row)| (id, row.clone()))) {
             let places = Vec::from_iter(row.replicas.iter().filter_map(|it| self.place_of(it)));
@@ -76,7 +75,6 @@ impl World {
             self.tally.add("logs damaged", 1);
             for &(server, base) in places.iter().filter(|&&place| both || place == here) {
                 let server = self.servers[server].as_mut().expect("it has the replica");
-                let before = server.region.bytes()[base as usize..][range.clone()].to_vec();
                 if flips == 0 {
                     let (offset, zeros) = (base + range.start as u64, vec![0; range.len()]);
                     server.run(Verb::Write { offset, bytes: &zeros });
@@ -86,20 +84,6 @@ impl World {
                         base + (range.start + self.dice.below(range.len())) as u64,
                         &mut self.dice,
                     );
-                }
-                // Nothing can tell a replica with no trace of its use from that of a spare.
-                let replica = &server.region.bytes()[base as usize..];
-                let footer = Footer::address(start, self.setup.segment_bytes);
-                if harm != Harm::Blank
-                    && Stamped::at_start(replica, start, &checksums).is_none()
-                    && Footer::decode(
-                        &replica[footer.offset as usize..][..FOOTER],
-                        footer,
-                        &checksums,
-                    )
-                    .is_none()
-                {
-                    server.run(Verb::Write { offset: base + range.start as u64, bytes: &before });
                 }
             }
         }
@@ -140,7 +124,7 @@ impl World {
         let from = |at: Address| &region[base as usize + at.offset as usize..];
         let foot = Footer::address(start, self.setup.segment_bytes);
         let Some(footer) = Footer::decode(&from(foot)[..FOOTER], foot, &checksums) else {
-            return Stamped::at_start(from(start), start, &checksums).is_some();
+            return self.map().is_footed(start.segment);
         };
         let mut at = start.plus(footer.trimmed);
         while at.offset < footer.end {
