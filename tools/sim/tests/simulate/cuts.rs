@@ -94,7 +94,19 @@ fn those_cuts_always_settle_in_time() {
 #[test]
 #[should_panic(expected = "evicted because links healed")]
 fn a_recovery_that_waited_for_a_cut_server_gets_nobody_evicted() {
-    assert_passes(1, |_| Plan::random(883).with_damaged_logs());
+    assert_passes(24, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.nodes, plan.setup.shards, plan.setup.region_bytes) = (16, 16, 1024 * SEGMENT);
+        (plan.setup.latency, plan.load.span, plan.load.rate) = (1400 * MICRO, SECOND, 100);
+        let damage = Fault::DamageLogs { harm: Harm::Blank, both: true };
+        plan.scenes = vec![at(900, Who::Host(Host::Server(1)), &[(0, Who::Subject, damage)])];
+        // All nodes but one are evicted, and their recoveries wait for the first server.
+        let others = Hosts::NODES.without(nodes(&[0]));
+        let majority = Hosts::COORDINATORS.without(Hosts::only(Host::Coordinator(2)));
+        let cuts = Cuts::default().between(others, Hosts::NODES.and(majority));
+        plan.cuts = vec![cuts.between(Hosts::NODES, server(0))];
+        plan
+    });
 }
 
 /// Many groups are of nearly one size, and each coordinator has others to choose from.
