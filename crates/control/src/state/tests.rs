@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::{BatchNumber, Epoch, ServerId};
-use hotshard_map::{Applicant, Extent, Placement, SegmentState, Settings, Tail};
+use hotshard_map::{Applicant, Extent, Placement, SegmentState, Settings, Span, Tail};
 use hotshard_wire::region::FIRST_EXTENT;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -358,6 +358,27 @@ fn a_member_that_the_leader_has_not_heard_from_is_dealt_nothing() {
     state.apply(Command { hints, ..command(steps) });
     assert_eq!(state.map.members.len(), fit.len() + 1);
     assert!(state.map.shards.iter().all(|shard| fit.contains(&shard.placement.steward)));
+}
+
+#[test]
+fn the_copy_of_a_tail_is_footed_from_its_decision_until_it_is_sealed() {
+    let mut state = formed();
+    let evicted = state.map.shards[0].placement.steward;
+    let upgrade = Step::Upgrade { pool_format: hotshard_format::POOL_FORMAT };
+    state.apply(command(vec![upgrade, Step::Evicting(evicted), Step::Evicted(evicted)]));
+    let row = state.map.recoveries[&evicted].clone();
+    let propose = |proposal| command(vec![Step::Proposal(row.recoverer.unwrap(), proposal)]);
+    let (attempt, avoid) = (row.attempt, Vec::new());
+    state.apply(propose(Proposal::Room { evicted, attempt, segments: 2, avoid }));
+    assert!(state.map.additions.footed.is_empty());
+
+    let segment = state.map.recoveries[&evicted].room[0];
+    let tail = Tail { records: vec![Span { segment, offset: 0, length: 64 }], ..Tail::default() };
+    state.apply(propose(Proposal::Decide { evicted, attempt: attempt + 1, tail }));
+    state.apply(propose(Proposal::Recovered { evicted }));
+    assert_eq!(state.map.additions.footed, BTreeSet::from([segment]));
+    state.apply(command(vec![Step::Forget(evicted)]));
+    assert!(state.map.additions.footed.is_empty());
 }
 
 #[test]

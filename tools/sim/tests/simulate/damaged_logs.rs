@@ -80,6 +80,22 @@ fn a_recovery_waits_for_the_other_replica_of_a_segment_that_is_all_zeros() {
     }
 }
 
+/// Segments fill so fast that the steward dies at any step of making a new one ready.
+#[test]
+fn a_spare_that_has_no_footer_yet_does_not_make_a_recovery_wait_for_a_server() {
+    for seed in 0..24 {
+        let mut plan = plan(seed);
+        (plan.load.most_value_bytes, plan.load.write_percent) = (4000, 90);
+        (plan.load.span, plan.setup.commit) = (SECOND, 10 * MILLI);
+        let pause = Fault::Pause(2500 * MILLI);
+        let acts = [(0, server(0), pause), (seed * 2 * MILLI, Who::Subject, crash(100))];
+        plan.scenes = vec![on(300, Cue::ProposeSeal, &acts)];
+        let Report { failure, tally } = run(&plan, false);
+        assert_eq!(failure, None, "seed {seed}");
+        assert!(tally.counts.contains_key("tails with a server down"), "seed {seed} waited");
+    }
+}
+
 #[test]
 fn one_flipped_bit_does_not_make_a_recovery_wait_for_a_server() {
     for seed in 0..18 {
