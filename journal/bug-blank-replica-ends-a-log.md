@@ -48,7 +48,9 @@ The simulator had not found it because its damage is undone whenever it leaves a
 - While a slot is awaited, the cleaner does not free a segment with no footer and a silent replica.
 - A copy of a tail has 40 bytes less in each segment.
 
-## What is still open
+## What was still open
+
+This was [fixed the next day](bug-wiped-segment-loses-writes.md).
 
 A recovery cannot wait when it is unsure. Every node has spares, so one dead server would stop the recovery of any node. It therefore misses the last writes of a dead node if a whole
 segment, footer included, is zeros on one server while the other is away. `a_recovery_waits_for_the_other_replica_of_a_segment_that_is_all_zeros` shows it, and is expected to fail.

@@ -80,6 +80,22 @@ fn a_recovery_waits_for_the_other_replica_of_a_segment_that_is_all_zeros() {
     }
 }
 
+/// Only the map says that the segment had a footer.
+#[test]
+fn a_last_replica_whose_end_is_wiped_is_a_loss_and_never_an_old_value() {
+    assert_reaches(&["logs damaged", "tails lost"], 12, |seed| {
+        let mut plan = steward_dies(seed, Harm::Zero(Which::Last, u32::MAX), true);
+        let damage = plan.scenes[0].acts[1].2;
+        plan.scenes[0].acts = vec![
+            (0, Who::Subject, cut(Hosts::SERVERS, Way::Out, 50)),
+            (MILLI, Who::Subject, crash(100)),
+            (2 * MILLI, server(1), crash(10)),
+            (3 * MILLI, server(0), damage),
+        ];
+        plan
+    });
+}
+
 /// Segments fill so fast that the steward dies at any step of making a new one ready.
 #[test]
 fn a_spare_that_has_no_footer_yet_does_not_make_a_recovery_wait_for_a_server() {
