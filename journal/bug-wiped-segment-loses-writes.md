@@ -36,10 +36,14 @@ A first footer that is under way when its link breaks may arrive after later one
 - `a_spare_that_has_no_footer_yet_does_not_make_a_recovery_wait_for_a_server` there, and `the_copy_of_a_tail_is_footed_from_its_decision_until_it_is_sealed` in `crates/control/src/state/tests.rs`.
 - The simulator no longer undoes damage that leaves a replica with no trace of its use. 5,000 seeds with `--damage` pass so, and 1,000 without.
 
+`a_wiped_server_does_not_get_the_records_on_an_absent_one_freed` relied on this bug: it wiped a server with the other away, and expected the recovery to go on.
+It now leaves the footers of the dead steward's open segments. The sealed ones, which it is about, are still all zeros.
+
 Two other tests had reached their paths by luck, and no longer did:
 
 - The expected failure of `a_recovery_that_waited_for_a_cut_server_gets_nobody_evicted` rested on seed 883. It is now a script of the cause, which fails in about half of its seeds. That bug is still open.
 - `an_index_that_outlives_its_tables_never_calls_a_lost_key_absent` reached its path in 2 of 71 seeds before, and in none of 375 after. Its tables are now written slowly, and 18 of 20 seeds reach it.
+  Neither form of it fails if a round is made to pass over shards with lost tables, which was the bug that it was written for.
 
 ## What it costs
 

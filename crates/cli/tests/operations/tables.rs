@@ -3,6 +3,7 @@
 use hotshard_cluster::{Role, Signal, Spec};
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::cell::Cell;
+use hotshard_format::footer::FOOTER;
 use hotshard_format::slot::{SLOT_BYTES, Slot};
 use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
@@ -400,6 +401,24 @@ fn losing_the_server_with_the_damaged_slot_loses_nothing() {
     assert_eq!(local.json("accept-loss")["were_lost"], 0);
 }
 
+/// Of a lone log at rest, by offset: those of its spares, and those that name its newest batch.
+fn footers_of_open_segments(
+    local: &Local,
+    server: usize,
+    region_bytes: u64,
+    segment_bytes: u64,
+) -> Vec<(u64, Vec<u8>)> {
+    // Segments take the highest blocks of a region, and tables the lowest.
+    let blocks = (region_bytes - FIRST_EXTENT) / segment_bytes;
+    let ends = (blocks / 2..=blocks).map(|nth| FIRST_EXTENT + nth * segment_bytes);
+    let read = |offset| run(local, server, &[Verb::Read { offset, length: FOOTER as u32 }]);
+    let mut footers = Vec::from_iter(ends.map(|end| end - FOOTER as u64).map(|at| (at, read(at))));
+    let next = |footer: &[u8]| u64::from_le_bytes(footer.as_chunks().0[2]);
+    let newest = footers.iter().map(|(_, footer)| next(footer)).max().unwrap();
+    footers.retain(|(_, footer)| [0, newest].contains(&next(footer)));
+    footers
+}
+
 /// The server that answers shows blank segments, and the cleaner is after them for their missing replicas.
 #[test]
 fn a_wiped_server_does_not_get_the_records_on_an_absent_one_freed() {
@@ -429,9 +448,14 @@ fn a_wiped_server_does_not_get_the_records_on_an_absent_one_freed() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     (0..2).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
     local.cluster.signal(Role::MemoryServer, away, Signal::STOP).unwrap();
+    // Without these the recovery would wait for the other server, and nothing would be cleaned.
+    let footers = footers_of_open_segments(&local, wiped, bytes, 4 << 20);
     for offset in (FIRST_EXTENT..bytes).step_by(4 << 20) {
         let zeros = vec![0; (bytes - offset).min(4 << 20) as usize];
         run(&local, wiped, &[Verb::Write { offset, bytes: &zeros }]);
+    }
+    for (offset, footer) in footers {
+        run(&local, wiped, &[Verb::Write { offset, bytes: &footer }]);
     }
     local.cluster.restart(Role::Node, 0).unwrap();
     await_heir(&local, 2);
