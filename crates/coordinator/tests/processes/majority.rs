@@ -6,7 +6,7 @@ use std::time::Instant;
 use hotshard_coordinator::admin::{Client, Error, Refusal};
 use hotshard_coordinator::{Phase, Stamp};
 use hotshard_format::ids::MapVersion;
-use hotshard_map::{Errand, ToCoordinator, ToNode};
+use hotshard_map::{Errand, MemberState, ToCoordinator, ToNode};
 use hotshard_memory_server::Running;
 use hotshard_wire::Role;
 use rustix::process::Signal;
@@ -29,8 +29,15 @@ struct Stage {
 pub fn formed(group: &Group) -> Node {
     let mut node = Node::join(group).stay(group);
     eventually("the cluster forms", || {
-        node.leader.send(&ToCoordinator::Reach(node.member?, Default::default())).unwrap();
-        node.follow().unwrap();
+        let member = node.member?;
+        let sent = node.leader.send(&ToCoordinator::Reach(member, Default::default()));
+        let is_active = |node: &Node| {
+            node.map.members.get(&member).is_some_and(|it| it.state == MemberState::Active)
+        };
+        // A stall of this process costs the node its lease.
+        if sent.and_then(|()| node.follow()).is_err() || !is_active(&node) {
+            node = Node::join(group).stay(group);
+        }
         node.map.shards.first().map(drop)
     });
     let has_formed = |id| group.view(id).status.formed;

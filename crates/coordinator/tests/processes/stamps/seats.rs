@@ -50,6 +50,11 @@ fn start_behind(group: &mut Group, proxies: &[String], targets: &Mutex<Vec<Strin
     }
 }
 
+/// A drain is refused while the others' answers are late.
+fn keep_from_leading(group: &Group, id: usize) {
+    eventually("it is drained", || group.client().drain_coordinator(id as u64).ok());
+}
+
 impl Sites {
     fn new(count: u16) -> Self {
         let (mut near, mut witness) = (Group::new(count), Witness::default());
@@ -67,7 +72,7 @@ impl Sites {
         }
         near.start_all();
         // The far site is to have the leader.
-        (0..few).for_each(|id| near.client().drain_coordinator(id as u64).unwrap());
+        (0..few).for_each(|id| keep_from_leading(&near, id));
         witness.commit(&near);
         let node = formed(&near);
         let (_, applied) = pause_at_rest(&near, |id, _| id >= few);
@@ -227,7 +232,7 @@ fn a_folder_that_is_lost_does_not_let_a_replaced_run_count_again() {
         let proxies = Vec::from_iter((0..3).map(|id| proxy_to(&targets, id)));
         start_behind(&mut group, &proxies, &targets);
         group.all_serve();
-        group.client().drain_coordinator(1).unwrap();
+        keep_from_leading(&group, 1);
         formed(&group);
         come_to_rest(&group, &[0, 1, 2]);
         let (old, old_address) = (group.processes[1].take().unwrap(), group.addresses[1].clone());
