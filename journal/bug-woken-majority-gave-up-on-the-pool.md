@@ -34,8 +34,9 @@ The tests had faults of their own. No limit was loosened.
 | They took 1.5 s without an entry to mean that none would come. One that came just before the pause, as when a server is marked down, was blamed on the replaced. We saw that fail `a_majority_with_empty_folders_shuts_its_predecessors_out`. | `pause_at_rest` checks the logs and the stamps after the pause, and begins again if an entry was on its way. |
 | `two_that_are_cut_from_the_pool_commit_nothing_without_the_third` had the same gap before it killed the leader. It failed in none of 98 runs here, so that is only the likely cause. | The same. |
 | A stall of the test process could get a drain refused, or the first node evicted, while a test was being set up. We saw the first. | The set-up asks again, or joins again. |
+| The proxy started four threads for each connection, one connection at a time. After a stall on a busy machine, coordinators behind it stayed silent for 30 s. We infer that it fell behind their redials. With pauses of 0.7 s, 7 of 88 tests failed, among them two of the three from CI. | It has one thread and a task for each connection. None of 88 then failed. |
 | The servers stalled the test process. | They take no memory in advance. |
-| `a_commit_that_follows_another_takes_one_round_trip` timed the disk too, and failed with syncs of 80 ms. | Its coordinators skip their syncs. It still fails with 16 tests at once on two busy cores. |
+| `a_commit_that_follows_another_takes_one_round_trip` timed the disk too, and failed with syncs of 80 ms. | Its coordinators skip their syncs. It also failed twice with 16 tests at once on two busy cores, with the old proxy. |
 | A server that was restarted in place could not listen, in 2 of 3 runs at once. We infer that another test's child held its socket between fork and exec. | It waits until it can. |
 | `one_that_cannot_hear_the_leader_does_not_depose_it` failed when the machine stalled for half a second, and the third lost the leader too. | It tries until the term stays twice in a row. That is weaker against a fault that shows only at times. |
 

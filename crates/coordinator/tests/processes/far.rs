@@ -1,46 +1,63 @@
 //! Coordinators with a long round trip between them.
 
-use std::io::{Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::mpsc;
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::sleep_until;
 
 use crate::group::{Group, Launch, eventually};
 use crate::node::{Node, Witness};
 
 const ROUND_TRIP: Duration = Duration::from_millis(80);
 
-fn delay(mut from: TcpStream, mut to: TcpStream, by: Duration) {
-    let (sender, late) = mpsc::channel::<(Instant, Vec<u8>)>();
-    to.set_nodelay(true).unwrap();
-    thread::spawn(move || {
-        let mut buffer = [0; 1 << 16];
-        while let Ok(length @ 1..) = from.read(&mut buffer) {
+/// Returns when `from` has ended and all its bytes have been passed on.
+async fn delay(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, by: Duration) {
+    let (sender, mut late) = mpsc::unbounded_channel();
+    let reading = async move {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = from.read(&mut buffer).await {
             sender.send((Instant::now() + by, buffer[..length].to_vec())).ok();
         }
-    });
-    thread::spawn(move || {
-        for (due, bytes) in late {
-            thread::sleep(due.saturating_duration_since(Instant::now()));
-            to.write_all(&bytes).ok();
+    };
+    let writing = async {
+        while let Some((due, bytes)) = late.recv().await {
+            if due > Instant::now() {
+                sleep_until(due.into()).await;
+            }
+            to.write_all(&bytes).await.ok();
         }
-        to.shutdown(Shutdown::Both).ok();
-    });
+    };
+    tokio::join!(reading, writing);
+}
+
+async fn relay(near: TcpStream, target: String, each_way: Duration) -> io::Result<()> {
+    let far = TcpStream::connect(target).await?;
+    near.set_nodelay(true).and(far.set_nodelay(true))?;
+    let ((from_near, to_near), (from_far, to_far)) = (near.into_split(), far.into_split());
+    tokio::join!(delay(from_near, to_far, each_way), delay(from_far, to_near, each_way));
+    Ok(())
 }
 
 /// Returns an address that leads to `target`, for as long as this process lives.
+///
+/// It has one thread. If it started some for each connection, a busy machine would get to each only after
+/// its caller had given up and dialled again.
 pub fn proxy(round_trip: Duration, target: impl Fn() -> String + Send + 'static) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    thread::spawn(move || {
-        for near in listener.incoming().flatten() {
-            if let Ok(far) = TcpStream::connect(target()) {
-                delay(near.try_clone().unwrap(), far.try_clone().unwrap(), round_trip / 2);
-                delay(far, near, round_trip / 2);
+    let accepting = async move {
+        loop {
+            if let Ok((near, _)) = listener.accept().await {
+                tokio::spawn(relay(near, target(), round_trip / 2));
             }
         }
-    });
+    };
+    thread::spawn(move || runtime.block_on(accepting));
     address
 }
 
