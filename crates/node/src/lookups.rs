@@ -210,7 +210,8 @@ impl Lookups {
     }
 
     /// The lookups of its caller, up to its own last.
-    pub(crate) fn depth(&self) -> usize {
+    #[doc(hidden)]
+    pub fn depth(&self) -> usize {
         self.ahead + self.len()
     }
 

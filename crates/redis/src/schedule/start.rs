@@ -121,6 +121,7 @@ impl Schedule {
                 let Job::Lookups(mut lookups) = self.take_job(place) else {
                     unreachable!("a batch's job is its lookups");
                 };
+                lookups.follow(self.started - charge);
                 let allowance = self.expected(keys).max(share.spare).min(share.room);
                 lookups.allow(allowance);
                 lookups.lend(account, if next.due.firm { share.room - allowance } else { 0 });

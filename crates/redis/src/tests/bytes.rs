@@ -64,6 +64,14 @@ fn clients_that_do_not_read_share_one_bound_and_leave_room_for_others() {
 }
 
 #[test]
+fn each_batch_of_a_long_command_tells_the_node_how_much_is_ahead_of_it() {
+    let rig = Rig::new();
+    let keys = String::from_iter((0..1000).map(|n| format!(" k{n}")));
+    rig.client().ask(&format!("MGET{keys}"));
+    assert_eq!(rig.state().deepest, 1000);
+}
+
+#[test]
 fn writes_that_return_values_count_too() {
     let rig = with_large_values(1000);
     let mut client = rig.client();

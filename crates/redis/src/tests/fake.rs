@@ -36,6 +36,8 @@ pub struct State {
     pub jobs: usize,
     pub lookups: usize,
     pub ended: usize,
+    /// The most lookups that a batch has said its connection has under way.
+    pub deepest: usize,
     /// The bytes of the values that lookups have brought.
     pub fetched: usize,
     /// The most bytes that the writes so far could return, were each key's value the largest.
@@ -118,6 +120,7 @@ impl Backend for Fake {
         let stalled = match &job {
             Job::Lookups(keys) => {
                 state.lookups += keys.len();
+                state.deepest = state.deepest.max(keys.depth());
                 (0..keys.len()).any(|index| stalls(keys.key(index)))
             }
             Job::Write { key, .. } | Job::BulkWrite { key, .. } => stalls(key),
