@@ -40,6 +40,9 @@ The tests had faults of their own. No limit was loosened.
 | A server that was restarted in place could not listen, in 2 of 3 runs at once. We infer that another test's child held its socket between fork and exec. | It waits until it can. |
 | `one_that_cannot_hear_the_leader_does_not_depose_it` failed when the machine stalled for half a second, and the third lost the leader too. | It tries until the term stays twice in a row. That is weaker against a fault that shows only at times. |
 
+With syncs of 4 to 64 ms, and before the last two changes to the set-up and the proxy, the whole suite passed 25 times at loads of 90 to 200 on 32 cores. Six of those runs had two cores.
+When the load passed 400, all 13 runs that were under way failed, with or without those changes. The final suite passed as soon as the load fell. The goal of 20 runs in a row on it was not reached.
+
 ## What it cost
 
 If most coordinators wake from such a pause while neither they nor the nodes reach half of the servers, they change nothing and grant no lease until the pool answers, its servers restart in place, or they are restarted.
