@@ -71,6 +71,17 @@ fn the_engine_sleeps_on_only_while_too_few_requests_wait() {
 }
 
 #[test]
+fn requests_that_have_all_been_taken_keep_nobody_awake() {
+    model_with_queue(|| {
+        let ((shared, poll), mailbox) = (start(), Arc::default());
+        let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
+        callers.into_iter().for_each(|caller| caller.join().unwrap());
+        shared.take(&mut VecDeque::new());
+        assert!(shared.queue.doze(Sleep { requests: 1, until: Moment(0) }) && !was_woken(poll));
+    });
+}
+
+#[test]
 fn the_engine_never_sleeps_past_the_time_to_start_a_request() {
     assert_woken_if_left(Sleep { requests: 100, until: Moment::NEVER }, 1);
 }

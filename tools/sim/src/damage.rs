@@ -100,6 +100,9 @@ impl World {
     /// The shards whose recovery may have to wait: their steward's tail is undecided, and past the trim mark
     /// it has a damaged batch in a segment whose other replica is on a server that is down.
     pub(crate) fn shards_awaiting_a_replica(&self) -> u32 {
+        if !self.tally.counts.contains_key("logs damaged") {
+            return 0;
+        }
         let map = self.map();
         let is_awaited = |(segment, row): (SegmentId, &Segment)| {
             let start = Address { segment, born: row.born, offset: 0 };

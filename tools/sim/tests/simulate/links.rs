@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, at, crash, plan, server};
+use crate::script::{assert_passes, assert_passes_but_for, at, crash, plan, server};
 
 const LARGE_SEGMENT: u64 = 256 << 10;
 
@@ -47,6 +47,13 @@ fn cleaning_refuses_no_update_on_links_with_room() {
     let tally = assert_passes(2, steady_updates);
     assert!(tally.counts["relocations"] > 200, "{:#?}", tally.counts);
     assert_none(&tally, &["maps with no room", "UNKNOWN"]);
+}
+
+/// On links this slow, a round of cleaning can keep a write from the log for too long.
+#[test]
+#[should_panic(expected = "an open bug")]
+fn cleaning_refuses_no_update_with_any_seed() {
+    assert_passes_but_for("ended in TryAgain", 24, |seed| steady_updates(80 + seed));
 }
 
 #[test]

@@ -47,6 +47,7 @@ fn short_writes_to_a_steward_that_stops_wait_for_their_answers() {
     for key in &keys {
         eventually("the key is stored", || store.put(key, "0").wait().is_ok());
     }
+    let rejoins = store.status().counters.rejoins;
     local.cluster.signal(Role::Node, 0, Signal::STOP).unwrap();
     let (mut pipeline, began) = (store.pipeline(|| {}).shared(), Instant::now());
     for (token, key) in (0..).zip(&keys) {
@@ -68,7 +69,9 @@ fn short_writes_to_a_steward_that_stops_wait_for_their_answers() {
         let is_unknown = |(_, end): &(u64, Done)| matches!(end, Done::Write(Err(Error::Unknown)));
         // A host that is short of CPU time can keep the recovery from ending, or get this node evicted.
         if ends.iter().any(is_unknown) && began.elapsed() < REQUEST_LIMIT {
-            eventually("this node's own eviction shows", || store.status().counters.rejoins > 0);
+            eventually("this node's own eviction shows", || {
+                store.status().counters.rejoins > rejoins
+            });
         }
     }
     local.cluster.signal(Role::Node, 0, Signal::CONT).unwrap();
@@ -76,10 +79,12 @@ fn short_writes_to_a_steward_that_stops_wait_for_their_answers() {
         let expected = match end {
             Done::Write(Ok(_)) => "1",
             Done::Write(Err(Error::TryAgain)) => "0",
-            _ => continue,
+            Done::Write(Err(Error::Unknown)) => continue,
+            other => panic!("{other:?}"),
         };
-        eventually("the key agrees with its answer", || {
-            store.get(&keys[token as usize]).wait() == Ok(Some(expected.into()))
+        eventually("the key is read", || {
+            let read = store.get(&keys[token as usize]).wait();
+            read.map(|value| assert_eq!(value, Some(expected.into()))).is_ok()
         });
     }
 }
