@@ -30,6 +30,8 @@ pub struct Head {
     pub judging: U64,
     /// The end of the receiver's pair lease, on the receiver's clock; or zero.
     pub lease_until: U64,
+    /// The least that the sender took the receiver's clock to show when the frame first left; or zero.
+    pub assumed: U64,
     /// The time between the sender's rounds in microseconds, while it paces them; else zero.
     pub period: U16,
     /// The least such time that the sender needs of those who send to it.

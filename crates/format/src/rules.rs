@@ -69,6 +69,8 @@ pub enum Rule {
     TimeFromPool,
     /// So does a read that may miss a write that is under way.
     TimeForReads,
+    /// A node's clock for limits is never behind what a peer whose frame it has read takes it to be.
+    AssumedClock,
     /// A reader leaves a key to its steward if it has expired by a peer's time.
     PeersTime,
     /// A steward answers no read of a key whose logged write is past its limit.

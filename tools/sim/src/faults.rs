@@ -135,6 +135,7 @@ impl World {
             (Fault::Burst { span }, _) => self.burst(span),
             (Fault::Flood(span), _) => self.flood(span),
             (Fault::Bulk, Host::Node(n)) => self.workload.bulk_nodes.push(n),
+            (Fault::Deserted, Host::Node(n)) => self.workload.deserted_nodes.push(n),
             (Fault::Litter, _) => self.faults.litters = true,
             (Fault::Upgrade { damaged }, _) => self.upgrade(damaged),
             _ if !self.is_up(host) => {}

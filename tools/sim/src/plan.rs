@@ -302,6 +302,8 @@ pub enum Fault {
     Flood(Nanos),
     /// From now on, the node's clients are bulk jobs.
     Bulk,
+    /// From now on, the node has no clients.
+    Deserted,
     /// One node's callers ask for more than it can carry: a job every `gap`, and up to `batch` keys
     /// in each lookup.
     Rush {

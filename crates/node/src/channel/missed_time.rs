@@ -8,6 +8,10 @@
 //! A witness shows only the freezes after its first reading. So it counts once an older one has been
 //! heard since, or no write from before can be left.
 //!
+//! The witnesses may have been frozen too. So each frame also says what its sender takes that clock to
+//! show at least, which is the reckoning by which it sets limits, and the clock is put forward to that.
+//! Whatever an origin asks after a write has ended thus finds the write past its limit.
+//!
 //! Deadlines stay on the boot clock. One that came early would end a write before its limit.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,7 +62,10 @@ pub struct Stop {
 
 #[derive(Default)]
 pub struct MissedTime {
+    /// What the witnesses have shown, and what peers have. A freeze may count in both, which only brings
+    /// limits forward. A peer shows just a part of it, and the wall clock needs to know the whole.
     total: Duration,
+    put_forward: Duration,
     leads: BTreeMap<Witness, Lead>,
     /// The memory servers of older releases.
     clockless: BTreeSet<ServerId>,
@@ -79,7 +86,18 @@ pub struct MissedTime {
 
 impl MissedTime {
     pub fn total(&self) -> Duration {
-        self.total
+        self.total + self.put_forward
+    }
+
+    /// Takes in the least that a peer took the mended clock to show, some time before `now`.
+    #[inline]
+    pub fn assumed(&mut self, least: Moment, now: Moment) {
+        let behind = least - (now + self.total());
+        // The frames behind a late write mostly show the freeze too, which would hide the second rule.
+        if !behind.is_zero() && upheld(Rule::AssumedClock) && upheld(Rule::ProofForWrites) {
+            self.put_forward += behind;
+            self.doubted_until = now + REQUEST_LIMIT;
+        }
     }
 
     /// Every freeze up to this moment has been noticed.
@@ -227,6 +245,19 @@ mod tests {
         assert!(missed.heard(SECOND, at(2_067), [at(160), at(161)]).is_none());
         assert_eq!(missed.total(), Duration::from_millis(1999));
         assert!(missed.was_frozen_lately(at(1900)) && !missed.was_frozen_lately(at(2000)));
+    }
+
+    #[test]
+    fn peers_put_the_clock_forward_only_to_what_they_assume_and_hide_nothing_from_witnesses() {
+        let mut missed = MissedTime::default();
+        missed.heard(FIRST, at(100), [at(100), at(100)]);
+        missed.assumed(at(110), at(110));
+        assert!(missed.total().is_zero() && !missed.was_frozen_lately(at(110)));
+        [920, 900, 920].into_iter().for_each(|least| missed.assumed(at(least), at(120)));
+        assert_eq!(missed.total(), Duration::from_millis(800));
+        assert!(missed.was_frozen_lately(at(120)));
+        let stop = missed.heard(FIRST, at(1130), [at(130), at(130)]).unwrap();
+        assert_eq!(stop.frozen, Duration::from_secs(1));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::record::{Content, Record};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::UnixMillis;
+use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_wire::frame;
 use zerocopy::FromBytes;
 
@@ -22,6 +22,7 @@ impl Node {
     pub(super) fn peer_frame(&mut self, peer: Peer, way: Way, body: &[u8]) -> Option<()> {
         let (head, mut messages) = Head::ref_from_prefix(body).ok()?;
         let is_next = self.ctx.peers.session(peer)?.receive(head, way, self.ctx.now)?;
+        self.ctx.missed.assumed(Moment(head.assumed.get()), self.ctx.now);
         if !is_next && upheld(Rule::VoucherInOrder) {
             return Some(());
         }

@@ -35,6 +35,7 @@ pub struct Workload {
     pub rate: Option<u64>,
     /// The nodes whose clients are bulk jobs.
     pub bulk_nodes: Vec<usize>,
+    pub deserted_nodes: Vec<usize>,
     next_job: Nanos,
     flood_until: Nanos,
     burst_until: Nanos,
@@ -89,6 +90,7 @@ impl Workload {
             written: 0,
             rate: None,
             bulk_nodes: Vec::new(),
+            deserted_nodes: Vec::new(),
             next_job: 0,
             flood_until: 0,
             burst_until: 0,
@@ -247,7 +249,7 @@ impl World {
         self.schedule_job(gap);
 
         let n = self.dice.below(self.setup.nodes);
-        if self.nodes[n].is_none() {
+        if self.nodes[n].is_none() || self.workload.deserted_nodes.contains(&n) {
             return;
         }
         if self.workload.load.scan_every.is_some_and(|every| self.dice.below(every) == 0) {

@@ -138,6 +138,36 @@ fn a_server_that_the_steward_has_never_heard_hides_no_freeze() {
     });
 }
 
+/// Every memory server and coordinator is frozen with it, so only the other nodes know the time.
+fn frozen_with_all_witnesses(seed: u64) -> Plan {
+    let mut plan = frozen_past_limits(seed);
+    let (acts, stop) = (&mut plan.scenes[0].acts, Fault::Freeze(700 * MILLI));
+    acts.retain(|act| !matches!(act.2, Fault::Pause(_)));
+    let witnesses =
+        Hosts::SERVERS.iter().take(plan.setup.servers).chain(Hosts::COORDINATORS.iter());
+    acts.extend(witnesses.map(|host| (MILLI, Who::Host(host), stop)));
+    plan
+}
+
+/// The same, and all clients are at other nodes.
+pub fn frozen_with_all_witnesses_and_no_client(seed: u64) -> Plan {
+    let mut plan = frozen_with_all_witnesses(seed);
+    plan.scenes.push(at(0, Who::Owner, &[(0, Who::Subject, Fault::Deserted)]));
+    plan
+}
+
+#[test]
+fn unknown_is_final_at_running_nodes_whoever_was_frozen_with_the_steward() {
+    assert_reaches(&["UNKNOWN"], 96, frozen_with_all_witnesses_and_no_client);
+}
+
+/// An open bug: the steward's own clients read before it has heard any host that ran on.
+#[test]
+#[should_panic(expected = "Linearizable")]
+fn unknown_is_final_at_a_steward_that_was_frozen_with_all_witnesses() {
+    assert_passes(300, frozen_with_all_witnesses);
+}
+
 /// Writes wait for a server's clock. Reads of cached keys that have expired, which have no limit, are among them.
 #[test]
 fn writes_that_come_while_no_server_answers_are_refused_in_time() {

@@ -8,7 +8,8 @@ use crate::clocks::ahead_with_no_room;
 use crate::frozen::{
     frozen_among_old_servers, frozen_before_own_writes, frozen_direct_reader, frozen_giver,
     frozen_owner, frozen_past_expiry, frozen_past_limits, frozen_reader_of_expired_keys,
-    frozen_while_coordinators_restart, frozen_with_coordinators, lost_invalidation,
+    frozen_while_coordinators_restart, frozen_with_all_witnesses_and_no_client,
+    frozen_with_coordinators, lost_invalidation,
 };
 use crate::ids::{
     busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
@@ -173,6 +174,7 @@ rules! {
     old_witness: OldWitness, frozen_while_coordinators_restart;
     time_from_pool: TimeFromPool, frozen_with_coordinators;
     time_for_reads: TimeForReads, frozen_with_coordinators;
+    assumed_clock: AssumedClock, frozen_with_all_witnesses_and_no_client;
     peers_time: PeersTime, frozen_reader_of_expired_keys;
     proof_for_writes: ProofForWrites, frozen_before_own_writes;
     await_overdue: AwaitOverdue, late_appends(Policy::Static);

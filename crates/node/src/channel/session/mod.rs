@@ -16,7 +16,7 @@ use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::time::{Moment, NotAhead, UnixMillis};
 use hotshard_wire::frame;
-use zerocopy::IntoBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::channel::datagram_path::{BURST, DatagramPath, WINDOW};
 use crate::channel::dial::Dial;
@@ -280,7 +280,12 @@ impl Session {
             self.end(head);
             None
         };
-        self.kept.range_mut(self.sent..).for_each(|kept| kept.at = kept.at.min(terms.now));
+        for kept in self.kept.range_mut(self.sent..) {
+            kept.at = kept.at.min(terms.now);
+            // A frame that was ended early may be read long before the last one comes.
+            let early = Head::mut_from_bytes(&mut kept.bytes[frame::PREFIX..BODY_AT]);
+            early.expect("a frame begins with its head").assumed = head.assumed;
+        }
         if !next.on_stream && self.fits_datagrams() {
             let frames = self.kept.range(self.sent..).map(|kept| &kept.bytes[..]).chain(bare);
             frames.for_each(|frame| send(Way::Datagram, &frame[frame::PREFIX..]));
@@ -312,6 +317,7 @@ impl Session {
             wall: terms.wall.0.into(),
             judging: terms.judging.0.0.into(),
             lease_until: self.leases.give(terms.now, terms.lease).0.into(),
+            assumed: self.leases.least_clock(terms.now).unwrap_or_default().0.into(),
             period: (terms.period.as_micros() as u16).into(),
             needed_period: (terms.needed_period.as_micros() as u16).into(),
             flags,

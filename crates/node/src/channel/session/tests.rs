@@ -22,6 +22,24 @@ fn a_peer_is_swamped_only_while_it_answers_with_much_unread() {
     assert!(!session.is_swamped(at(150)));
 }
 
+#[test]
+fn each_frame_says_what_its_sender_takes_the_peers_clock_to_be_as_it_leaves() {
+    let mut session = Session::new(Peer::default(), at(0));
+    session.receive(
+        &Head { clock: at(7000).0.into(), flags: Head::BARE, ..Head::default() },
+        Way::Stream,
+        at(0),
+    );
+    while session.open_number() < 3 {
+        session.send(&Message::Refused(RequestId(0)));
+    }
+    let mut assumed = Vec::new();
+    session.flush(Terms { now: at(1000), ..Terms::default() }, |_, bytes| {
+        assumed.push(Head::ref_from_prefix(&bytes[frame::PREFIX..]).unwrap().0.assumed.get());
+    });
+    assert_eq!(assumed, [at(7800).0; 3]);
+}
+
 /// What fits an MTU of 1,500.
 const LONGEST: usize = 1420;
 
