@@ -1,4 +1,4 @@
-# Results behind stalled writes could take all of the port's buffers (open)
+# Results behind stalled writes could take all of the port's buffers
 
 Date: 2027-01-07
 
@@ -25,4 +25,14 @@ This half and the 128 MiB of stalled lookups are counted apart. If results behin
 ## Why it was undone
 
 A tester of that fix ran two slow readers of 1 MB values, with no fault. They held half of the budget, so another client's plain pipeline of `SET` and `GET` ran one step at a time, and 38 to 62% of its `SET`s got `TRYAGAIN`.
-That takes less than the old bug does, which needs a crowd of connections behind stalled writes. So the fix is out, and its test is expected to fail. A better one would count only what lies behind writes against their half.
+That takes less than the old bug does, which needs a crowd of connections behind stalled writes. So that fix was taken out.
+
+## The second fix
+
+Only the bytes that lie behind an unfinished write count against the half (`schedule/behind.rs`), so slow readers take none of it. Connections share it as they share the whole: each may take more only while it holds less than is free.
+Spare allowances and loans come out of it in the same way, or many small pipelines would fill it with room that they never use.
+
+The first test now passes. `reads_behind_a_write_start_at_once_beside_clients_that_hold_half_of_the_buffers` covers the tester's case. Neither was tried on a real cluster.
+
+The cost: one connection's results behind its writes get at most 64 MiB, and while a crowd fills the half, other pipelines' large reads wait for their earlier writes.
+This half and the 128 MiB of stalled lookups are still counted apart, so both together can use up the budget.

@@ -8,12 +8,21 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 /// What the batches of all of a server's clients have drawn, and may.
 #[derive(Debug, Default)]
 pub struct Credit {
-    drawn: AtomicUsize,
-    limit: AtomicUsize,
+    /// For every batch.
+    pub all: Line,
+    /// The batches whose results wait for a write draw on this too.
+    pub behind_writes: Line,
     has_refunds: AtomicBool,
 }
 
-impl Credit {
+/// One bound on what batches draw.
+#[derive(Debug, Default)]
+pub struct Line {
+    drawn: AtomicUsize,
+    limit: AtomicUsize,
+}
+
+impl Line {
     /// The bytes that batches hold.
     pub fn drawn(&self) -> usize {
         self.drawn.load(Relaxed)
@@ -22,6 +31,28 @@ impl Credit {
     /// Bounds what they hold together, from now on.
     pub fn set_limit(&self, bytes: usize) {
         self.limit.store(bytes, Relaxed);
+    }
+
+    fn draw(&self, bytes: usize) -> bool {
+        let more = |all: usize| Some(all + bytes).filter(|all| *all <= self.limit.load(Relaxed));
+        self.drawn.fetch_update(Relaxed, Relaxed, more).is_ok()
+    }
+
+    fn repay(&self, bytes: usize) {
+        self.drawn.fetch_sub(bytes, Relaxed);
+    }
+}
+
+impl Credit {
+    fn draw(&self, bytes: usize, is_behind_write: bool) -> bool {
+        if !self.all.draw(bytes) {
+            return false;
+        }
+        let fits = !is_behind_write || self.behind_writes.draw(bytes);
+        if !fits {
+            self.all.repay(bytes);
+        }
+        fits
     }
 
     /// Whether any account has had a refund since the last call.
@@ -69,18 +100,17 @@ pub(crate) struct Loan {
     drawn: usize,
     refunded: usize,
     most: usize,
+    is_behind_write: bool,
 }
 
 impl Loan {
-    pub fn new(account: Arc<Account>, most: usize) -> Self {
-        Self { account, drawn: 0, refunded: 0, most }
+    pub fn new(account: Arc<Account>, most: usize, is_behind_write: bool) -> Self {
+        Self { account, drawn: 0, refunded: 0, most, is_behind_write }
     }
 
     pub fn draw(&mut self, bytes: usize) -> bool {
-        let Credit { drawn, limit, .. } = &*self.account.credit;
-        let more = |all: usize| Some(all + bytes).filter(|all| *all <= limit.load(Relaxed));
         let fits = self.drawn + bytes <= self.most + self.refunded
-            && drawn.fetch_update(Relaxed, Relaxed, more).is_ok();
+            && self.account.credit.draw(bytes, self.is_behind_write);
         if fits {
             self.drawn += bytes;
             self.account.drawn.fetch_add(bytes, Relaxed);
@@ -100,14 +130,17 @@ impl Loan {
     fn repay(&mut self, bytes: usize) {
         self.drawn -= bytes;
         self.account.drawn.fetch_sub(bytes, Relaxed);
-        self.account.credit.drawn.fetch_sub(bytes, Relaxed);
+        self.account.credit.all.repay(bytes);
+        if self.is_behind_write {
+            self.account.credit.behind_writes.repay(bytes);
+        }
     }
 }
 
 /// The clone has drawn nothing.
 impl Clone for Loan {
     fn clone(&self) -> Self {
-        Self::new(self.account.clone(), self.most)
+        Self::new(self.account.clone(), self.most, self.is_behind_write)
     }
 }
 

@@ -197,9 +197,9 @@ impl Lookups {
     /// Lets the batch go up to `most` bytes past its allowance, while `account` can draw them. They are
     /// given back with the next [`allow`](Self::allow), or when it is cleared.
     #[doc(hidden)]
-    pub fn lend(&mut self, account: &Arc<Account>, most: usize) {
+    pub fn lend(&mut self, account: &Arc<Account>, most: usize, is_behind_write: bool) {
         if let Some(allowance) = &mut self.allowance {
-            allowance.loan = Some(Loan::new(account.clone(), most));
+            allowance.loan = Some(Loan::new(account.clone(), most, is_behind_write));
         }
     }
 

@@ -5,13 +5,16 @@
 //! connection's share would then never be finished, so one connection at a time, in the order of
 //! asking, is *favoured*: it may go past its share until its oldest reply is whole. That long
 //! reply is not counted against connections that hold little, so they need not wait for their turn.
+//!
+//! A write may wait for a steward that is down, and cannot be ended early as a lookup can. So the
+//! results behind unfinished writes may take only half of the budget, which they share in the same way.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use hotshard_client::{Credit, MAX_LIST_BYTES};
 
-use crate::limits::{LEAST_SHARE, MAX_HELD};
+use crate::limits::{LEAST_SHARE, MAX_BEHIND_WRITES, MAX_HELD};
 
 /// While over half of the budget is free, a batch may take one part in this many of the excess, for
 /// values that are larger than its connection has seen.
@@ -22,6 +25,7 @@ const MODEST: usize = 2 * MAX_LIST_BYTES;
 #[derive(Default)]
 pub struct Budget {
     held: usize,
+    behind_writes: usize,
     /// What batches have borrowed, beyond what their connections hold.
     pub credit: Arc<Credit>,
     favoured: Option<u32>,
@@ -38,11 +42,31 @@ pub struct Share {
     /// What a batch may set aside although it does not expect to need it.
     pub spare: usize,
     pub favoured: bool,
+    /// What is left of the part for results behind writes.
+    pub free_behind_writes: usize,
+}
+
+impl Share {
+    /// The share for jobs behind a write, of a connection whose results there hold `own` bytes.
+    pub fn behind_write(self, own: usize) -> Self {
+        let free = self.free_behind_writes;
+        let spare = self.spare.min(spare(free, MAX_BEHIND_WRITES));
+        Self { room: self.room.min(room(free, free, own)), spare, ..self }
+    }
+}
+
+fn room(free: usize, beside_long: usize, own: usize) -> usize {
+    let modest = (beside_long / 2).clamp(LEAST_SHARE, MODEST);
+    (free.saturating_sub(own) / 2).max(modest.saturating_sub(own))
+}
+
+fn spare(free: usize, whole: usize) -> usize {
+    free.saturating_sub(whole / 2) / SPARE_PARTS
 }
 
 impl Budget {
     pub fn held(&self) -> usize {
-        self.held + self.credit.drawn()
+        self.held + self.credit.all.drawn()
     }
 
     pub fn free(&self) -> usize {
@@ -53,18 +77,27 @@ impl Budget {
     pub fn count(&mut self, id: u32, counted: &mut usize, bytes: usize) {
         self.held = self.held - std::mem::replace(counted, bytes) + bytes;
         self.long.iter_mut().filter(|(long, _)| *long == id).for_each(|(_, held)| *held = bytes);
-        self.credit.set_limit(MAX_HELD.saturating_sub(self.held) / 2);
+        self.credit.all.set_limit(MAX_HELD.saturating_sub(self.held) / 2);
+    }
+
+    /// The same, for the part of those bytes that is behind a write.
+    pub fn count_behind_write(&mut self, counted: &mut usize, bytes: usize) {
+        self.behind_writes = self.behind_writes - std::mem::replace(counted, bytes) + bytes;
+        self.credit
+            .behind_writes
+            .set_limit(MAX_BEHIND_WRITES.saturating_sub(self.behind_writes) / 2);
     }
 
     /// The share of a connection that holds `own` bytes.
     pub fn share(&self, id: u32, own: usize) -> Share {
         let beside_long =
             (MAX_HELD + self.long.map_or(0, |(_, held)| held)).saturating_sub(self.held());
-        let modest = (beside_long / 2).clamp(LEAST_SHARE, MODEST);
+        let behind_writes = self.behind_writes + self.credit.behind_writes.drawn();
         Share {
-            room: (self.free().saturating_sub(own) / 2).max(modest.saturating_sub(own)),
-            spare: self.free().saturating_sub(MAX_HELD / 2) / SPARE_PARTS,
+            room: room(self.free(), beside_long, own),
+            spare: spare(self.free(), MAX_HELD),
             favoured: self.favoured == Some(id),
+            free_behind_writes: MAX_BEHIND_WRITES.saturating_sub(behind_writes),
         }
     }
 

@@ -54,6 +54,7 @@ pub struct Connection {
     pub queued: bool,
     /// What the budget takes it to hold.
     counted: usize,
+    counted_behind_write: usize,
     account: Arc<Account>,
     /// Whether it can do no more until its client reads.
     backed_up: bool,
@@ -96,6 +97,7 @@ impl Connection {
             listed: false,
             queued: false,
             counted: 0,
+            counted_behind_write: 0,
             account: Account::new(&shared.budget.credit),
             backed_up: false,
             readable: true,
@@ -232,6 +234,7 @@ impl Connection {
     /// Ends it, whatever it has left to do.
     pub fn close(mut self, budget: &mut Budget) {
         budget.count(self.id, &mut self.counted, 0);
+        budget.count_behind_write(&mut self.counted_behind_write, 0);
         budget.end_favour(self.id);
     }
 
@@ -330,7 +333,12 @@ impl Connection {
     pub fn count(&mut self, budget: &mut Budget) {
         let held = self.replies.held() + self.schedule.held();
         self.account.set_waiting(held.saturating_sub(self.replies.output.whole()));
-        budget.count(self.id, &mut self.counted, held.saturating_sub(self.account.refunded()));
+        let (behind_write, refunded) = (self.schedule.held_behind_write(), self.account.refunded());
+        budget.count(self.id, &mut self.counted, held.saturating_sub(refunded));
+        budget.count_behind_write(
+            &mut self.counted_behind_write,
+            behind_write.saturating_sub(refunded),
+        );
     }
 
     fn share(&mut self, budget: &mut Budget) -> Share {

@@ -24,6 +24,8 @@ pub const MAX_UNREAD: usize = 128 << 20;
 /// The lookups and unsent replies of all connections together, apart from one long reply and from
 /// what each may always hold.
 pub const MAX_HELD: usize = 2 * MAX_UNREAD;
+/// The part of that for results behind unfinished writes.
+pub const MAX_BEHIND_WRITES: usize = MAX_HELD / 2;
 /// What a connection may hold whatever the others do. It is room for an auction's values.
 pub const LEAST_SHARE: usize = 16 << 10;
 /// All that and the unread commands together. Beyond it, those with the most are closed.

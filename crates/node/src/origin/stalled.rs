@@ -256,7 +256,7 @@ pub(super) mod tests {
         let accounts = [1, 2].map(|values| {
             let (account, mut lookups) = (Account::new(&credit), Lookups::new());
             lookups.allow(100 * MIB);
-            lookups.lend(&account, 0);
+            lookups.lend(&account, 0, false);
             account.set_waiting(100 * MIB);
             stall(&mut origin, ctx, values, lookups);
             assert!(credit.take_news() && account.refunded() == (100 - values) * MIB);

@@ -4,6 +4,7 @@
 //! and for room in the window and in the budget. Keys are compared by hash: a collision only makes a
 //! job wait. Reads of one key do not wait for each other, and `reads` puts them in order afterwards.
 
+mod behind;
 mod latest;
 mod merge;
 mod parts;
@@ -19,6 +20,7 @@ use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hotshard_client::{Done, Error, Flow, Job, Lookups, Page, REQUEST_LIMIT, Write};
 
+use self::behind::Behind;
 pub use self::merge::put;
 use self::parts::Parts;
 use self::reads::Reads;
@@ -57,6 +59,7 @@ pub struct Schedule {
     /// The unfinished commands that have several writes, by their first places.
     parts: HashMap<Place, Parts>,
     reads: Reads,
+    behind: Behind,
     /// The weight of all steps, and of those that have started.
     queued: usize,
     started: usize,
@@ -84,6 +87,7 @@ struct Step {
     /// What it added to `started` and to `returned_bytes`.
     charged: usize,
     returned_bytes: usize,
+    bytes_behind_write: usize,
     blockers: usize,
     /// For how long a write may yield. One that waits for its key may not, or a chain's waits would add up.
     patience: Duration,
@@ -213,6 +217,7 @@ impl Schedule {
         self.close_batch();
         let hash = self.hasher.hash_one(key);
         let writer = self.writers.insert(hash, self.end());
+        self.behind.write = self.behind.write.or(Some(self.end()));
         let blockers = self.reads.before_write(hash).into_iter().chain(writer);
         let weight = 2 + write.payload() / WEIGHT_BYTES;
         let work = Work::Write {
@@ -353,6 +358,7 @@ impl Schedule {
             weight,
             charged: 0,
             returned_bytes: 0,
+            bytes_behind_write: 0,
             blockers,
             patience: if blockers == 0 { patience } else { Duration::ZERO },
             dependents: Vec::new(),
@@ -362,6 +368,7 @@ impl Schedule {
     fn complete_batch(&mut self, place: Place, lookups: Lookups) {
         let (mean, is_final) = self.reads.answered(place, lookups);
         self.value_bytes = mean.max(self.value_bytes / 2);
+        self.count_behind_write(place);
         if is_final {
             self.release(place);
         }
@@ -425,6 +432,7 @@ impl Schedule {
     /// Marks a step as final, and lets the steps go that waited only for it.
     fn release(&mut self, place: Place) {
         self.step(place).is_final = true;
+        self.count_behind_write(place);
         for dependent in std::mem::take(&mut self.step(place).dependents) {
             let step = self.step(dependent);
             step.blockers -= 1;

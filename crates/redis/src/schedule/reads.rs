@@ -116,6 +116,22 @@ impl Reads {
         self.bytes
     }
 
+    pub fn batch_bytes(&self, place: Place) -> usize {
+        self.batches[self.batch_at(place)].bytes
+    }
+
+    /// What the rounds hold or may bring, if the newest has a read that comes after `place`.
+    pub fn rounds_past(&self, place: Place) -> usize {
+        let running = self.running.as_ref();
+        let last = running.and_then(|it| Some(it.reads.last()?.0));
+        let last = last.or_else(|| self.rounds.back()?.end.checked_sub(1));
+        let read = last.and_then(|last| self.reads.get(last.checked_sub(self.first)?));
+        match read.is_some_and(|read| read.place > place) {
+            true => self.round_bytes + running.map_or(0, |it| it.bytes),
+            false => 0,
+        }
+    }
+
     pub fn capacity(&self) -> usize {
         self.reads.capacity()
     }
@@ -241,8 +257,8 @@ impl Reads {
         self.reads.get(self.settled - self.first).is_some_and(|read| read.put_off > 0)
     }
 
-    /// Starts a round for the stuck read, and for as many more as fit in `room`.
-    pub fn start_round(&mut self, room: usize, mut lookups: Lookups) -> Lookups {
+    /// Starts a round for the stuck read, and for as many more as fit in the `room` for their places.
+    pub fn start_round(&mut self, room: impl Fn(Place) -> usize, mut lookups: Lookups) -> Lookups {
         let mut running = Running { reads: Vec::new(), bytes: 0 };
         let mut chosen = HashMap::<&[u8], u32>::default();
         let ended = self.batches.iter().enumerate().skip(self.settled_batches);
@@ -254,7 +270,8 @@ impl Reads {
         for (at, number, key) in reads {
             // A key is looked up once, but counts for each of its reads, since each makes a reply.
             let Some(bytes) = self.needs(at, number) else { continue };
-            if running.bytes + bytes > room.min(ROUND_BYTES) && !running.reads.is_empty() {
+            let room = room(self.batches[at].place).min(ROUND_BYTES);
+            if running.bytes + bytes > room && !running.reads.is_empty() {
                 break;
             }
             let index = *chosen.entry(key).or_insert(lookups.len() as u32);

@@ -31,27 +31,21 @@ struct Next {
     due: Due,
 }
 
-impl Next {
-    fn fits(&self, share: Share) -> bool {
-        self.bytes <= share.room || (self.is_first && share.favoured)
-    }
-}
-
 impl Schedule {
     /// Whether [`Schedule::start`] has something to do.
     pub fn can_start(&self, share: Share) -> bool {
-        self.next().is_some_and(|next| next.fits(share))
+        self.next().is_some_and(|next| self.fits(next, share))
     }
 
     /// The bytes that the oldest job needs, if it waits for them.
     pub fn first_wants(&self, share: Share) -> Option<usize> {
-        self.next().filter(|next| next.is_first && !next.fits(share)).map(|next| next.bytes)
+        self.next().filter(|next| next.is_first && !self.fits(*next, share)).map(|next| next.bytes)
     }
 
     /// The client has replies to take. If lookups wait for room meanwhile, that time is not held
     /// against them, or a pipeline would fail just for the size of its values.
     pub fn renew(&mut self, now: Instant, share: Share) {
-        if self.reads.is_put_off() || self.next().is_some_and(|next| !next.fits(share)) {
+        if self.reads.is_put_off() || self.next().is_some_and(|next| !self.fits(next, share)) {
             self.renewed = Some(now);
         }
     }
@@ -68,17 +62,21 @@ impl Schedule {
         self.close_batch();
         while let Some(next) = self.next() {
             let (deadline, held) = (self.deadline(next.due), self.held());
+            let (fits, behind_write) = (self.fits(next, share), self.held_behind_write());
             let least = if next.is_round { Default::default() } else { LEAST_WRITE_TIME };
             // A job that waits for room is looked at again only at the next sweep.
-            if !next.fits(share) && (!next.is_first || now + SWEEP + least < deadline) {
+            if !fits && (!next.is_first || now + SWEEP + least < deadline) {
                 return;
             }
-            match (next.is_round, next.fits(share)) {
+            match (next.is_round, fits) {
                 (true, true) => {
                     let room =
                         if share.favoured && next.is_first { usize::MAX } else { share.room };
+                    let write = self.behind.write.unwrap_or(Place::MAX);
+                    let later = share.behind_write(behind_write).room;
+                    let room = |place| if place > write { later } else { room };
                     let mut lookups = self.reads.start_round(room, spares.take());
-                    lookups.lend(account, 0);
+                    lookups.lend(account, 0, self.is_behind_write(next.place));
                     submit(ROUND, Job::Lookups(lookups), deadline, deadline);
                 }
                 (true, false) => {
@@ -88,7 +86,9 @@ impl Schedule {
                 (false, fits) => {
                     self.ready.pop();
                     let may_write = fits && now + least <= deadline;
+                    let share = self.share_at(next.place, share);
                     if let Some(job) = self.start_step(next, (share, account), may_write) {
+                        self.count_behind_write(next.place);
                         let in_doubt = match self.peek(next.place).work {
                             Work::Write { in_doubt, .. } => in_doubt,
                             _ => deadline,
@@ -98,7 +98,13 @@ impl Schedule {
                 }
             }
             share.room = share.room.saturating_sub(self.held().saturating_sub(held));
+            let taken = self.held_behind_write().saturating_sub(behind_write);
+            share.free_behind_writes = share.free_behind_writes.saturating_sub(taken);
         }
+    }
+
+    fn fits(&self, next: Next, share: Share) -> bool {
+        next.bytes <= self.share_at(next.place, share).room || (next.is_first && share.favoured)
     }
 
     /// The step's job, unless it has ended without one.
@@ -124,7 +130,8 @@ impl Schedule {
                 lookups.follow(self.started - charge);
                 let allowance = self.expected(keys).max(share.spare).min(share.room);
                 lookups.allow(allowance);
-                lookups.lend(account, if next.due.firm { share.room - allowance } else { 0 });
+                let most = if next.due.firm { share.room - allowance } else { 0 };
+                lookups.lend(account, most, self.is_behind_write(place));
                 if self.reads.start(place, allowance) {
                     return Some(Job::Lookups(lookups));
                 }
@@ -214,7 +221,7 @@ mod tests {
         let (mut schedule, taken) = (Schedule::default(), Instant::now());
         let deadline = taken + LEAST_WRITE_TIME;
         schedule.write(b"key", Write::Increment(1), taken, deadline);
-        let share = Share { room: usize::MAX, spare: 0, favoured: false };
+        let share = Share { room: usize::MAX, spare: 0, favoured: false, free_behind_writes: 0 };
         let (account, mut ends) = (Account::new(&Arc::default()), Vec::new());
         let submit = |_, _, deadline, in_doubt| ends.push((deadline, in_doubt));
         schedule.start(taken, (share, &account), &mut Spares::default(), submit);

@@ -70,9 +70,7 @@ fn a_write_that_returns_more_than_expected_applies_once() {
     assert_eq!((replies[0].len(), &*replies[1], &*replies[2]), (100_000, "a", "b"));
 }
 
-/// An open bug: they can take nearly all.
 #[test]
-#[should_panic(expected = "MGET: ")]
 fn results_behind_stalled_writes_leave_half_of_the_buffers_to_other_clients() {
     const LEFT_BY_WRITERS: usize = MAX_HELD / 2;
     for read in ["MGET", "HS.MGET 1800000"] {
@@ -95,4 +93,24 @@ fn results_behind_stalled_writes_leave_half_of_the_buffers_to_other_clients() {
         assert!(held <= MAX_HELD - LEFT_BY_WRITERS + crowd.len() * LEAST_SHARE, "{read}: {held}");
         crowd.iter_mut().for_each(|client| _ = client.replies(2));
     }
+}
+
+#[test]
+fn reads_behind_a_write_start_at_once_beside_clients_that_hold_half_of_the_buffers() {
+    let rig = Rig::new();
+    store(&rig, 1, 1 << 20);
+    let mut slow = [(); 3].map(|()| rig.client());
+    slow.iter_mut().for_each(|client| _ = client.send("GET k0\n".repeat(200) + "SET k0 1\n"));
+    rig.until(|rig| rig.server.stats().buffered_bytes as usize > MAX_HELD / 8 * 5);
+    rig.state().holds_writes = true;
+    rig.state().rising = Some(b"last".into());
+    let pairs = String::from_iter((0..200).map(|nth| format!("SET a{nth} 1\nGET b{nth}\n")));
+    let mut client = rig.client();
+    client.send(pairs + "GET last\n");
+    let ran = (0..3000).any(|_| {
+        std::thread::sleep(SWEEP / 10);
+        rig.state().keys.contains_key(&b"last"[..])
+    });
+    rig.state().holds_writes = false;
+    assert!(ran, "the last read waited for the writes");
 }
