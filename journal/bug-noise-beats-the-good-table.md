@@ -31,3 +31,5 @@ A bucket is now mended only when all of it is decided.
 ## What it costs, and what it does not cover
 
 A read of a record for each slot in doubt, and `TRYAGAIN` inside the node until that has come. A single cell of noise that passes the check, fits its bucket and names a segment that exists is still believed by a reader of that table alone.
+
+That is open, and the case `damage_that_passes_its_check` shows it. A slot has no more bits for a longer check, and no record can bear out a slot that looks unused. Refusing every lone table would stop all reads that one dead server touches.

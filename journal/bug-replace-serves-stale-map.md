@@ -33,3 +33,5 @@ A newcomer that reaches under half of the servers at such a start begins a pendi
 - When most coordinators start together they read the pool first, which takes up to 1 s if a server is silent.
 - If all die while an entry is on one follower's disk alone, and that folder is lost, the other two need `--vouch`.
 - Two folders that are stale in their old places still pass if no server that has the stamp answers at that start.
+
+The case `lost_folder_had_an_open_entry` shows the second of these. It has no safe fix, since the folders and stamps are the same as after the loss of a committed entry.
