@@ -123,7 +123,8 @@ pub enum Request {
     /// Gives up for good what the server at this address holds, and stops probing the address.
     /// Refused if a last replica would be lost, unless `lose_data` is set.
     RemoveServer { address: String, lose_data: bool },
-    /// Done when the node has handed over its shards and left. Refused once it has been evicted.
+    /// Done when the node has handed over its shards and left. Refused once it has been evicted, and
+    /// it does not begin while it has a shard whose index no other node could load.
     DrainNode(Incarnation),
     /// Done when every key that was lost is absent, and every shard has tables. Refused while a server
     /// that is down has a last replica, unless `give_up_servers` is set. Only what the servers have shown
@@ -182,4 +183,15 @@ pub enum Refusal {
         .0.join(", ").escape_debug()
     )]
     MayBeInUse(Vec<String>),
+    #[error(
+        "its memory may hold the last index of {0} shards; bring memory servers back or add some, \
+         wait for repair, run `hotshard accept-loss` if data is lost, and drain it again"
+    )]
+    LastIndexes(u64),
+    #[error(
+        "new processes answer in place of memory servers that held the last replica of some data, \
+         but nothing shows that they are on the same hosts: {}",
+        .0.join(", ").escape_debug()
+    )]
+    MayBeElsewhere(Vec<String>),
 }

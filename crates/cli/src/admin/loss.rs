@@ -74,6 +74,10 @@ pub fn run(args: Args) -> Result<()> {
 fn explain(refusal: &Refusal) -> String {
     match refusal {
         Refusal::MayReturn(_) => format!("{refusal}; start them, or add --give-up-down-servers"),
+        Refusal::MayBeElsewhere(_) => format!(
+            "{refusal}; set the names right, or if the old servers are gone for good, add \
+             --give-up-down-servers"
+        ),
         _ => refusal.to_string(),
     }
 }

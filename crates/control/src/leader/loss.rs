@@ -55,8 +55,19 @@ impl Leader {
             |id: &&ServerId| !map.servers[*id].up && view.state.last_replicas(**id) > 0;
         let away = Vec::from_iter(map.servers.keys().filter(has_last_replica));
         if !away.is_empty() && (view.is_forked || !give_up_servers) {
-            let refusal = if view.is_forked { Refusal::MayBeInUse } else { Refusal::MayReturn };
-            return Err(refusal(away.iter().map(|id| map.servers[id].address.clone()).collect()));
+            let addresses = |ids: Vec<&ServerId>| {
+                Vec::from_iter(ids.into_iter().map(|id| map.servers[id].address.clone()))
+            };
+            if view.is_forked {
+                return Err(Refusal::MayBeInUse(addresses(away)));
+            }
+            // Those that need starting come first, since giving up takes in all of them.
+            let (replaced, down): (Vec<_>, Vec<_>) =
+                away.into_iter().partition(|id| self.servers.probes.may_be_elsewhere(**id, view));
+            return Err(match down.is_empty() {
+                true => Refusal::MayBeElsewhere(addresses(replaced)),
+                false => Refusal::MayReturn(addresses(down)),
+            });
         }
         self.servers.probes.confirm(waited, view)?;
         // Servers are given up first, since a recovery may be waiting for one of them.

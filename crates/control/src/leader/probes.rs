@@ -131,12 +131,15 @@ pub(crate) struct Probes {
     wanted: BTreeMap<String, Awake>,
     /// Servers that operators are asking to remove: since when, and until when that request stands.
     removals: BTreeMap<ServerId, (Moment, Awake)>,
+    /// The same for addresses that they are asking to add, and to which there is an objection.
+    appeals: BTreeMap<String, (Moment, Awake)>,
 }
 
 impl Probes {
     pub fn probe(&mut self, view: View, out: &mut Vec<Output>) {
         let roster = &view.state.roster;
         self.removals.retain(|_, (_, until)| view.awake < *until);
+        self.appeals.retain(|_, (_, until)| view.awake < *until);
         self.wanted.retain(|address, until| view.awake < *until && !roster.watches(address));
         self.targets
             .retain(|at, _| roster.addresses.contains_key(at) || self.wanted.contains_key(at));
@@ -179,6 +182,17 @@ impl Probes {
         }
     }
 
+    /// An operator's request to add this address has met an objection. Returns whether that comes from
+    /// a probe that began after the request, since the server may have restarted just before.
+    pub fn has_looked_again(&mut self, address: &str, view: View) -> bool {
+        let since = self.appeals.remove(address).map_or(view.now, |(since, _)| since);
+        let is_fresh = self.targets.get(address).is_some_and(|target| target.asked > since);
+        if !is_fresh {
+            self.appeals.insert(address.to_owned(), (since, view.awake + WANTED_FOR));
+        }
+        is_fresh
+    }
+
     /// Returns the server that answered, if it is in the map and wants to leave.
     pub fn probed(&mut self, probe: Probe, result: Probed, view: View) -> Option<ServerId> {
         let target = self.targets.get_mut(&probe.address)?;
@@ -209,10 +223,7 @@ impl Probes {
     pub fn objection(&self, address: &str, view: View) -> Option<&'static str> {
         let target = self.targets.get(address)?;
         if let Some(id) = view.state.server_at(address) {
-            let held_up = target.successor(id, view) == Some(Successor::Elsewhere)
-                && !view.map.servers[&id].up
-                && view.state.last_replicas(id) > 0;
-            return held_up.then_some(
+            return self.may_be_elsewhere(id, view).then_some(
                 "the name may lead to the wrong host, and the server that had it holds last replicas; \
                  if that one is gone for good, run `hotshard remove --lose-data`, then `hotshard add`",
             );
@@ -229,6 +240,13 @@ impl Probes {
             }
             _ => None,
         }
+    }
+
+    /// Whether this server is kept for its last replicas, though another process answers at its address.
+    pub fn may_be_elsewhere(&self, id: ServerId, view: View) -> bool {
+        let row = &view.map.servers[&id];
+        let successor = self.targets.get(&row.address).and_then(|it| it.successor(id, view));
+        successor == Some(Successor::Elsewhere) && !row.up && view.state.last_replicas(id) > 0
     }
 
     /// Whether the probe does not reach this server at its address.

@@ -38,7 +38,10 @@ impl Leader {
             self.servers.probes.want(address.clone(), view);
         }
         if let Some(objection) = self.servers.probes.objection(&address, view) {
-            return Err(Refusal::Unusable(objection.to_owned()));
+            return match self.servers.probes.has_looked_again(&address, view) {
+                true => Err(Refusal::Unusable(objection.to_owned())),
+                false => Ok(Progress::Pending(0)),
+            };
         }
         match view.state.server_at(&address) {
             Some(server) if view.map.servers[&server].draining => {
@@ -112,11 +115,14 @@ impl Leader {
         }
         let members = &view.map.members;
         let shards = view.state.holding(node).shards();
+        let own = view.map.shards.iter().filter(|row| row.placement.steward == node);
+        let stuck = own.filter(|row| !view.state.loadable(&row.tables)).count() as u64;
         match members.get(&node).map(|member| member.state) {
             None if !view.state.additions.drained.nodes.contains(&node) => {
                 return Err(Refusal::NodeEvicted);
             }
             None if shards == 0 => return Ok(Progress::Done),
+            Some(MemberState::Active) if stuck > 0 => return Err(Refusal::LastIndexes(stuck)),
             Some(MemberState::Active) => {
                 if shards > 0 && !members.iter().any(|(id, row)| *id != node && row.takes_shards())
                 {

@@ -44,7 +44,8 @@ pub(super) struct Node {
     pub reported_load: f64,
     /// The part of its load that is known only from the reports of earlier stewards.
     pub hearsay: f64,
-    /// Its shards that have no advice outstanding.
+    /// Its shards that have no advice outstanding. One whose index no other node could load is left out,
+    /// unless the node is leaving.
     pub shards: Vec<Piece>,
     intake: u64,
 }
@@ -144,7 +145,7 @@ impl<'a> Board<'a> {
             node.variance += f64::from(heat.quick.variance(owned));
             if advised.is_some() {
                 node.intake += if owned { bytes } else { 0 };
-            } else if row.draft.is_none() || node.draining {
+            } else if node.draining || row.draft.is_none() && view.state.loadable(&row.tables) {
                 node.shards.push(piece);
             }
         }

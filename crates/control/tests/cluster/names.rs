@@ -69,12 +69,27 @@ fn last_replicas_are_never_given_up_on_the_word_of_a_name() {
     cluster.run(ms(20_000));
     cluster.elect(1);
     cluster.run(ms(20_000));
-    let (now, request) = (cluster.now, Request::AddServer("server-0".to_owned()));
-    let answer = cluster.control().request(request, now);
+    let answer = crate::operators::add(&mut cluster, "server-0");
     assert!(matches!(&answer, Err(Refusal::Unusable(why)) if why.contains("--lose-data")));
     assert!(cluster.status().problems.iter().any(|it| it.contains("the wrong host")));
     set_right(&mut cluster, &pairs);
     assert_whole_again(&mut cluster, &before);
+}
+
+#[test]
+fn accept_loss_does_not_ask_for_servers_to_be_started_whose_names_lead_to_new_ones() {
+    let mut cluster = with_strangers();
+    mislead(&mut cluster, &[[0, 4], [1, 5]]);
+    cluster.run(ms(5000));
+    let accept = |c: &mut Cluster, give_up_servers| {
+        let now = c.now;
+        c.control().request(Request::AcceptLoss { give_up_servers, waited: ms(5000) }, now)
+    };
+    let refusal = accept(&mut cluster, false).unwrap_err().to_string();
+    assert!(refusal.contains("new processes") && refusal.contains("server-1"), "{refusal}");
+    cluster.nodes.iter_mut().for_each(|node| node.blind_to.clear());
+    assert!(accept(&mut cluster, true).is_ok());
+    cluster.within(ms(5000), |c| [9, 10].iter().all(|new| incarnations(c).contains(new)));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Operators' requests.
 
-use hotshard_control::{Config, Progress, Refusal, Request};
-use hotshard_format::ids::{Incarnation, ServerId};
-use hotshard_map::Shard;
+use hotshard_control::{Config, LinkId, Progress, Refusal, Request};
+use hotshard_format::ids::{Incarnation, ServerId, ShardId};
+use hotshard_map::{Placement, Proposal, Shard, ToCoordinator};
 
 use crate::model::{Cluster, Node, Server, Shape, ms};
 
@@ -14,6 +14,16 @@ fn ask(cluster: &mut Cluster, request: Request) -> Result<Progress, Refusal> {
 #[track_caller]
 fn complete(cluster: &mut Cluster, request: Request, limit: u64) {
     cluster.within(ms(limit), |c| ask(c, request.clone()).unwrap() == Progress::Done);
+}
+
+/// The first answer to `add` that is no call to wait.
+pub fn add(cluster: &mut Cluster, address: &str) -> Result<Progress, Refusal> {
+    let mut answer = Ok(Progress::Done);
+    cluster.within(ms(500), |c| {
+        answer = ask(c, Request::AddServer(address.to_owned()));
+        !matches!(answer, Ok(Progress::Pending(_)))
+    });
+    answer
 }
 
 #[test]
@@ -44,7 +54,7 @@ fn a_server_is_added_and_another_drained_and_restarted() {
     assert!(cluster.status().healthy && cluster.status().memory_servers == 2);
     cluster.world.records.assert_none_freed(cluster.map());
 
-    let again = ask(&mut cluster, Request::AddServer("server-0".to_owned()));
+    let again = add(&mut cluster, "server-0");
     assert!(matches!(again, Err(Refusal::Unusable(_))), "{again:?}");
     cluster.world.servers[0].incarnation += 100;
     cluster.within(ms(500), |c| c.status().memory_servers == 3);
@@ -170,6 +180,66 @@ fn a_drain_is_not_done_when_its_node_is_evicted() {
     assert_eq!(ask(&mut cluster, drain), Err(Refusal::NodeEvicted));
 }
 
+/// Stops two of three servers. Returns the shards that had both tables there, with their stewards.
+fn stop_two_servers(cluster: &mut Cluster) -> Vec<(usize, Incarnation)> {
+    cluster.world.servers[..2].iter_mut().for_each(|server| server.answers = false);
+    cluster.within(ms(5000), |c| c.status().memory_servers == 1);
+    let map = cluster.map();
+    let rows = map.shards.iter().enumerate();
+    let cut_off =
+        rows.filter(|(_, row)| row.tables.replicas.iter().all(|it| !map.servers[&it.server].up));
+    cut_off.map(|(at, row)| (at, row.placement.steward)).collect()
+}
+
+#[track_caller]
+fn assert_unmoved(cluster: &mut Cluster, shards: &[(usize, Incarnation)]) {
+    cluster.run(ms(15_000));
+    let now = shards.iter().map(|(at, _)| (*at, cluster.map().shards[*at].placement.steward));
+    assert_eq!(Vec::from_iter(now), shards);
+}
+
+#[test]
+fn a_node_that_may_hold_a_last_index_is_not_drained() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    let shards = stop_two_servers(&mut cluster);
+    let drain = Request::DrainNode(shards[0].1);
+    assert!(matches!(ask(&mut cluster, drain.clone()), Err(Refusal::LastIndexes(_))));
+    for address in ["server-0", "server-1"].map(String::from) {
+        complete(&mut cluster, Request::RemoveServer { address, lose_data: true }, 1000);
+    }
+    assert!(matches!(ask(&mut cluster, drain.clone()), Err(Refusal::LastIndexes(_))));
+    assert_unmoved(&mut cluster, &shards);
+    cluster.world.servers[0].incarnation += 100;
+    cluster.world.servers[0].answers = true;
+    complete(&mut cluster, Request::AddServer("server-0".into()), 5000);
+    cluster.within(ms(20_000), |c| ask(c, drain.clone()) == Ok(Progress::Done));
+}
+
+#[test]
+fn advice_from_before_a_loss_moves_no_last_index() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    let shards = stop_two_servers(&mut cluster);
+    let (id, now) = (shards[0].1, cluster.now);
+    let nth = cluster.nodes.iter().position(|node| node.id == Some(id)).unwrap();
+    let (shard, epoch) = (ShardId(shards[0].0 as _), cluster.map().shards[shards[0].0].epoch);
+    let steward = cluster.nodes[(nth + 1) % 4].id.unwrap();
+    let placement = Placement { steward, owned: true };
+    let proposals = vec![Proposal::Reshape { shard, epoch, placement, adopt: None }];
+    cluster.control().received(LinkId(nth as _), ToCoordinator::Propose(id, proposals), now);
+    assert_unmoved(&mut cluster, &shards);
+    assert!(cluster.map().shards[shard.index()].epoch > epoch);
+}
+
+#[test]
+fn a_new_node_is_given_no_shard_whose_index_it_cannot_load() {
+    let mut cluster = Cluster::formed(&Shape { nodes: 1, ..Shape::default() });
+    let shards = stop_two_servers(&mut cluster);
+    let budget = cluster.map().members[&shards[0].1].applicant.index_budget;
+    cluster.nodes.push(Node::new(1, budget));
+    assert_unmoved(&mut cluster, &shards);
+    assert!(cluster.status().moves > 0);
+}
+
 /// The first answer to `accept-loss` that is no call to wait a moment.
 fn accept_loss(cluster: &mut Cluster, give_up_servers: bool) -> Result<Progress, Refusal> {
     let (began, mut answer) = (cluster.now.moment, Ok(Progress::Done));
@@ -216,6 +286,15 @@ fn an_add_of_a_server_that_is_in_the_map_waits_until_it_is_up() {
     cluster.world.servers[0].answers = true;
     complete(&mut cluster, add(), 2000);
     assert_eq!(cluster.status().memory_servers, 3);
+}
+
+#[test]
+fn an_add_right_after_a_restart_is_not_refused_for_what_ran_there_before() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    complete(&mut cluster, Request::DrainServer(ServerId(1)), 10_000);
+    cluster.run(ms(2000));
+    cluster.world.servers[0].incarnation += 100;
+    complete(&mut cluster, Request::AddServer("server-0".into()), 1000);
 }
 
 #[test]
