@@ -195,7 +195,7 @@ fn stop_two_servers(cluster: &mut Cluster) -> Vec<(usize, Incarnation)> {
 fn assert_unmoved(cluster: &mut Cluster, shards: &[(usize, Incarnation)]) {
     cluster.run(ms(15_000));
     let now = shards.iter().map(|(at, _)| (*at, cluster.map().shards[*at].placement.steward));
-    assert_eq!(Vec::from_iter(now), shards);
+    assert_eq!(Vec::from_iter(now), shards, "a shard with no table has moved");
 }
 
 #[test]
@@ -228,6 +228,20 @@ fn advice_from_before_a_loss_moves_no_last_index() {
     cluster.control().received(LinkId(nth as _), ToCoordinator::Propose(id, proposals), now);
     assert_unmoved(&mut cluster, &shards);
     assert!(cluster.map().shards[shard.index()].epoch > epoch);
+}
+
+/// A known issue, which the README lists.
+#[test]
+#[should_panic(expected = "a shard with no table has moved")]
+fn a_drain_that_is_asked_for_as_two_servers_die_keeps_the_last_indexes() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    let shards = stop_two_servers(&mut cluster);
+    let (id, now) = (shards[0].1, cluster.now);
+    let nth = cluster.nodes.iter().position(|node| node.id == Some(id)).unwrap();
+    // What a request that was granted just before the loss commits.
+    let drain = ToCoordinator::Propose(id, vec![Proposal::Drain]);
+    cluster.control().received(LinkId(nth as _), drain, now);
+    assert_unmoved(&mut cluster, &shards);
 }
 
 #[test]
