@@ -29,8 +29,9 @@ def case(control):
             shutil.rmtree(folder(follower))
         for process in c.coordinators:
             process.start()
+        rig.sleep(3)  # The nodes' leases outlast the restart.
         served = rig.wait(lambda: rig.serves(c.nodes[0]), 20)
-        return not served, "reads are served" if served else "no read is served 20 s after the restart"
+        return not served, "reads are served" if served else "no read is served 23 s after the restart"
 
 
 rig.main(case)
