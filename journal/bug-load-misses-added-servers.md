@@ -14,13 +14,15 @@ So that a load can run in a cluster with an older loss, it ignored unreadable da
 
 ## The fix
 
-Unreadable data is ignored only if all of it is lost for good, and no more is lost than at the start. Comparing only the counts of unreadable data lost, since two servers can return, take rows and die again.
+A load fails if it ends while any data is lost or out of reach.
+
+The first fix still let an older loss pass, if no more was lost than at the start. A tester of the fix accepted the old loss during a load and then caused a smaller one, which that count hid.
 
 ## The test
 
-`a_load_fails_if_servers_that_were_added_meanwhile_die_with_data` in `crates/cli/tests/operations/backups.rs`, which failed without the fix.
+`a_load_fails_if_servers_that_were_added_meanwhile_die_with_data` in `crates/cli/tests/operations/backups.rs`, which failed without the fix, and `a_load_that_ends_while_a_loss_stands_fails`.
 Its first version paused the old servers to steer the rows, which took 74 s and raced with repair.
 
 ## The cost
 
-A load fails if it ends while data is out of reach, even if that was so before it began and its own rows are safe.
+A load fails if it ends while data is lost or out of reach, even if that was so before it began and its own rows are safe.

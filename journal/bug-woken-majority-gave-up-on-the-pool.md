@@ -38,7 +38,7 @@ The tests had faults of their own. No limit was loosened.
 | The servers stalled the test process. | They take no memory in advance. |
 | `a_commit_that_follows_another_takes_one_round_trip` timed the disk too, and failed with syncs of 80 ms. | Its coordinators skip their syncs. It also failed twice with 16 tests at once on two busy cores, with the old proxy. |
 | A server that was restarted in place could not listen, in 2 of 3 runs at once. We infer that another test's child held its socket between fork and exec. | It waits until it can. |
-| `one_that_cannot_hear_the_leader_does_not_depose_it` failed when the machine stalled for half a second, and the third lost the leader too. | It tries until the term stays twice in a row. That is weaker against a fault that shows only at times. |
+| `one_that_cannot_hear_the_leader_does_not_depose_it` failed when the machine stalled for half a second, and the third lost the leader too. | A failed trial is repeated only if a watchdog saw a stall in it. Trying until the term stayed twice in a row came first, and a checker rejected it as weaker. |
 
 With syncs of 4 to 64 ms, and before the last two changes to the set-up and the proxy, the whole suite passed 25 times at loads of 90 to 200 on 32 cores. Six of those runs had two cores.
 When the load passed 400, all 13 runs that were under way failed, with or without those changes. The final suite passed as soon as the load fell. The goal of 20 runs in a row on it was not reached.

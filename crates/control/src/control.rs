@@ -39,8 +39,6 @@ pub(crate) struct Shared {
     pub stock: Stock,
     /// See [`Control::set_forked`].
     pub is_forked: bool,
-    /// See [`Control::set_rivalled`].
-    pub has_rivals: bool,
     clock: Clock,
 }
 
@@ -74,7 +72,6 @@ impl Control {
             ages,
             stock,
             is_forked: false,
-            has_rivals: false,
             clock,
         };
         Self { shared, feed: Feed::default(), leader: None, outbox: Vec::new() }
@@ -124,12 +121,6 @@ impl Control {
     /// down here, so it stays in the map until it is shown to be gone.
     pub fn set_forked(&mut self, is_forked: bool) {
         self.shared.is_forked = is_forked;
-    }
-
-    /// Says whether a majority of earlier coordinators may run on beside the fork. Any server could be
-    /// what lets them, so not even an operator can give one up.
-    pub fn set_rivalled(&mut self, has_rivals: bool) {
-        self.shared.has_rivals = has_rivals;
     }
 
     /// Says whether this coordinator leads. Repeating a value does nothing.

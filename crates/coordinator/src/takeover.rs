@@ -18,7 +18,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::lineup::is_heir;
 use crate::peer::{Account, Peer};
 use crate::restart;
 use crate::shared::Shared;
@@ -161,15 +160,6 @@ pub fn all_know(shared: &Shared) -> bool {
     let own = shared.log.takeover();
     let others = shared.roster.others();
     others.iter().filter_map(Peer::present).all(|it| own.is_open_to(it.lineup.takeover))
-}
-
-/// Whether a majority of earlier runs may be alive, and has yet to be shut out. An [heir](crate::seat)'s
-/// predecessor is dead.
-pub fn may_have_rivals(shared: &Shared) -> bool {
-    let accounts = restart::accounts(shared).1;
-    let heirs =
-        accounts.iter().filter(|(id, it)| !it.lineup.newcomer && is_heir(*id, it, &accounts));
-    shared.log.takeover().is_pending() && heirs.count() <= usize::from(shared.roster.voters() / 2)
 }
 
 /// Returns once no takeover is pending.

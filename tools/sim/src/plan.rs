@@ -184,7 +184,7 @@ pub enum Harm {
     Wipe(Which),
     /// This many bytes are zeroed from the start of one batch on, or all to the segment's end.
     Zero(Which, u32),
-    /// All of a segment is zeroed, so that it looks like a spare. Only scripts use it.
+    /// All of a segment is zeroed, its footer too. Only scripts use it.
     Blank,
 }
 

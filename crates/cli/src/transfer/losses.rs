@@ -33,12 +33,8 @@ impl Outset {
             Ok(self.client.request(Request::ConfirmServers { waited: began.elapsed() })?)
         })?;
         let now = status(&self.client)?;
-        let is_up = |id| now.server_list.iter().any(|server| server.id == id && server.up);
-        let mut before = self.status.server_list.iter().filter(|server| server.up);
-        let has_servers = before.all(|server| is_up(server.id));
-        // A server that was added or came back meanwhile may have taken rows too.
-        let is_old_loss = has_servers && now.unreadable <= now.lost && now.lost <= self.status.lost;
-        Ok(now.era == self.status.era && (now.unreadable == 0 || is_old_loss))
+        // There is no era while a loss stands, and a further one could hide behind that.
+        Ok(now.era.is_some() && now.era == self.status.era && now.unreadable == 0)
     }
 }
 

@@ -101,6 +101,23 @@ fn a_load_fails_if_servers_that_were_added_meanwhile_die_with_data() {
     ends_with(load, "out of reach");
 }
 
+/// A further loss could hide behind that one.
+#[test]
+fn a_load_that_ends_while_a_loss_stands_fails() {
+    let mut local = Local::start();
+    local.fill(1000);
+    (0..3).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    (0..3).for_each(|nth| local.cluster.restart(Role::MemoryServer, nth).unwrap());
+    eventually("all old servers are given up", || {
+        let status = local.json("status");
+        status["lost"] != 0
+            && status["unreadable"] == status["lost"]
+            && status["memory_servers"] == 3
+    });
+    fs::write(local.path("none.csv"), "key,value\n").unwrap();
+    fails(&mut local.command("load none.csv"), "or still is");
+}
+
 #[test]
 fn the_last_dump_from_before_a_loss_is_never_replaced() {
     let mut local = Local::start();

@@ -93,8 +93,7 @@ impl Leader {
             return Ok(Progress::Done);
         }
         let server = view.state.server_at(&address);
-        if let Some(socket) = server.filter(|_| view.has_rivals).and_then(|it| socket_of(it, view))
-        {
+        if let Some(socket) = server.filter(|_| view.is_forked).and_then(|it| socket_of(it, view)) {
             return Err(Refusal::MayBeInUse(vec![socket.to_string()]));
         }
         let server = server.filter(|_| !lose_data);

@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use crate::lineup::{self, Pool};
 use crate::raft::Raft;
 use crate::shared::Shared;
-use crate::{ClusterConfig, Doubt, Status, era, leadership, stamps, takeover};
+use crate::{ClusterConfig, Doubt, Status, era, leadership, stamps};
 
 /// The length of each of the desk's queues.
 pub const QUEUE: usize = 1024;
@@ -200,7 +200,6 @@ impl Desk {
                 reply.send(self.shared.monitor.status()).ok();
             }
             Event::Request(request, reply) => {
-                self.control.set_rivalled(takeover::may_have_rivals(&self.shared));
                 reply.send(self.control.request(request, now)).ok();
                 self.status_at = Moment::default();
             }

@@ -4,7 +4,7 @@ use std::sync::Barrier;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hotshard_coordinator::admin::Error;
 use rustix::process::Signal;
@@ -40,7 +40,7 @@ fn a_paused_leader_comes_back_as_a_follower() {
 /// The others call it at an address where nobody listens, while its own calls get through.
 #[test]
 fn one_that_cannot_hear_the_leader_does_not_depose_it() {
-    let keeps_its_term = |_| {
+    let keeps_its_term = || {
         let group = Group::serving(3);
         let [leader, deaf, _] = group.roles();
         let term = group.health(leader).term;
@@ -52,7 +52,23 @@ fn one_that_cannot_hear_the_leader_does_not_depose_it() {
         (0..3).filter(others).all(|id| group.health(id).term == term)
     };
     // A stall of the machine makes the third lose the leader too, and then an election is right.
-    eventually("the term stays, twice in a row", || (0..2).all(keeps_its_term).then_some(()));
+    let mut trials = (0..5).map(|_| beside_a_watchdog(keeps_its_term));
+    let trial = trials.find(|&(kept, has_stalled)| kept || !has_stalled);
+    assert!(trial.is_some_and(|(kept, _)| kept), "{trial:?}");
+}
+
+/// Also says whether a sleeping thread went without a core for 100 ms meanwhile.
+fn beside_a_watchdog<T: Send>(trial: impl FnOnce() -> T + Send) -> (T, bool) {
+    thread::scope(|scope| {
+        let (trial, mut longest) = (scope.spawn(trial), Duration::ZERO);
+        let mut last = Instant::now();
+        while !trial.is_finished() {
+            thread::sleep(Duration::from_millis(5));
+            let now = Instant::now();
+            longest = longest.max(now - std::mem::replace(&mut last, now));
+        }
+        (trial.join().unwrap(), longest > Duration::from_millis(100))
+    })
 }
 
 #[test]

@@ -188,6 +188,10 @@ fn all_that_move_with_their_folders_can_be_told_where_the_pool_is() {
     group.client().add_server(&group.spare_address(5)).unwrap();
     let _empty = Vec::from_iter(group.cluster.servers.iter().map(|gone| memory_server(gone)));
     group.all_serve();
+    eventually("the added server is up", || {
+        let servers = group.view(0).status.server_list;
+        servers.iter().any(|it| it.address == group.spare_address(5) && it.up).then_some(())
+    });
     witness.commit(&group);
 }
 

@@ -191,8 +191,11 @@ fn a_power_cut_waits_for_an_empty_server_only_if_that_was_up_before() {
         (0..3).for_each(|id| group.start(id));
         if !was_dead {
             (0..3).for_each(|_| assert_no_node_is_served(&group, "read and mark"));
-            group.client().remove_server(&address, true).unwrap();
+            // Their predecessors are dead, but copies of their folders may have gone on elsewhere.
+            let removed = group.client().remove_server(&address, true);
+            assert!(matches!(removed, Err(Error::Refused(Refusal::MayBeInUse(_)))), "{removed:?}");
         }
+        let _stand_in = (!was_dead).then(|| memory_server(&address));
         witness.commit(&group);
     }
 }

@@ -51,7 +51,9 @@ fn give_log_room(steward: &mut Steward, ctx: &mut Context) {
     let replicas = [1, 2].map(|id| Extent { server: ServerId(id), offset: 0 }).into();
     let row = Segment { born: MapVersion(0), replicas, state: SegmentState::Open(ctx.me) };
     ctx.map.change(Change::Segment(SegmentId(0), Some(row)));
+    ctx.map.change(Change::Footed(SegmentId(0)));
     steward.follow_segment(ctx, SegmentId(0));
+    steward.follow_map(ctx);
     run(steward, ctx);
 }
 
