@@ -123,9 +123,12 @@ Each says who found it, how it showed, its cause, its fix and its test.
 |---|---|---|
 | [bug-accept-loss-drops-cached-keys](bug-accept-loss-drops-cached-keys.md) | 2027-01-07 | `accept-loss` deleted hot keys of pooled shards that could still be read. |
 | [bug-accept-loss-never-ends](bug-accept-loss-never-ends.md) | 2027-01-07 | `accept-loss` never ended while a node was dead. |
+| [bug-accept-loss-says-start-them](bug-accept-loss-says-start-them.md) | 2027-01-08 | `accept-loss` said to start memory servers that were running. |
+| [bug-accept-loss-waits-for-cached-keys](bug-accept-loss-waits-for-cached-keys.md) | 2027-01-08 | `accept-loss` could wait for ever for a cached key. |
 | [bug-add-of-a-dead-server](bug-add-of-a-dead-server.md) | 2027-01-07 | `add` reported success for a dead server. |
+| [bug-add-refused-on-an-old-probe](bug-add-refused-on-an-old-probe.md) | 2027-01-08 | `add` said that a server which had just restarted had to be restarted. |
 | [bug-armed-pipeline-not-woken](bug-armed-pipeline-not-woken.md) | 2027-01-07 | An armed pipeline was not woken for a job that ended at once. |
-| [bug-await-misses-deadline](bug-await-misses-deadline.md) | 2027-01-07 | Only `.wait()` on a batch kept its deadline when the node's thread was held up. |
+| [bug-await-misses-deadline](bug-await-misses-deadline.md) | 2027-01-07 | Only `.wait()` on a batch kept its deadline when the node's thread was held up (partly open). |
 | [bug-batch-lost-its-keys](bug-batch-lost-its-keys.md) | 2027-01-07 | A batch that outlived its node read the empty key. |
 | [bug-batch-used-again](bug-batch-used-again.md) | 2027-01-07 | A batch that was used again kept too much. |
 | [bug-blank-replica-ends-a-log](bug-blank-replica-ends-a-log.md) | 2027-01-07 | A replica that was all zeros was taken for an empty log. |
@@ -146,12 +149,14 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-dead-empty-server-held-up-a-power-cut](bug-dead-empty-server-held-up-a-power-cut.md) | 2027-01-07 | A server that was dead before a power cut stopped the restore. |
 | [bug-deletes-use-up-the-pool](bug-deletes-use-up-the-pool.md) | 2027-01-07 | Deletes used up a pool whose tables could not be repaired. |
 | [bug-departed-nodes-keep-room](bug-departed-nodes-keep-room.md) | 2027-01-07 | Nodes that had left for good kept the pool crowded. |
+| [bug-drain-drops-last-index](bug-drain-drops-last-index.md) | 2027-01-08 | Moving a shard with no readable table threw its last index away (partly open). |
 | [bug-drain-ends-takeover](bug-drain-ends-takeover.md) | 2027-01-07 | A drain ended a pending takeover. |
 | [bug-drain-says-empty](bug-drain-says-empty.md) | 2027-01-07 | `drain` called a server empty that had only restarted. |
 | [bug-dump-across-loss](bug-dump-across-loss.md) | 2027-01-07 | A dump that spanned an accepted loss succeeded. |
 | [bug-dump-evicts-stewards](bug-dump-evicts-stewards.md) | 2027-01-07 | A dump got healthy stewards evicted. |
 | [bug-dump-replaces-backup](bug-dump-replaces-backup.md) | 2027-01-07 | A dump after a loss replaced the only backup. |
 | [bug-dump-to-closed-output](bug-dump-to-closed-output.md) | 2027-01-07 | A dump to a closed output succeeded. |
+| [bug-earlier-drain-ends-takeover](bug-earlier-drain-ends-takeover.md) | 2027-01-08 | A drain that began before a takeover could shrink the pool during it. |
 | [bug-early-expiry](bug-early-expiry.md) | 2027-01-07 | Keys expired early, by a coordinator's clock or a network delay. |
 | [bug-emptied-folders-stay-newcomers](bug-emptied-folders-stay-newcomers.md) | 2027-01-07 | Coordinators with emptied folders stayed newcomers, and then stopped all reads. |
 | [bug-empty-servers-held-up-a-restart](bug-empty-servers-held-up-a-restart.md) | 2027-01-07 | Dead servers that held nothing stopped a coordinator's restart. |
@@ -180,7 +185,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-hidden-limits-of-transactions](bug-hidden-limits-of-transactions.md) | 2027-01-07 | Transactions within the stated limits were refused. |
 | [bug-idle-connections-keep-memory](bug-idle-connections-keep-memory.md) | 2027-01-07 | Idle connections kept gigabytes. |
 | [bug-ids-fill-a-crowded-pool](bug-ids-fill-a-crowded-pool.md) | 2027-01-07 | The ids of spends filled a crowded pool. |
-| [bug-ids-refused-after-a-move](bug-ids-refused-after-a-move.md) | 2027-01-07 | After a move, a key with very many ids took no write for seconds. |
+| [bug-ids-refused-after-a-move](bug-ids-refused-after-a-move.md) | 2027-01-07 | After a move, a key with very many ids took no write for seconds (partly open). |
 | [bug-info-keyspace](bug-info-keyspace.md) | 2027-01-07 | `INFO keyspace` gave an old count or zero. |
 | [bug-inline-before-auth](bug-inline-before-auth.md) | 2027-01-07 | Inline commands escaped the limits before `AUTH`. |
 | [bug-interrupted-drain](bug-interrupted-drain.md) | 2027-01-07 | A drain that nobody waited for stopped all puts. |
@@ -193,11 +198,13 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-late-write-after-pause](bug-late-write-after-pause.md) | 2027-01-07 | A pipeline's tail applied long after its node's pause. |
 | [bug-leader-cut-from-one-server](bug-leader-cut-from-one-server.md) | 2027-01-07 | A server could not be added or stopped while only the leader was cut from it. |
 | [bug-load-misreads](bug-load-misreads.md) | 2027-01-07 | `load` stored the wrong thing from eight kinds of file. |
+| [bug-load-misses-added-servers](bug-load-misses-added-servers.md) | 2027-01-08 | A load succeeded although servers that it had used were dead. |
 | [bug-load-overshot-crowded](bug-load-overshot-crowded.md) | 2027-01-07 | A bulk load overshot the limit for new keys. |
 | [bug-load-rate-burst](bug-load-rate-burst.md) | 2027-01-07 | `load --rate` made up for a stall in one burst. |
-| [bug-lone-old-table-serves-old-value](bug-lone-old-table-serves-old-value.md) | 2027-01-07 | A lone table of an earlier release can serve an old value (open). |
+| [bug-lone-old-table-serves-old-value](bug-lone-old-table-serves-old-value.md) | 2027-01-08 | A lone table of an earlier release served an old value (partly open). |
 | [bug-long-batches-shut-short-ones-out](bug-long-batches-shut-short-ones-out.md) | 2027-01-07 | A few clients with long batches made every short read fail. |
 | [bug-long-packets-dropped](bug-long-packets-dropped.md) | 2027-01-07 | A node whose long packets were dropped got shards again and again. |
+| [bug-loss-accepted-by-itself](bug-loss-accepted-by-itself.md) | 2027-01-08 | The store accepted a loss that never happened. |
 | [bug-lost-folder-revives-replaced-run](bug-lost-folder-revives-replaced-run.md) | 2027-01-07 | A lost folder let a replaced coordinator count again. |
 | [bug-misrouted-name-was-a-witness](bug-misrouted-name-was-a-witness.md) | 2027-01-07 | A name that led to the wrong server counted as a witness. |
 | [bug-moved-coordinator-looks-like-a-freeze](bug-moved-coordinator-looks-like-a-freeze.md) | 2027-01-07 | A coordinator that moved to another host looked like a freeze. |
@@ -206,7 +213,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-no-trouble-without-stewards](bug-no-trouble-without-stewards.md) | 2027-01-07 | A node reported no trouble while no shard had a steward. |
 | [bug-node-away-fills-pool](bug-node-away-fills-pool.md) | 2027-01-07 | A load filled a crowded pool while a node was away. |
 | [bug-node-joins-wrong-cluster](bug-node-joins-wrong-cluster.md) | 2027-01-07 | One wrong address of three made a node join another cluster. |
-| [bug-noise-beats-the-good-table](bug-noise-beats-the-good-table.md) | 2027-01-07 | Noise in one table beat the good one. |
+| [bug-noise-beats-the-good-table](bug-noise-beats-the-good-table.md) | 2027-01-07 | Noise in one table beat the good one (partly open). |
 | [bug-nothing-is-lost](bug-nothing-is-lost.md) | 2027-01-07 | `accept-loss` said that nothing was lost when everything was. |
 | [bug-old-bytes-block-a-catch-up](bug-old-bytes-block-a-catch-up.md) | 2027-01-07 | Old bytes in a reused segment stopped a catch-up for good. |
 | [bug-old-servers-hide-a-freeze](bug-old-servers-hide-a-freeze.md) | 2027-01-07 | With memory servers of 0.2.0, a frozen steward applied writes after `UNKNOWN`. |
@@ -225,17 +232,20 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-recovery-needed-room](bug-recovery-needed-room.md) | 2027-01-07 | Recovery needed free room and two servers. |
 | [bug-remove-loses-last-replicas](bug-remove-loses-last-replicas.md) | 2027-01-07 | `remove` gave up last replicas without being told to. |
 | [bug-removed-server-never-stops](bug-removed-server-never-stops.md) | 2027-01-07 | A server that was removed while away never stopped. |
+| [bug-removed-server-still-in-use](bug-removed-server-still-in-use.md) | 2027-01-08 | `remove --lose-data` let both sides of a takeover serve. |
 | [bug-repeat-after-loss](bug-repeat-after-loss.md) | 2027-01-07 | A repeat was charged again after its id was lost. |
 | [bug-repeat-in-a-full-pool](bug-repeat-in-a-full-pool.md) | 2027-01-07 | In a full pool, a repeated spend inside a transaction got `OOM`. |
 | [bug-replace-not-agreed](bug-replace-not-agreed.md) | 2027-01-07 | Each coordinator kept its own idea of a replacement. |
-| [bug-replace-serves-stale-map](bug-replace-serves-stale-map.md) | 2027-01-07 | `replace` served a map that the stamps showed to be stale. |
+| [bug-replace-serves-stale-map](bug-replace-serves-stale-map.md) | 2027-01-07 | `replace` served a map that the stamps showed to be stale (partly open). |
 | [bug-replaced-majority-returns](bug-replaced-majority-returns.md) | 2027-01-07 | Two replaced coordinators came back and led a second cluster. |
 | [bug-restart-just-after-power-cut](bug-restart-just-after-power-cut.md) | 2027-01-07 | With one coordinator down, a restart just after the pool lost power leaves no leader (open). |
+| [bug-restart-with-half-the-pool](bug-restart-with-half-the-pool.md) | 2027-01-08 | With one coordinator and half of the servers down, another coordinator's restart stops the store (open). |
 | [bug-restart-with-one-down](bug-restart-with-one-down.md) | 2027-01-07 | Of three coordinators, one was down and one restarted, and the store stopped. |
 | [bug-restarted-coordinators-hide-a-freeze](bug-restarted-coordinators-hide-a-freeze.md) | 2027-01-07 | Coordinators that restarted, or were frozen too, hid a steward's freeze. |
 | [bug-restore-does-not-fit](bug-restore-does-not-fit.md) | 2027-01-07 | A restore did not fit in the pool that had held the data. |
-| [bug-results-behind-stalled-writes](bug-results-behind-stalled-writes.md) | 2027-01-07 | Results behind stalled writes could take all of the port's buffers (open). |
+| [bug-results-behind-stalled-writes](bug-results-behind-stalled-writes.md) | 2027-01-07 | Results behind stalled writes could take all of the port's buffers. |
 | [bug-retries-wedged-the-log](bug-retries-wedged-the-log.md) | 2027-01-07 | Retried appends used up the segments for good. |
+| [bug-revert-lost-half-a-fix](bug-revert-lost-half-a-fix.md) | 2027-01-08 | A revert took out half of another fix, and long pipelines shut short reads out again. |
 | [bug-room-after-loss](bug-room-after-loss.md) | 2027-01-07 | Status and drain promised room that was not there. |
 | [bug-ruined-record-was-tryagain](bug-ruined-record-was-tryagain.md) | 2027-01-07 | A record with no good replica was TRYAGAIN for ever, and nothing was said to be lost. |
 | [bug-same-address-two-majorities](bug-same-address-two-majorities.md) | 2027-01-07 | Two leaders, when a replacement had its predecessor's address. |
@@ -245,6 +255,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-silent-origin-held-a-fast-log](bug-silent-origin-held-a-fast-log.md) | 2027-01-07 | A silent origin still held a fast log back, and three tests had been loosened. |
 | [bug-silent-origin-held-the-log](bug-silent-origin-held-the-log.md) | 2027-01-07 | One cut-off node made the pool full. |
 | [bug-silent-origin-holds-back-twice-the-log](bug-silent-origin-holds-back-twice-the-log.md) | 2027-01-07 | A silent origin held back twice as much of the log as it had to. |
+| [bug-slices-held-up-middling-batches](bug-slices-held-up-middling-batches.md) | 2027-01-08 | Batches of a few hundred keys waited for another's slices. |
 | [bug-slots-had-no-check](bug-slots-had-no-check.md) | 2027-01-07 | A flipped bit in one table made a key absent. |
 | [bug-slow-reader-closed](bug-slow-reader-closed.md) | 2027-01-07 | A client that read slowly but steadily was closed. |
 | [bug-spend-during-accept-loss](bug-spend-during-accept-loss.md) | 2027-01-07 | A spend during `accept-loss` let lost ids be charged again. |
@@ -256,7 +267,7 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-survey-closes-its-link](bug-survey-closes-its-link.md) | 2027-01-07 | A survey of a very large pool closed its link. |
 | [bug-survivor-forgets-lost-ids](bug-survivor-forgets-lost-ids.md) | 2027-01-07 | A budget that survived a loss forgot that its ids had not. |
 | [bug-tables-took-the-reserve](bug-tables-took-the-reserve.md) | 2027-01-07 | Repair of tables took the room that deletes need. |
-| [bug-takeover-shrinks-the-pool](bug-takeover-shrinks-the-pool.md) | 2027-01-07 | `add` and `remove` gave new coordinators a majority of the pool (open with `--lose-data`). |
+| [bug-takeover-shrinks-the-pool](bug-takeover-shrinks-the-pool.md) | 2027-01-07 | `add` and `remove` gave new coordinators a majority of the pool. |
 | [bug-takeover-with-a-stale-log](bug-takeover-with-a-stale-log.md) | 2027-01-07 | Newcomers took the pool over with a log that the old majority had left behind. |
 | [bug-tangled-cuts-settle-late](bug-tangled-cuts-settle-late.md) | 2027-01-07 | Tangled cuts can settle late, or evict a node as they heal (open). |
 | [bug-thawed-steward-ruins-slots](bug-thawed-steward-ruins-slots.md) | 2027-01-07 | A thawed steward called its heir's slots lost. |
@@ -267,13 +278,16 @@ Each says who found it, how it showed, its cause, its fix and its test.
 | [bug-two-flips-stop-puts](bug-two-flips-stop-puts.md) | 2027-01-07 | Two flipped bits and a dead server stopped all puts. |
 | [bug-unfit-leader](bug-unfit-leader.md) | 2027-01-07 | A coordinator that could not do a leader's work kept the lead, or was offered it without end. |
 | [bug-unknown-after-a-node-dies](bug-unknown-after-a-node-dies.md) | 2027-01-07 | Other nodes' writes ended as UNKNOWN when a node died. |
-| [bug-unreadable-slot-stops-puts](bug-unreadable-slot-stops-puts.md) | 2027-01-07 | One unreadable slot and an absent server stopped all puts. |
+| [bug-unreadable-slot-stops-puts](bug-unreadable-slot-stops-puts.md) | 2027-01-07 | One unreadable slot and an absent server stopped all puts (partly open). |
 | [bug-untimed-read-blocks-refusals](bug-untimed-read-blocks-refusals.md) | 2027-01-07 | One read of an expired key turned refusals into `UNKNOWN`. |
-| [bug-upgrade-refuses-keys-that-exist](bug-upgrade-refuses-keys-that-exist.md) | 2027-01-07 | An upgrade with a memory server down refused keys that exist. |
+| [bug-upgrade-refuses-keys-that-exist](bug-upgrade-refuses-keys-that-exist.md) | 2027-01-07 | An upgrade with a memory server down refuses keys (open). |
 | [bug-upkeep-fills-slow-links](bug-upkeep-fills-slow-links.md) | 2027-01-07 | Cleaning and repair got updates refused on links with room (open). |
 | [bug-waits-began-again-with-each-leader](bug-waits-began-again-with-each-leader.md) | 2027-01-07 | Waits began again with each leader. |
 | [bug-wakes-that-panic](bug-wakes-that-panic.md) | 2027-01-07 | Two `wake` callbacks that panicked left other callers waiting. |
 | [bug-wiped-last-batch](bug-wiped-last-batch.md) | 2027-01-07 | A wiped last batch in one replica passed for the end of the log. |
+| [bug-wiped-segment-loses-writes](bug-wiped-segment-loses-writes.md) | 2027-01-08 | A wiped segment lost a dead node's last writes. |
+| [bug-witnesses-frozen-with-the-steward](bug-witnesses-frozen-with-the-steward.md) | 2027-01-08 | A steward that was frozen with its witnesses applied writes after `UNKNOWN` (partly open). |
+| [bug-woken-majority-gave-up-on-the-pool](bug-woken-majority-gave-up-on-the-pool.md) | 2027-01-08 | Replaced coordinators that woke went on if one visit to the pool failed. |
 | [bug-woken-majority-outran-the-pool](bug-woken-majority-outran-the-pool.md) | 2027-01-07 | Replaced coordinators committed an entry on waking, before the pool could object. |
 | [bug-zeroed-slots](bug-zeroed-slots.md) | 2027-01-07 | Slots that turned to zeros made their keys absent. |
 | [bug-zeros-before-the-walk-ends](bug-zeros-before-the-walk-ends.md) | 2027-01-07 | Zeros in a new cluster's table made keys absent while the other server was away. |

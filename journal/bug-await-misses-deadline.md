@@ -1,4 +1,4 @@
-# Only `.wait()` on a batch kept its deadline when the node's thread was held up
+# Only `.wait()` on a batch kept its deadline when the node's thread was held up (partly open)
 
 Date: 2027-01-07
 

@@ -1,4 +1,4 @@
-# Moving a shard with no readable table threw its last index away
+# Moving a shard with no readable table threw its last index away (partly open)
 
 Date: 2027-01-08
 

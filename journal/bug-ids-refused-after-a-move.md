@@ -1,4 +1,4 @@
-# After a move, a key with very many ids took no write for seconds
+# After a move, a key with very many ids took no write for seconds (partly open)
 
 Date: 2027-01-07
 

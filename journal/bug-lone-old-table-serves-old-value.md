@@ -1,4 +1,4 @@
-# A lone table of an earlier release served an old value
+# A lone table of an earlier release served an old value (partly open)
 
 Date: 2027-01-08
 

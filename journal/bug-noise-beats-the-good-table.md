@@ -1,4 +1,4 @@
-# Noise in one table beat the good one
+# Noise in one table beat the good one (partly open)
 
 Date: 2027-01-07
 

@@ -1,4 +1,4 @@
-# `replace` served a map that the stamps showed to be stale
+# `replace` served a map that the stamps showed to be stale (partly open)
 
 Date: 2027-01-07
 

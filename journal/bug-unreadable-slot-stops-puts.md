@@ -1,4 +1,4 @@
-# One unreadable slot and an absent server stopped all puts
+# One unreadable slot and an absent server stopped all puts (partly open)
 
 Date: 2027-01-07
 
