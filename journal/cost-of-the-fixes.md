@@ -14,3 +14,6 @@ so only 1M still passes. The p99 of updates at 1M is 16.3 ms, against 8.9 for 0.
 
 At `faa0bff`, frames between nodes are 8 bytes longer, requests can wait for a memory server's clock, and long batches start in slices. The medians of three runs at 1M were a p50 of 5.34 ms, a p99 of 8.64 ms and 16.6 ms for updates.
 Those of `d75bdb6` were 5.31, 8.51 and 16.3, so these fixes cost no more than runs vary. At 3M the p99 went from 13.1 to 14.3 ms, but that of 0.2.0 also rose between the two sittings, from 7.4 to 8.6.
+
+At `49b7a26`, with the last fix in, frames between nodes are 8 bytes longer again, and a segment is footed before its first append. The medians at 1M were a p50 of 5.18 ms, a p99 of 8.26 ms and 16.2 ms for updates,
+against 2.45, 4.25 and 8.4 for 0.2.0. So these too cost no more than runs vary. Two of three runs passed at 1M, one at 2M and none at 3M, where 0.2.0 passed two.
