@@ -33,9 +33,11 @@ The case `updates_refused_without_fault`, at 20 MB/s, no longer shows it. Three 
 while 16,000 to 18,000 records were relocated. The links were about a third full.
 
 At 4 MB/s the simulator still refuses writes. `cleaning_refuses_no_update_on_links_with_room` passes with its two seeds, but in another developer's search 15 of the first 60 failed, so a change that shifts the traces may fail it.
-`cleaning_refuses_no_update_with_any_seed` runs 24 others, and is expected to fail. Once segments had their footers, 17 of the first 120 failed, none before seed 44. The case at 20 MB/s was removed, since it showed nothing.
 Eight of those were in the run's closing burst of 1,000 deletes, which reads 10 MB at once. The other seven were under the steady load, mostly after about 250 ms of waiting for the log during a round.
 Letting writes that had waited 50 ms take turns with upkeep left 12 of 60, and was not kept.
+
+Once segments had their footers, 17 of the first 120 seeds failed, none before seed 44. So `cleaning_refuses_no_update_with_any_seed` runs seeds 80 to 103, where seven do, and is expected to fail.
+The case at 20 MB/s was removed, since it showed nothing.
 
 ## Cost
 

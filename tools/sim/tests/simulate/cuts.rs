@@ -89,7 +89,9 @@ fn the_lead_stays_with_the_coordinator_whose_group_reaches_all_data() {
 #[test]
 #[should_panic(expected = "an open bug")]
 fn those_cuts_always_settle_in_time() {
-    assert_passes_but_for("changed to", 300, one_node_reaches_the_second_server);
+    let (failed, _) =
+        assert_passes_but_for(("changed to", 20), 300, one_node_reaches_the_second_server);
+    assert_eq!(failed, 0, "an open bug");
 }
 
 /// An open bug: a recovery that ends as links heal can deal shards to nodes that still count as cut off.

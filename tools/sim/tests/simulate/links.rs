@@ -53,7 +53,11 @@ fn cleaning_refuses_no_update_on_links_with_room() {
 #[test]
 #[should_panic(expected = "an open bug")]
 fn cleaning_refuses_no_update_with_any_seed() {
-    assert_passes_but_for("ended in TryAgain", 24, |seed| steady_updates(80 + seed));
+    let (failed, tally) =
+        assert_passes_but_for(("ended in TryAgain", 12), 24, |seed| steady_updates(80 + seed));
+    assert!(tally.counts["relocations"] > 2400, "{:#?}", tally.counts);
+    assert_none(&tally, &["maps with no room", "UNKNOWN"]);
+    assert_eq!(failed, 0, "an open bug");
 }
 
 #[test]

@@ -89,16 +89,20 @@ pub fn assert_passes(seeds: u64, script: impl Fn(u64) -> Plan + Sync) -> Tally {
     assert_all_pass(0..seeds, |seed| run(&script(seed), false))
 }
 
-/// Runs every seed of a script that shows an open bug. It panics with "an open bug" if some fail, all
-/// with this complaint, and otherwise if any fails in another way.
-pub fn assert_passes_but_for(complaint: &str, seeds: u64, script: impl Fn(u64) -> Plan + Sync) {
-    let Findings { failures, .. } =
+/// Runs every seed of a script that shows an open bug, and counts those that fail. At most `most` may,
+/// and only with this complaint.
+pub fn assert_passes_but_for(
+    (complaint, most): (&str, usize),
+    seeds: u64,
+    script: impl Fn(u64) -> Plan + Sync,
+) -> (usize, Tally) {
+    let Findings { failures, tally, .. } =
         search(0..seeds, 2, usize::MAX, |seed| run(&script(seed), false));
     for (seed, failure) in &failures {
         assert!(failure.to_string().contains(complaint), "seed {seed} failed: {failure}");
     }
-    assert!(failures.len() as u64 <= seeds / 2, "{} of {seeds} seeds failed", failures.len());
-    assert!(failures.is_empty(), "an open bug failed {} of {seeds} seeds", failures.len());
+    assert!(failures.len() <= most, "{} of {seeds} seeds failed", failures.len());
+    (failures.len(), tally)
 }
 
 fn assert_all_pass(
