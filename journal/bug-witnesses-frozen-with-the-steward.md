@@ -20,7 +20,8 @@ by which its last news of the steward is older. The margin for that is the pair 
 
 ## The tests
 
-`unknown_is_final_at_running_nodes_whoever_was_frozen_with_the_steward` with `sabotage::assumed_clock`. The new rule hid the one that `sabotage::proof_for_writes` tests, so that test now switches off both.
+`unknown_is_final_at_running_nodes_whoever_was_frozen_with_the_steward` with `sabotage::assumed_clock`. The new rule hid the one that `sabotage::proof_for_writes` tests, so that test runs without the new rule, both with and without its own.
+At first one switch covered both rules, which a checker found would have passed with the proof removed.
 
 ## The cost
 

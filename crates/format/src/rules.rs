@@ -110,17 +110,18 @@ pub const fn upheld(_rule: Rule) -> bool {
 
 #[cfg(feature = "sabotage")]
 thread_local! {
-    static BROKEN: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
+    /// A bit for each rule.
+    static BROKEN: std::cell::Cell<u128> = const { std::cell::Cell::new(0) };
 }
 
 /// Whether `rule` is in force on this thread.
 #[cfg(feature = "sabotage")]
 pub fn upheld(rule: Rule) -> bool {
-    BROKEN.get() != Some(rule)
+    BROKEN.get() & 1 << rule as u32 == 0
 }
 
-/// Switches one rule off on this thread, or with `None` puts all in force.
+/// Switches these rules off on this thread, and puts all others in force.
 #[cfg(feature = "sabotage")]
-pub fn switch_off(rule: Option<Rule>) {
-    BROKEN.set(rule);
+pub fn switch_off(rules: impl IntoIterator<Item = Rule>) {
+    BROKEN.set(rules.into_iter().fold(0, |bits, rule| bits | 1 << rule as u32));
 }

@@ -93,8 +93,7 @@ impl MissedTime {
     #[inline]
     pub fn assumed(&mut self, least: Moment, now: Moment) {
         let behind = least - (now + self.total());
-        // The frames behind a late write mostly show the freeze too, which would hide the second rule.
-        if !behind.is_zero() && upheld(Rule::AssumedClock) && upheld(Rule::ProofForWrites) {
+        if !behind.is_zero() && upheld(Rule::AssumedClock) {
             self.put_forward += behind;
             self.doubted_until = now + REQUEST_LIMIT;
         }

@@ -20,12 +20,16 @@ use crate::script::{SEGMENT, at, crash, cut, on, plan};
 const SEEDS: u64 = 2000;
 
 fn assert_caught(rule: Rule, script: impl Fn(u64) -> Plan) {
-    switch_off(Some(rule));
+    // The frames behind a late write mostly show a freeze too. So the proof is tried, both ways, without them.
+    let hiding = matches!(rule, Rule::ProofForWrites).then_some(Rule::AssumedClock);
+    switch_off(hiding.into_iter().chain([rule]));
     let caught = (0..SEEDS).find_map(|seed| Some((seed, run(&script(seed), false).failure?)));
-    switch_off(None);
+    switch_off(hiding);
     let (seed, failure) = caught.unwrap_or_else(|| panic!("nothing failed without {rule:?}"));
     println!("without {rule:?}, run {seed} failed: {failure}");
-    assert_eq!(run(&script(seed), false).failure, None, "run {seed} fails with {rule:?} too");
+    let failure = run(&script(seed), false).failure;
+    switch_off(None);
+    assert_eq!(failure, None, "run {seed} fails with {rule:?} too");
 }
 
 fn print_catch_rate(rule: Rule, script: impl Fn(u64) -> Plan + Sync) {
