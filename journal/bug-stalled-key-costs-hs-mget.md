@@ -32,3 +32,11 @@ a deadline of 2 s miss the recovery that it could have waited for. Setting the l
 
 One long `HS.MGET` is now one job of up to 10,000 keys for the node. Two cases still need a second step: the budget has nothing to lend, or an earlier command on the same
 connection is still reading the same key, and the two answers differ.
+
+## A deadline between a key's two answers
+
+The last run of the testers' scripts showed the third shape again, for 1 to 14 of about 800 keys, in some runs on a loaded machine. We first suspected the newest fixes to the port, but a build from before them showed it too.
+A reply that showed it had fewer refusals than its neighbours. Its deadline had come just as the stalled shard's heir began to answer, after the key's first lookup and before its second.
+
+The second place now gets the first one's answer even if it has none of its own. It has paid for no value, so that covers 16 KiB in each batch, which any connection may hold. Larger values can still be refused at their second place.
+`a_key_whose_deadline_falls_between_its_two_answers_has_the_first_at_both_places` fails without that.

@@ -234,13 +234,18 @@ impl Lookups {
         self.bytes.len() + self.large_bytes
     }
 
-    /// Gives the key at `later` the answer at `earlier`, if they are the same key and both have one.
+    /// Gives the key at `later` the answer at `earlier`, if they are the same key.
     /// Either lookup was made while the batch ran, so either answer is right for both.
+    /// If `later` has no answer it has paid for no value, so that is taken out of `spare`.
     #[doc(hidden)]
-    pub fn repeat(&mut self, earlier: usize, later: usize) {
-        if self.key(earlier) == self.key(later)
-            && self.content(earlier).and(self.content(later)).is_ok()
-        {
+    pub fn repeat(&mut self, earlier: usize, later: usize, spare: &mut usize) {
+        let Ok(found) = self.content(earlier) else { return };
+        let unpaid = match self.content(later) {
+            Ok(_) => 0,
+            Err(_) => found.map_or(0, |content| content.value.len()),
+        };
+        if self.key(earlier) == self.key(later) && unpaid <= *spare {
+            *spare -= unpaid;
             self.items[later].state = self.items[earlier].state;
         }
     }

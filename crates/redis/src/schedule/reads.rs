@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::latest::{Latest, Number};
 use super::{Place, Spares};
+use crate::limits::LEAST_SHARE;
 
 /// The most bytes of values in a round. It is several of the largest, so that they overlap.
 const ROUND_BYTES: usize = 4 << 20;
@@ -191,13 +192,13 @@ impl Reads {
     pub fn answered(&mut self, place: Place, mut lookups: Lookups) -> (usize, bool) {
         let at = self.batch_at(place);
         let batch = &mut self.batches[at];
-        let (mut held, mut put_off) = (0, 0);
+        let (mut held, mut put_off, mut spare) = (0, 0, LEAST_SHARE);
         // The budget counts what it holds from here on, borrowed or not.
         lookups.allow(0);
         for index in 0..lookups.len() {
             if batch.repeats {
                 let later = index + self.reads[batch.first - self.first + index].next as usize;
-                (later < lookups.len()).then(|| lookups.repeat(index, later));
+                (later < lookups.len()).then(|| lookups.repeat(index, later, &mut spare));
             }
             held += length(lookups.content(index));
             if let Some(bytes) = lookups.put_off(index) {

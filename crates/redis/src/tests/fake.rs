@@ -44,6 +44,8 @@ pub struct State {
     pub may_return: usize,
     /// While set, each lookup of this counter adds one to it, as another client might.
     pub rising: Option<Vec<u8>>,
+    /// The deadline of each batch comes just before the answer for this place in it.
+    pub unanswered: Option<usize>,
     /// The front end's thread stands still for this long at its next turn.
     pub pause: Option<Duration>,
     /// A count takes this long, and fails if its deadline comes first.
@@ -208,7 +210,9 @@ impl State {
             if self.rising.as_deref() == Some(key) {
                 self.write(key.to_vec(), Write::Increment(1)).unwrap();
             }
-            let answer = match (failure(key), self.keys.get(key)) {
+            let in_time =
+                if self.unanswered == Some(index) { Err(Error::TryAgain) } else { Ok(()) };
+            let answer = match (failure(key).and(in_time), self.keys.get(key)) {
                 (Err(error), _) => Answer::Unavailable(error),
                 (_, Some(value)) => Answer::Value { value, expires: None },
                 (_, None) => Answer::Absent,

@@ -32,6 +32,14 @@ fn a_key_that_changes_is_answered_at_both_of_its_places_beside_a_stalled_one() {
 }
 
 #[test]
+fn a_key_whose_deadline_falls_between_its_two_answers_has_the_first_at_both_places() {
+    let rig = Rig::new();
+    let key = store(&rig, 1, 1);
+    rig.state().unanswered = Some(1);
+    assert_eq!(rig.client().ask(&format!("HS.MGET 1000000 {key} {key}")), "[v, v]");
+}
+
+#[test]
 fn stalled_writes_that_return_values_leave_room_for_other_clients() {
     let rig = Rig::new();
     store(&rig, 1, 1_000_000);
