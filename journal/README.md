@@ -110,6 +110,7 @@ on its date, so its figures, paths and words may be out of date. The [manual](..
 | [fault-findings](fault-findings.md) | 2027-01-05 | What the fault runner found, check by check. |
 | [promise-check-2027-01](promise-check-2027-01.md) | 2027-01-06 | Whether the promises hold under heavy load and at 40 nodes. |
 | [promise-check-shedding](promise-check-shedding.md) | 2027-01-06 | Whether they still hold with shedding, bulk writes and tables that shrink. |
+| [promise-check-last-fixes](promise-check-last-fixes.md) | 2027-01-08 | Whether they hold after the fixes since 0.2.0. |
 | [first-use](first-use.md) | 2027-01-06 | Where a new user stumbled, and what a review of the style found. |
 | [unsteady-tests](unsteady-tests.md) | 2027-01-06 | Why five tests failed only now and then, and what they hid. |
 | [benchmark](benchmark.md) | 2027-01-05 | How the benchmark checks every answer at full speed. |
