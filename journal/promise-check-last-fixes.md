@@ -36,7 +36,7 @@ On `0cfe607`, the 47 short scenarios, nine long ones and `lean/no-shards.toml` e
 `soak` ran twice, with the same limits.
 
 - On `b9c4303` it **failed**, beside CI and the search of seeds: its clients overwrote the pool 9.97 times, and it requires 10. Its 20.2M operations were right, none ended as `UNKNOWN`, and no role grew by more than 5%.
-- SOAK
+- On `0cfe607` it passed, with less work beside it. It overwrote the pool 13.5 times in 23.2M operations, none ended as `UNKNOWN`, and memory stayed flat.
 
 ## The scripts that first showed the bugs of 0.2.0
 
