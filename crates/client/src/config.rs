@@ -24,7 +24,7 @@ pub struct Config {
     /// Steward no shards, and use the memory only for copies. Other nodes then never wait for this
     /// one.
     // It is off because some nodes must hold the shards, and suits a bidder whose cores are
-    // crowded. See journal/cores.md.
+    // crowded. See journal/design/lookups/cores.md.
     pub no_shards: bool,
     /// For how long at least an id of [`spend_once`](crate::Store::spend_once) or
     /// [`increment_once`](crate::Store::increment_once) is remembered. The default is a minute. The

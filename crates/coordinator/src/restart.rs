@@ -10,7 +10,7 @@
 //! Of five, it may do without one. The other three are a majority that goes on by itself, and must
 //! include the leader of their newest term, whose log has all that can still be committed. Two more
 //! rules keep the absent one from using what an earlier run told it: [`may_be_replaced`] and the
-//! candidate's ballot. `journal/coordinator-restarts.md` has the argument.
+//! candidate's ballot. `journal/design/coordinators/coordinator-restarts.md` has the argument.
 //!
 //! The pool can also stand in for any minority that is away. Its [stamps](crate::stamps) bound all that an
 //! earlier run has voted for or acknowledged, so a log that reaches them will do as the floor. That run must

@@ -43,11 +43,11 @@ impl Config {
 /// Settings for unusual networks. None of them can cause a wrong answer.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tuning {
-    /// Grant no copies. It only loses speed, and is for showing what copies gain (journal/hot-keys.md).
+    /// Grant no copies. It only loses speed, and is for showing what copies gain (journal/design/lookups/hot-keys.md).
     #[cfg(feature = "comparisons")]
     pub no_copies: bool,
     /// Send each invalidation in a frame of its own. It too only loses speed, and is for showing
-    /// what batches gain (journal/hot-keys.md).
+    /// what batches gain (journal/design/lookups/hot-keys.md).
     #[cfg(feature = "comparisons")]
     pub unbatched_invalidations: bool,
     /// The pace at which tables are loaded and written, in place of the default. The cleaner goes
@@ -56,7 +56,7 @@ pub struct Tuning {
     /// The time between two rounds of requests, up to [`Self::MOST_GATHER`]. With zero, the default,
     /// the node works it out from its links and their queues.
     // A fixed period suits only one load, and none has beaten the default by much. Set it to
-    // compare, or where a network limits packets by a known rate. See journal/paced-rounds.md.
+    // compare, or where a network limits packets by a known rate. See journal/design/lookups/paced-rounds.md.
     pub gather: Duration,
     /// For the nodes of a dump or a load, which hold no shards. If such a node cannot reach a steward
     /// or a memory server, it is the one to do without.

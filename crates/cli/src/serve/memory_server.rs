@@ -48,7 +48,7 @@ pub struct Prefault {
     #[arg(long, overrides_with = "no_prefault")]
     prefault: bool,
     // It lets a region be larger than the machine. It is off because such a region fails only when
-    // it fills, so it suits only tests that store little. See journal/server-life.md.
+    // it fills, so it suits only tests that store little. See journal/design/operations/server-life.md.
     /// Take a region's memory only as it is used. Writes then stall, and one that does not fit is killed
     #[arg(long)]
     no_prefault: bool,

@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = settings::bytes)]
     memory: u64,
     // No other node's lookups then wait for this one. It is off because some nodes must hold the
-    // shards, and suits a bidder whose cores are crowded. See journal/cores.md.
+    // shards, and suits a bidder whose cores are crowded. See journal/design/lookups/cores.md.
     /// Steward no shards, and use that memory only for copies
     #[arg(long)]
     no_shards: bool,
@@ -47,7 +47,7 @@ pub struct Args {
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     remember_ids: u64,
     // It is off because a small cluster never uses most of the budget. Turn it on for real hosts,
-    // above all virtual ones, as the packaged configuration does. See journal/memory-server.md.
+    // above all virtual ones, as the packaged configuration does. See journal/design/lookups/memory-server.md.
     /// Take that memory at the start, so that no request waits for a page fault
     #[arg(long)]
     prefault: bool,
@@ -55,7 +55,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     threads: Option<usize>,
     // A fixed period gives fuller frames or shorter waits at one load, but does not follow the
-    // load as the default does. Set it only where that measures better. See journal/paced-rounds.md.
+    // load as the default does. Set it only where that measures better. See journal/design/lookups/paced-rounds.md.
     /// The microseconds between two rounds of requests. With 0, the node works that out
     #[arg(long, value_name = "N", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u64).range(..=Tuning::MOST_GATHER.as_micros() as u64))]

@@ -122,7 +122,7 @@ fn damaged_streams_parse_alike_however_they_arrive() {
     assert!((10_000..90_000).contains(&errors), "{errors} streams were malformed");
 }
 
-/// Prints the figures of `journal/redis-parser.md`.
+/// Prints the figures of `journal/design/redis/redis-parser.md`.
 #[test]
 #[ignore = "a measurement"]
 fn speed_beside_the_reference() {

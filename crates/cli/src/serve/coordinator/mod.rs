@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', action = ArgAction::Set, required = true)]
     memory_servers: Vec<String>,
     // It brings a majority back while another coordinator is gone. It is off because an older folder
-    // can lose the map's newest changes, so only an operator may say it. See journal/coordinator-disks.md.
+    // can lose the map's newest changes, so only an operator may say it. See journal/design/coordinators/coordinator-disks.md.
     /// Start without hearing from enough other coordinators. Only if --data is just as this one left it
     #[arg(long)]
     vouch: bool,
@@ -57,7 +57,7 @@ struct Creation {
     /// How many keys to size the first tables for. Tables grow when there are more
     #[arg(long, value_name = "N")]
     expected_keys: Option<u64>,
-    // The other policies only show what the planner gains, and are for benchmarks. See journal/placement.md.
+    // The other policies only show what the planner gains, and are for benchmarks. See journal/design/placement/placement.md.
     /// How shards are placed: planner, or for comparison static, rank or pooled
     #[arg(long, default_value = "planner", value_parser = parse_policy)]
     policy: Policy,

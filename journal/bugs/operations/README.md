@@ -1,0 +1,20 @@
+# Bugs: operations
+
+These bugs are about building, running, watching and upgrading a cluster. The [design](../../design/operations/README.md) has its own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [accept-loss-says-start-them](accept-loss-says-start-them.md) | 2027-01-08 | `accept-loss` said to start memory servers that were running. |
+| [add-of-a-dead-server](add-of-a-dead-server.md) | 2027-01-07 | `add` reported success for a dead server. |
+| [add-refused-on-an-old-probe](add-refused-on-an-old-probe.md) | 2027-01-08 | `add` said that a server which had just restarted had to be restarted. |
+| [drain-says-empty](drain-says-empty.md) | 2027-01-07 | `drain` called a server empty that had only restarted. |
+| [failed-add-stays](failed-add-stays.md) | 2027-01-07 | An `add` that failed stayed in force. |
+| [flag-does-not-override](flag-does-not-override.md) | 2027-01-07 | Some typed flags did not override the settings file. |
+| [folder-readable-by-all](folder-readable-by-all.md) | 2027-01-07 | A coordinator's folder could be read by every user. |
+| [health-without-leader](health-without-leader.md) | 2027-01-07 | The last coordinator of three said that it was healthy. |
+| [node-joins-wrong-cluster](node-joins-wrong-cluster.md) | 2027-01-07 | One wrong address of three made a node join another cluster. |
+| [remove-loses-last-replicas](remove-loses-last-replicas.md) | 2027-01-07 | `remove` gave up last replicas without being told to. |
+| [removed-server-never-stops](removed-server-never-stops.md) | 2027-01-07 | A server that was removed while away never stopped. |
+| [status-lags](status-lags.md) | 2027-01-07 | `status` stayed healthy for a second after most servers had crashed. |
+| [two-addresses](two-addresses.md) | 2027-01-07 | A server with two addresses stayed down after one restart. |
+| [two-coordinators-drained](two-coordinators-drained.md) | 2027-01-07 | Two of three coordinators were both called safe to stop. |

@@ -1,0 +1,19 @@
+# Bugs: overload
+
+These bugs are about what waits and what is refused when there is too much work. The [design](../../design/overload/README.md) has its own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [callers-stall-their-node](callers-stall-their-node.md) | 2027-01-07 | A burst of large reads, or one slow caller, got a bidder's own node evicted. |
+| [costly-writes-evict-stewards](costly-writes-evict-stewards.md) | 2027-01-07 | One client's costly writes got every steward evicted in turn. |
+| [dump-evicts-stewards](dump-evicts-stewards.md) | 2027-01-07 | A dump got healthy stewards evicted. |
+| [expiry-starves-lookups](expiry-starves-lookups.md) | 2027-01-07 | Large values that expire together starve lookups. |
+| [large-reads-hold-up-small](large-reads-hold-up-small.md) | 2027-01-07 | Large reads held up small ones. |
+| [long-batches-shut-short-ones-out](long-batches-shut-short-ones-out.md) | 2027-01-07 | A few clients with long batches made every short read fail. |
+| [overload-marks-servers-down](overload-marks-servers-down.md) | 2027-01-07 | An overload or a dump got healthy servers marked down. |
+| [overloaded-processors-evict](overloaded-processors-evict.md) | 2027-01-07 | An overload of the processors gets healthy nodes evicted (open). |
+| [revert-lost-half-a-fix](revert-lost-half-a-fix.md) | 2027-01-08 | A revert took out half of another fix, and long pipelines shut short reads out again. |
+| [slices-held-up-middling-batches](slices-held-up-middling-batches.md) | 2027-01-08 | Batches of a few hundred keys waited for another's slices. |
+| [stalled-large-batches](stalled-large-batches.md) | 2027-01-07 | Stalled batches of large values kept healthy shards' large values from being read. |
+| [stalled-reads-fill-the-window](stalled-reads-fill-the-window.md) | 2027-01-07 | Reads that waited for a dead node kept other shards' keys from starting. |
+| [upkeep-fills-slow-links](upkeep-fills-slow-links.md) | 2027-01-07 | Cleaning and repair got updates refused on links with room (open). |

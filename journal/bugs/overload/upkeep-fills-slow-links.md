@@ -1,0 +1,45 @@
+# Cleaning and repair got updates refused on links with room (open)
+
+Date: 2027-01-07
+
+A tester of histories and overload found it. Four stewards overwrote values of 10 KB at a fifth of what links of 20 MB/s carry, with no fault and ample space.
+Once cleaning began, up to 47% of a second's writes got `TRYAGAIN`. Repair did the same from 3 s after a server died, and under overload it ended logged writes as `UNKNOWN`.
+
+## Cause
+
+The cleaner's pace was in the thread's time alone: at least 32 MiB a second for each steward, twice that for repair, with 32 MiB under way. Relocations go ahead of writes
+in the queue for the log. So each round filled the log's window for seconds, and writes were refused after their 250 ms.
+
+## Fix
+
+The relocations under way have a window of their own, which is what ended in the last 50 ms (`steward/upkeep/share.rs`). For 250 ms after anything has waited for the log,
+or the links were congested, upkeep has a quarter of it. The part of the pace that the free space calls for has half. While nothing waits, that part has four windows,
+so a distant or starved pool is still cleaned in time. While puts wait for space, the cleaner does not give way.
+
+The order in the log's queue is unchanged. The tester had tried writes first, which left 30 refusals, and it would let an overload stop a repair.
+
+## What failed
+
+At first the part that the free space calls for had no bound but the old 32 MiB. That took the refusals from 2,251 to 8 of 24,000, in one run of each, side by side.
+Bounding it only while writes wait gave none there, but the simulator, at 4 MB/s, still refused a write, so it is now bounded at all times.
+
+## Tests
+
+`repair_refuses_no_update_on_links_with_room` in `tools/sim/tests/simulate/links.rs` fails on the old code. The tester's case, at 20 MB/s, had no refusal in three runs.
+
+## What is open
+
+The case `updates_refused_without_fault`, at 20 MB/s, no longer shows it. Three more runs, after [relocations were counted apart from expiry](../log/expiry-starves-cleaning.md), each refused none of about 24,000 overwrites
+while 16,000 to 18,000 records were relocated. The links were about a third full.
+
+At 4 MB/s the simulator still refuses writes. `cleaning_refuses_no_update_on_links_with_room` passes with its two seeds, but in another developer's search 15 of the first 60 failed, so a change that shifts the traces may fail it.
+Eight of those were in the run's closing burst of 1,000 deletes, which reads 10 MB at once. The other seven were under the steady load, mostly after about 250 ms of waiting for the log during a round.
+Letting writes that had waited 50 ms take turns with upkeep left 12 of 60, and was not kept.
+
+Once segments had their footers, 17 of the first 120 seeds failed, none before seed 44. So `cleaning_refuses_no_update_with_any_seed` runs seeds 80 to 103, where seven do, and is expected to fail.
+The case at 20 MB/s was removed, since it showed nothing.
+
+## Cost
+
+On full links a repair takes longer, so data has one replica for longer. Where a relocation takes over 50 ms, a steward repairs only 256 KiB at a time, unless space is short.
+The cost on fast links was not measured.

@@ -1,0 +1,13 @@
+# Bugs: placement
+
+These bugs are about which node holds which shard, and which nodes stay when links are cut. The [design](../../design/placement/README.md) has its own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [cuts-settle-late](cuts-settle-late.md) | 2027-01-07 | A cluster could settle late under lasting cuts, and the simulator excused it. |
+| [healed-link-moves-the-lead](healed-link-moves-the-lead.md) | 2027-01-07 | A link that healed moved the lead, and got a node evicted. |
+| [leader-cut-from-one-server](leader-cut-from-one-server.md) | 2027-01-07 | A server could not be added or stopped while only the leader was cut from it. |
+| [long-packets-dropped](long-packets-dropped.md) | 2027-01-07 | A node whose long packets were dropped got shards again and again. |
+| [one-cut-link-evicts](one-cut-link-evicts.md) | 2027-01-07 | One cut link between two stewards evicts one of them (open). |
+| [overlapping-cuts-stall](overlapping-cuts-stall.md) | 2027-01-07 | Two cuts in a row stalled a shard for over 2 s. |
+| [tangled-cuts-settle-late](tangled-cuts-settle-late.md) | 2027-01-07 | Tangled cuts can settle late, or evict a node as they heal (open). |

@@ -1,0 +1,15 @@
+# Bugs: recovery
+
+These bugs are about noticing a failure, taking over from it, and going on after a loss. The [design](../../design/recovery/README.md) has its own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [accept-loss-drops-cached-keys](accept-loss-drops-cached-keys.md) | 2027-01-07 | `accept-loss` deleted hot keys of pooled shards that could still be read. |
+| [accept-loss-never-ends](accept-loss-never-ends.md) | 2027-01-07 | `accept-loss` never ended while a node was dead. |
+| [accept-loss-waits-for-cached-keys](accept-loss-waits-for-cached-keys.md) | 2027-01-08 | `accept-loss` could wait for ever for a cached key. |
+| [damaged-record-aborts-recoverers](damaged-record-aborts-recoverers.md) | 2027-01-07 | A damaged record in a tail aborted every recoverer. |
+| [loss-accepted-by-itself](loss-accepted-by-itself.md) | 2027-01-08 | The store accepted a loss that never happened. |
+| [nothing-is-lost](nothing-is-lost.md) | 2027-01-07 | `accept-loss` said that nothing was lost when everything was. |
+| [one-bit-stops-a-steward](one-bit-stops-a-steward.md) | 2027-01-07 | One flipped bit in a large record of the tail cost all of a dead steward's keys. |
+| [recovery-needed-room](recovery-needed-room.md) | 2027-01-07 | Recovery needed free room and two servers. |
+| [second-loss-after-restore](second-loss-after-restore.md) | 2027-01-07 | A second loss soon after a restore restored nothing. |

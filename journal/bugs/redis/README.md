@@ -1,0 +1,18 @@
+# Bugs: redis
+
+These bugs are about the Redis port. The [design](../../design/redis/README.md) has its own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [costly-commands-stall-port](costly-commands-stall-port.md) | 2027-01-07 | One `SCAN` pattern, or some `HMGET`s, stalled the Redis port. |
+| [getex-takes-the-budget](getex-takes-the-budget.md) | 2027-01-07 | Stalled `GETEX`s took all the room for replies. |
+| [idle-connections-keep-memory](idle-connections-keep-memory.md) | 2027-01-07 | Idle connections kept gigabytes. |
+| [info-keyspace](info-keyspace.md) | 2027-01-07 | `INFO keyspace` gave an old count or zero. |
+| [inline-before-auth](inline-before-auth.md) | 2027-01-07 | Inline commands escaped the limits before `AUTH`. |
+| [large-puts-refused-early](large-puts-refused-early.md) | 2027-01-07 | Large puts in a pipeline were refused without waiting their turn. |
+| [late-write-after-pause](late-write-after-pause.md) | 2027-01-07 | A pipeline's tail applied long after its node's pause. |
+| [pause-closes-a-paced-client](pause-closes-a-paced-client.md) | 2027-01-07 | A long pause closed a client that waits for its replies. |
+| [results-behind-stalled-writes](results-behind-stalled-writes.md) | 2027-01-07 | Results behind stalled writes could take all of the port's buffers. |
+| [slow-reader-closed](slow-reader-closed.md) | 2027-01-07 | A client that read slowly but steadily was closed. |
+| [stalled-key-costs-hs-mget](stalled-key-costs-hs-mget.md) | 2027-01-07 | One stalled key cost `HS.MGET` its healthy keys. |
+| [stop-drops-replies](stop-drops-replies.md) | 2027-01-07 | A node that was asked to stop dropped replies. |

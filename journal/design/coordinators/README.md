@@ -1,0 +1,9 @@
+# Design: coordinators
+
+These decisions are about the coordinators, their restarts and their replacement. The [bugs](../../bugs/coordinators/README.md) have their own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [coordinator-disks](coordinator-disks.md) | 2027-01-05 | Why a coordinator does not trust its disk. |
+| [coordinator-restarts](coordinator-restarts.md) | 2027-01-06 | How many others a restarted coordinator must hear from. |
+| [full-map](full-map.md) | 2027-01-05 | How real coordinators carry a map of the full size. |

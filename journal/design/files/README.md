@@ -1,0 +1,8 @@
+# Design: files
+
+These decisions are about loading and dumping files. The [bugs](../../bugs/files/README.md) have their own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [bulk-load](bulk-load.md) | 2027-01-05 | How a load is fast although it checks the whole file first. |
+| [doubtful-rows](doubtful-rows.md) | 2027-01-06 | What a load refuses, what it notes, and how it counts. |

@@ -1,0 +1,11 @@
+# Design: operations
+
+These decisions are about building, running, watching and upgrading a cluster. The [bugs](../../bugs/operations/README.md) have their own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [server-life](server-life.md) | 2027-01-06 | How a memory server starts, stops and is recognised. |
+| [upgrade](upgrade.md) | 2027-01-06 | How a cluster is upgraded around a running pool. |
+| [listing-hot-keys](listing-hot-keys.md) | 2027-01-06 | How `top` finds the keys that copies answer. |
+| [guided-build](guided-build.md) | 2027-01-05 | What a profile-guided build gains. |
+| [first-use](first-use.md) | 2027-01-06 | Where a new user stumbled, and what a review of the style found. |

@@ -1,0 +1,13 @@
+# Design: placement
+
+These decisions are about which node holds which shard, and which nodes stay when links are cut. The [bugs](../../bugs/placement/README.md) have their own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [placement](placement.md) | 2027-01-05 | How the planner weighs a move's gain against its cost. |
+| [thrash](thrash.md) | 2027-01-06 | Why shards moved back and forth under a bulk load, and how a swamped node is rescued. |
+| [slow-nodes](slow-nodes.md) | 2027-01-06 | Why a slow node gives up every shard, and what limits copies at 40 nodes. |
+| [fewer-stewards](fewer-stewards.md) | 2027-01-06 | Why only some nodes of a large cluster hold shards. |
+| [heavy-shards](heavy-shards.md) | 2027-01-05 | When a shard of 300 MB is worth moving. |
+| [group](group.md) | 2027-01-06 | How one rule settles the cluster under any cut links. |
+| [largest-group](largest-group.md) | 2027-01-06 | Why the group is found by a search, and not by a rule of thumb. |

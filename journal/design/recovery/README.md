@@ -1,0 +1,11 @@
+# Design: recovery
+
+These decisions are about noticing a failure, taking over from it, and going on after a loss. The [bugs](../../bugs/recovery/README.md) have their own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [failure-detection](failure-detection.md) | 2027-01-05 | How a node's silence is timed. |
+| [stalled-owners](stalled-owners.md) | 2027-01-06 | Why a short deadline does not wait for a silent owner. |
+| [starved-hosts](starved-hosts.md) | 2027-01-06 | Why a starved node is evicted as promptly as any other. |
+| [accepting-loss](accepting-loss.md) | 2027-01-06 | How a cluster goes on after data is lost. |
+| [share-of-lost-keys](share-of-lost-keys.md) | 2027-01-06 | How many keys the loss of two servers takes, and why. |

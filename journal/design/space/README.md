@@ -1,0 +1,10 @@
+# Design: space
+
+These decisions are about free room in the pool, and what happens when it runs short. The [bugs](../../bugs/space/README.md) have their own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [lost-server-reserve](lost-server-reserve.md) | 2027-01-05 | How the reserve outlasts a server. |
+| [room-for-tables](room-for-tables.md) | 2027-01-05 | How a large table finds room in a pool that is being cleaned. |
+| [full-pool-verdict](full-pool-verdict.md) | 2027-01-06 | When the pool is called full, and what a stale table keeps. |
+| [crowded-pool](crowded-pool.md) | 2027-01-06 | How budgets stay spendable in a filling pool, and how a new server is filled. |

@@ -1,0 +1,14 @@
+# Design: testing
+
+These decisions are about the simulator, the fault runner, the benchmark and CI.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [simulator](simulator.md) | 2027-01-05 | How the simulator was built, and what it found. |
+| [simulator-reach](simulator-reach.md) | 2027-01-06 | How the simulator came to reach large and busy clusters. |
+| [strict-checker](strict-checker.md) | 2027-01-06 | How the checker demands that an unknown write is final. |
+| [fuzzing](fuzzing.md) | 2027-01-06 | How the parsers are fuzzed, and what that found. |
+| [fault-findings](fault-findings.md) | 2027-01-05 | What the fault runner found, check by check. |
+| [unsteady-tests](unsteady-tests.md) | 2027-01-06 | Why five tests failed only now and then, and what they hid. |
+| [benchmark](benchmark.md) | 2027-01-05 | How the benchmark checks every answer at full speed. |
+| [generator](generator.md) | 2027-01-06 | Why load generators sleep, and how 40 bidders fit one machine. |

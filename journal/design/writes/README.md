@@ -1,0 +1,13 @@
+# Design: writes
+
+These decisions are about puts, spends, transactions, ids and when a write is final. The [bugs](../../bugs/writes/README.md) have their own list.
+
+| Entry | Date | Subject |
+|---|---|---|
+| [key-check](key-check.md) | 2027-01-05 | How a put makes sure of its key when a slot holds only a tag. |
+| [hashes](hashes.md) | 2027-01-06 | How hashes are stored, and how atomic lists apply. |
+| [ids](ids.md) | 2027-01-06 | Where the ids of spends and increments are kept. |
+| [strict-writes](strict-writes.md) | 2027-01-06 | How a write is made final by the time it ends. |
+| [steward-parts](steward-parts.md) | 2027-01-06 | How the steward is divided into parts that own their state. |
+| [steward-time](steward-time.md) | 2027-01-06 | What a write and a relocation cost a steward, and why there are so many relocations. |
+| [operation-gaps](operation-gaps.md) | 2027-01-05 | Why some operations were much slower than others. |
