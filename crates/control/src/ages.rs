@@ -75,7 +75,7 @@ impl Ages {
         self.round.follow(state.map.globals.round.zip(pending), now);
         self.drain.follow(state.left_to_drain(), now);
         self.tenure.follow(state, now);
-        let sightings = &state.additions.sightings;
+        let sightings = &state.sightings;
         self.sightings.retain(|address, aged| sightings.get(address) == Some(&aged.value));
         for (address, &value) in sightings {
             self.sightings.entry(address.clone()).or_insert(Aged { value, since: now });

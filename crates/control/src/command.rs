@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::time::Uptime;
-use hotshard_map::{Applicant, Proposal, Settings, Space};
+use hotshard_map::{Applicant, Proposal, Rules, Settings, Space};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -139,10 +139,12 @@ pub(crate) enum Step {
         address: String,
         incarnation: Option<u64>,
     },
-    /// Says whether the pool is [packed](hotshard_map::Additions::packed).
+    /// Says whether the pool is [packed](hotshard_map::Map::packed).
     Pack(bool),
-    /// Says whether new ids are [rationed](hotshard_map::Additions::rationed).
+    /// Says whether new ids are [rationed](hotshard_map::Map::rationed).
     Ration(bool),
     /// Gives up the room of nodes that have been gone for long.
     KeepRoomFor(Crew),
+    /// From here on, steps have the meaning that this release gives them.
+    Adopt(Rules),
 }

@@ -28,6 +28,6 @@ pub use state::State;
 pub use status::{Era, HotKeyStatus, HotShard, NodeStatus, ServerStatus, Status};
 
 /// The version of the encodings of [`State`] and [`Command`], which coordinators store.
-pub const STATE_FORMAT: u16 = 4;
-/// The oldest version that is read. Later ones have only appended to it.
+pub const STATE_FORMAT: u16 = 5;
+/// The oldest version that is read.
 pub const OLDEST_STATE_FORMAT: u16 = 2;

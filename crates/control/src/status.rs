@@ -78,7 +78,7 @@ pub struct Era(pub u64);
 impl Era {
     /// It is below 2^53, so that every reader of JSON keeps it exact.
     pub(crate) fn of(map: &Map) -> Self {
-        let began = map.additions.last_forfeit.0.to_le_bytes();
+        let began = map.last_forfeit.0.to_le_bytes();
         Self(xxh3_64_with_seed(&began, map.settings.cluster) >> 11)
     }
 }

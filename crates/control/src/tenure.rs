@@ -50,7 +50,7 @@ impl Tenure {
     pub fn follow(&mut self, state: &State, now: Awake) {
         let passed = now - self.counted;
         if passed >= COUNT_EVERY {
-            let (kept, present) = (state.additions.crew, state.present_crew());
+            let (kept, present) = (state.crew, state.present_crew());
             self.members.follow(kept.members, present.members, passed);
             self.stewards.follow(kept.stewards, present.stewards, passed);
             self.counted = now;
@@ -59,7 +59,7 @@ impl Tenure {
 
     /// The nodes that the cluster is set to form with keep their room however long they are away.
     pub fn lapse(&self, view: View) -> Option<Step> {
-        let (kept, least) = (view.state.additions.crew, u64::from(view.config.nodes));
+        let (kept, least) = (view.state.crew, u64::from(view.config.nodes));
         let staying = Crew {
             members: self.members.staying(kept.members, least),
             stewards: self.stewards.staying(kept.stewards, least),

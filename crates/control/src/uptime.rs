@@ -23,11 +23,11 @@ pub(crate) struct Second {
 
 impl Second {
     pub fn new(map: &Map, now: Moment) -> Self {
-        Self { uptime: map.additions.ageing.uptime, seen: now, version: map.version }
+        Self { uptime: map.ageing.uptime, seen: now, version: map.version }
     }
 
     pub fn follow(&mut self, map: &Map, now: Moment) {
-        if self.uptime != map.additions.ageing.uptime {
+        if self.uptime != map.ageing.uptime {
             *self = Self::new(map, now);
         }
     }

@@ -1,9 +1,12 @@
 //! An upgraded coordinator replays an earlier release's log, and must reach that release's state.
 //!
-//! A fixture is a run of logs, each followed by the state that it added up to. The code of the state
-//! format in its name wrote them, in runs of the simulator and of the model in `cluster/`.
+//! The release of the state format in a fixture's name wrote it, in runs of the simulator and of the
+//! model in `cluster/`. Format 4 also has random steps, some of them around the upgrade to 0.3.0.
 
 use hotshard_control::{Command, State};
+
+/// One cluster's log in parts, each with the snapshot that the release took after it.
+type Run = Vec<(Vec<Command>, Vec<u8>)>;
 
 #[test]
 fn logs_of_release_0_1_add_up_to_the_same_states() {
@@ -15,18 +18,22 @@ fn logs_of_release_0_2_add_up_to_the_same_states() {
     replay(include_bytes!("fixtures/logs-3"));
 }
 
-fn replay(mut rest: &[u8]) {
-    let mut count = 0;
-    while !rest.is_empty() {
-        let (log, stored): (Vec<Command>, &[u8]) = postcard::take_from_bytes(rest).unwrap();
-        let (expected, next): (State, &[u8]) = postcard::take_from_bytes(stored).unwrap();
-        let mut replayed = State::default();
-        log.into_iter().for_each(|command| drop(replayed.apply(command)));
-        assert!(replayed.map() == expected.map(), "log {count} gives another map");
-        let encoded = postcard::to_stdvec(&replayed).unwrap();
-        assert!(encoded == stored[..stored.len() - next.len()], "log {count} gives another state");
-        assert!(State::decode(&encoded) == Ok(replayed), "log {count} differs from its snapshot");
-        (rest, count) = (next, count + 1);
+#[test]
+fn logs_of_release_0_3_add_up_to_the_same_states() {
+    replay(include_bytes!("fixtures/logs-4"));
+}
+
+fn replay(fixture: &[u8]) {
+    let runs: Vec<Run> = postcard::from_bytes(fixture).expect("a stored command has changed");
+    assert!(!runs.is_empty());
+    for (nth, run) in runs.into_iter().enumerate() {
+        let mut state = State::default();
+        for (log, snapshot) in run {
+            log.into_iter().for_each(|command| drop(state.apply(command)));
+            let stored = State::decode(&snapshot).expect("a type in old snapshots has changed");
+            assert!(state.map() == stored.map(), "log {nth} gives another map");
+            assert!(state == stored, "log {nth} gives another state");
+            assert!(State::decode(&state.encode()) == Ok(stored), "log {nth} is not stored whole");
+        }
     }
-    assert!(count > 0);
 }

@@ -10,11 +10,12 @@ mod message;
 mod pacer;
 mod proposal;
 mod rows;
+mod upgrade;
 
 pub use bytes::Bytes;
 pub use counters::Counters;
 pub use deltas::{Deltas, Packed};
-pub use map::{Additions, Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};
+pub use map::{Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};
 pub use marks::{Mark, Place};
 pub use message::{
     Advice, Errand, Grant, HotKey, PING, Reach, Renewal, Report, SUSPECT, ShardLoad, StampWords,
@@ -23,3 +24,4 @@ pub use message::{
 pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};
 pub use rows::*;
+pub use upgrade::Rules;

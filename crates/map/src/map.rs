@@ -7,7 +7,7 @@ use hotshard_format::ids::{Incarnation, MapVersion, Seat, SegmentId, ServerId, S
 use hotshard_format::time::{UnixMillis, Uptime};
 use serde::{Deserialize, Serialize};
 
-use crate::{InPlace, Mark, Member, Recovery, Segment, Server, Shard};
+use crate::{InPlace, Mark, Member, Recovery, Rules, Segment, Server, Shard};
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct Settings {
     pub cluster: u64,
     /// Random, and never shown to clients. It keys the hash of keys and every checksum.
     pub seed: u64,
-    /// [`hotshard_format::POOL_FORMAT`] of the release that created the cluster.
+    /// [`hotshard_format::POOL_FORMAT`] of the newest release that has run the cluster.
     pub pool_format: u16,
     pub shards: u32,
     pub segment_bytes: u32,
@@ -63,6 +63,7 @@ pub struct Globals {
     /// The cleaning round in progress, named by the version that began it. Its victims are marked
     /// in that version, and none is added later.
     pub round: Option<MapVersion>,
+    pub rules: Rules,
 }
 
 /// The cluster at one version. Version zero is the default value.
@@ -81,12 +82,6 @@ pub struct Map {
     pub segments: Vec<Option<Segment>>,
     /// By the evicted incarnation. One appears in the version that removes the member.
     pub recoveries: BTreeMap<Incarnation, Recovery>,
-    pub additions: Additions,
-}
-
-/// The parts of the map that releases up to 0.2.0 did not store. Their snapshots open with the default.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Additions {
     /// The version that last began or finished giving lost data up, or zero. While it stays the same
     /// and nothing is lost, no key vanishes.
     pub last_forfeit: MapVersion,
@@ -181,21 +176,21 @@ impl Map {
             Change::Fence(seat, fenced) => set(&mut self.fences, seat, Some(fenced)),
             Change::Server(id, row) => set(&mut self.servers, id, row),
             Change::Recovery(id, row) => set(&mut self.recoveries, id, row),
-            Change::Mark(mark, true) => drop(self.additions.marks.insert(mark)),
-            Change::Mark(mark, false) => drop(self.additions.marks.remove(&mark)),
+            Change::Mark(mark, true) => drop(self.marks.insert(mark)),
+            Change::Mark(mark, false) => drop(self.marks.remove(&mark)),
             Change::Passed(passed) => {
-                (self.additions.passed, self.additions.reaped) = (passed, BTreeSet::new());
+                (self.passed, self.reaped) = (passed, BTreeSet::new());
             }
-            Change::Reaped(shards) => self.additions.reaped.extend(shards),
-            Change::Footed(id) => drop(self.additions.footed.insert(id)),
-            Change::Rationed(since) => self.additions.rationed = since,
-            Change::Packed(since) => self.additions.packed = since,
-            Change::Ageing(ageing) => self.additions.ageing = ageing,
-            Change::LastForfeit(version) => self.additions.last_forfeit = version,
-            Change::InPlace(id, row) => set(&mut self.additions.tails_in_place, id, row),
-            Change::Owed(id, server, None) => drop(self.additions.owed.remove(&(id, server))),
+            Change::Reaped(shards) => self.reaped.extend(shards),
+            Change::Footed(id) => drop(self.footed.insert(id)),
+            Change::Rationed(since) => self.rationed = since,
+            Change::Packed(since) => self.packed = since,
+            Change::Ageing(ageing) => self.ageing = ageing,
+            Change::LastForfeit(version) => self.last_forfeit = version,
+            Change::InPlace(id, row) => set(&mut self.tails_in_place, id, row),
+            Change::Owed(id, server, None) => drop(self.owed.remove(&(id, server))),
             Change::Owed(id, server, Some((offset, bytes))) => {
-                self.additions.owed.entry((id, server)).or_default().insert(offset, bytes);
+                self.owed.entry((id, server)).or_default().insert(offset, bytes);
             }
             Change::Shard(id, row) if id.index() == self.shards.len() => self.shards.push(row),
             Change::Shard(id, row) => self.shards[id.index()] = row,
@@ -204,7 +199,7 @@ impl Map {
                     self.segments.resize(id.index() + 1, None);
                 }
                 if row.as_ref().and_then(|row| row.state.writer()).is_none() {
-                    self.additions.footed.remove(&id);
+                    self.footed.remove(&id);
                 }
                 self.segments[id.index()] = row;
             }
@@ -219,17 +214,17 @@ impl Map {
     /// Whether the segment's replica on this server may lack records that slots point at.
     #[inline]
     pub fn owes(&self, id: SegmentId, server: ServerId) -> bool {
-        self.additions.owed.contains_key(&(id, server))
+        self.owed.contains_key(&(id, server))
     }
 
     /// Whether both of the segment's replicas were given a footer, so that zeros there are damage.
     pub fn is_footed(&self, id: SegmentId) -> bool {
-        self.additions.footed.contains(&id)
+        self.footed.contains(&id)
     }
 
     /// No member judges expiry by an earlier time than this, for as long as a key has such an expiry.
     pub fn passed_for_all(&self) -> UnixMillis {
-        let Passed { time, raised, before } = self.additions.passed;
+        let Passed { time, raised, before } = self.passed;
         if raised <= self.globals.settled { time } else { before }
     }
 

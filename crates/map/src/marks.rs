@@ -35,7 +35,7 @@ pub enum Place {
 impl Map {
     #[inline]
     pub fn is_marked(&self, mark: Mark) -> bool {
-        self.additions.marks.contains(&mark)
+        self.marks.contains(&mark)
     }
 
     /// Whether each slot in the shard's tables was written with its check.
@@ -51,35 +51,34 @@ impl Map {
     }
 
     pub fn unchecked_shards(&self) -> impl Iterator<Item = ShardId> {
-        let all = self.additions.marks.iter();
+        let all = self.marks.iter();
         all.map_while(|mark| if let Mark::Unchecked(id) = *mark { Some(id) } else { None })
     }
 
     #[inline]
     pub fn unwritten_shards(&self) -> impl Iterator<Item = ShardId> {
-        let from = self.additions.marks.range(Mark::Unwritten(ShardId(0))..);
+        let from = self.marks.range(Mark::Unwritten(ShardId(0))..);
         from.map_while(|mark| if let Mark::Unwritten(id) = *mark { Some(id) } else { None })
     }
 
     pub fn shards_with_lost_slots(&self) -> impl Iterator<Item = ShardId> {
-        let from = self.additions.marks.range(Mark::LostSlots(ShardId(0))..);
+        let from = self.marks.range(Mark::LostSlots(ShardId(0))..);
         from.map_while(|mark| if let Mark::LostSlots(id) = *mark { Some(id) } else { None })
     }
 
     pub fn unsettled_shards(&self) -> impl Iterator<Item = ShardId> {
-        let from = self.additions.marks.range(Mark::Unsettled(ShardId(0))..);
+        let from = self.marks.range(Mark::Unsettled(ShardId(0))..);
         from.map_while(|mark| if let Mark::Unsettled(id) = *mark { Some(id) } else { None })
     }
 
     /// In the order of the servers.
     pub fn needed_replicas(&self) -> impl Iterator<Item = (ServerId, Place)> {
-        let from =
-            self.additions.marks.range(Mark::Needed(ServerId(0), Place::Tables(ShardId(0)))..);
+        let from = self.marks.range(Mark::Needed(ServerId(0), Place::Tables(ShardId(0)))..);
         from.map_while(|mark| if let Mark::Needed(id, at) = *mark { Some((id, at)) } else { None })
     }
 
     pub fn segments_with_lost_records(&self) -> impl Iterator<Item = SegmentId> {
-        let from = self.additions.marks.range(Mark::LostRecords(SegmentId(0))..);
+        let from = self.marks.range(Mark::LostRecords(SegmentId(0))..);
         from.map_while(|mark| if let Mark::LostRecords(id) = *mark { Some(id) } else { None })
     }
 }

@@ -50,7 +50,7 @@ impl World {
         self.tally.add("live servers marked down", any_down.into());
         let (space, now) = (self.map().globals.space, self.now());
         self.faults.excuses.space_is(space, now);
-        self.faults.excuses.ids_are_rationed(self.map().additions.rationed.is_some(), now);
+        self.faults.excuses.ids_are_rationed(self.map().rationed.is_some(), now);
         self.tally.add("maps with no room", (!space.has_room()).into());
         self.judge_losses();
         self.follow_drains();

@@ -176,9 +176,9 @@ impl World {
             }
         }
         let state = self.raft.state.encode();
-        let ((version, settings), rest): ((MapVersion, Settings), _) =
-            postcard::take_from_bytes(&state).expect("a snapshot begins with its map");
-        let older = postcard::to_stdvec(&(version, Settings { pool_format: 2, ..settings }));
+        let ((start, settings), rest): ((([u8; 2], MapVersion), Settings), _) =
+            postcard::take_from_bytes(&state).expect("the map follows the header");
+        let older = postcard::to_stdvec(&(start, Settings { pool_format: 2, ..settings }));
         let state = [&older.expect("it was just read")[..], rest].concat();
         self.raft.restore(State::decode(&state).expect("only a number has changed"));
         self.tally.add("upgrades", 1);

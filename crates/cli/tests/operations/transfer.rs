@@ -128,8 +128,11 @@ fn hashes_come_back_as_hashes() {
     };
     let profile = FieldsBuf::from_iter([(&b"age"[..], &b"31"[..]), (&[0, 255], &[7; 300])]);
     let profile = (profile, Some(UnixMillis(FAR_MILLIS)));
-    succeeds(local.command("load").arg(fixture("version-2.dump")));
-    assert_eq!(hash(), profile);
+    for dump in ["version-2.dump", "version-3.dump"] {
+        let () = redis.del(&["profile:1", "budget:1"]).unwrap();
+        succeeds(local.command("load").arg(fixture(dump)));
+        assert_eq!((hash(), redis.get("budget:1")), (profile.clone(), Ok(250_000)));
+    }
 
     assert_eq!(local.json("dump all.dump")["keys"], 2);
     assert_eq!(redis.del(&["profile:1", "budget:1"]), Ok(2));

@@ -249,7 +249,7 @@ fn after_an_orderly_upgrade_the_old_release_refuses_the_folders_and_harms_none()
     // All are stopped, so that no coordinator could refill another's harmed folder.
     (0..COORDINATORS).for_each(|id| local.cluster.kill(Role::Coordinator, id).unwrap());
     for coordinator in local.cluster.manifest().of(Role::Coordinator) {
-        fails(Command::new(old_release()).args(&coordinator.command[1..]), "it has format 1.4");
+        fails(Command::new(old_release()).args(&coordinator.command[1..]), "it has format 1.5");
     }
     (0..COORDINATORS).for_each(|id| local.cluster.restart(Role::Coordinator, id).unwrap());
     local.wait_serving();

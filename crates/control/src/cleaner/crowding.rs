@@ -66,7 +66,7 @@ impl Growth {
 
 /// The most live data, in segments, that leaves the average sealed segment worth cleaning.
 fn ceiling(view: View) -> Option<f64> {
-    let room = view.state.pool.room_with_all(view.map, view.state.additions.crew);
+    let room = view.state.pool.room_with_all(view.map, view.state.crew);
     (room > 0).then_some(room as f64 * DENSE)
 }
 
@@ -87,7 +87,7 @@ fn limit(view: View) -> Option<f64> {
 /// as far as the stewards' open segments make up for it. In a packed pool each gives up two. One is for
 /// the ids that it takes while they are rationed, and the other holds garbage.
 fn most(view: View) -> Option<f64> {
-    let open = LEAST_SPARES as f64 * view.state.additions.crew.stewards as f64;
+    let open = LEAST_SPARES as f64 * view.state.crew.stewards as f64;
     ceiling(view).map(|ceiling| (ceiling / DENSE).min(ceiling + open))
 }
 
@@ -122,8 +122,8 @@ impl Cleaner {
             let is_over = limit(view).zip(most(view)).is_some_and(is_over);
             Some(was && is_unknown || is_over).filter(|is| *is != was)
         };
-        let pack = turns(view.map.additions.packed.is_some(), PACKED).map(Step::Pack);
-        pack.into_iter().chain(turns(view.map.additions.rationed.is_some(), 1.0).map(Step::Ration))
+        let pack = turns(view.map.packed.is_some(), PACKED).map(Step::Pack);
+        pack.into_iter().chain(turns(view.map.rationed.is_some(), 1.0).map(Step::Ration))
     }
 
     /// Whether it would be crowded, if all that was written since the last survey were live.

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use hotshard_format::POOL_FORMAT;
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Map, Proposal, Settings, ToCoordinator, ToNode};
+use hotshard_map::{Map, Proposal, Rules, Settings, ToCoordinator, ToNode};
 use tracing::warn;
 
 use crate::cleaner::{Cleaner, Clearer};
@@ -171,10 +171,7 @@ impl Leader {
         while let Some(mut command) = self.batcher.next(std::mem::take(&mut decisions), view.awake)
         {
             command.hints = self.hints(&command.steps, view);
-            // A new leader may not have applied the older release's last commands, or even its first.
-            if view.state.is_of_older_release() || !view.state.created() {
-                command.steps.insert(0, Step::Upgrade { pool_format: POOL_FORMAT });
-            }
+            command.steps.splice(..0, view.state.steps_to_take_over());
             out.push(Output::Propose(command));
         }
         let held = self.batcher.held_for(view.awake);
@@ -206,7 +203,7 @@ impl Leader {
         }
         self.next_review = view.now + TICK / 2;
         if !view.state.created() {
-            steps.push(create(view));
+            steps.extend([create(view), Step::Adopt(Rules::LATEST)]);
             return;
         }
         let is_outdone = !view.group.successors().is_empty();

@@ -84,7 +84,7 @@ impl Target {
     /// whether it does at the very socket where the server did.
     fn successor(&self, id: ServerId, view: View) -> Option<Successor> {
         let (known, Probed::Found { incarnation, resolved, .. }) = self.last? else { return None };
-        let home = view.state.additions.sockets.get(&id);
+        let home = view.state.sockets.get(&id);
         let place = if resolved.is_none_or(|socket| home == Some(&socket)) {
             Successor::SamePlace
         } else {
@@ -334,7 +334,7 @@ impl Probes {
                 None => state.roster.watches(address) && state.server_with(*found).is_some(),
             };
             let incarnation = target.found().filter(is_unexpected);
-            if state.additions.sightings.get(address) != incarnation.as_ref() {
+            if state.sightings.get(address) != incarnation.as_ref() {
                 steps.push(Step::Sight { address: address.clone(), incarnation });
             }
         }
@@ -351,7 +351,7 @@ impl Probes {
             .server_with(incarnation)
             .filter(|id| view.map.servers[id].address == address);
         if let Some((server, socket)) = own.zip(resolved)
-            && view.state.additions.sockets.get(&server) != Some(&socket)
+            && view.state.sockets.get(&server) != Some(&socket)
         {
             steps.push(Step::Locate { server, socket });
         }
@@ -375,8 +375,7 @@ impl Probes {
             warn!(%server, ?address, "a memory server has restarted and lost its replicas");
             steps.push(Step::ServerGone(server));
             // If only its name has moved on, it may come back, and must then hear that it can stop.
-            let home =
-                view.state.additions.sockets.get(&server).filter(|it| Some(**it) != resolved);
+            let home = view.state.sockets.get(&server).filter(|it| Some(**it) != resolved);
             let home = home.map(ToString::to_string).filter(|it| !view.state.roster.watches(it));
             let revision = view.state.roster.revision;
             steps.extend(home.map(|address| Step::Watch { address, watched: false, revision }));

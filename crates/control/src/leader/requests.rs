@@ -61,7 +61,7 @@ impl Leader {
     pub(super) fn drain_server(&mut self, server: ServerId, view: View) -> Answer {
         let Some(row) = view.map.servers.get(&server) else {
             let was_known = (ServerId(1)..=view.state.roster.last_server).contains(&server);
-            return match view.state.additions.drained.servers.contains(&server) {
+            return match view.state.drained.servers.contains(&server) {
                 true => Ok(Progress::Done),
                 false if was_known => Err(Refusal::ServerLost),
                 false => Err(Refusal::Unknown),
@@ -117,7 +117,7 @@ impl Leader {
         let own = view.map.shards.iter().filter(|row| row.placement.steward == node);
         let stuck = own.filter(|row| !view.state.loadable(&row.tables)).count() as u64;
         match members.get(&node).map(|member| member.state) {
-            None if !view.state.additions.drained.nodes.contains(&node) => {
+            None if !view.state.drained.nodes.contains(&node) => {
                 return Err(Refusal::NodeEvicted);
             }
             None if shards == 0 => return Ok(Progress::Done),
@@ -139,5 +139,5 @@ impl Leader {
 /// name led, and then nothing can show it.
 fn socket_of(server: ServerId, view: View) -> Option<SocketAddr> {
     let listed = view.map.servers[&server].address.parse().ok();
-    listed.or(view.state.additions.sockets.get(&server).copied())
+    listed.or(view.state.sockets.get(&server).copied())
 }

@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 
-use hotshard_format::POOL_FORMAT;
 use hotshard_format::ids::ServerId;
 use hotshard_map::{LEAST_SPARES, Map, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
@@ -143,8 +142,8 @@ impl Pool {
         let free = || self.usable(map).map(|(_, arena, _)| arena.holes.blocks());
         let soon = self.usable(map).map(|(_, a, _)| a.holes.blocks() + a.retired_bytes / block);
         let capacity = pairs(self.usable(map).map(|(_, a, size)| (size - a.table_bytes) / block));
-        // A node with no index budget never opens a segment, but older releases kept room for it.
-        let counts_all = map.settings.pool_format < POOL_FORMAT;
+        // A node with no index budget never opens a segment, but releases up to 0.2.0 kept room for it.
+        let counts_all = map.settings.pool_format < 3;
         let members = map.members.values();
         let members = members.filter(|row| counts_all || row.applicant.index_budget > 0).count();
         let recovering = map.recoveries.values().filter(|row| !row.done).count();

@@ -8,9 +8,9 @@ use super::State;
 
 impl State {
     fn edit_ageing(&mut self, edit: impl FnOnce(&mut Ageing)) {
-        let mut ageing = self.map.additions.ageing;
+        let mut ageing = self.map.ageing;
         edit(&mut ageing);
-        if ageing != self.map.additions.ageing && !self.is_of_older_release() {
+        if ageing != self.map.ageing && !self.before_format(3) {
             self.change(Change::Ageing(ageing));
         }
     }
@@ -20,7 +20,7 @@ impl State {
     }
 
     pub(super) fn pass(&mut self, time: UnixMillis) {
-        let Passed { time: before, raised, .. } = self.map.additions.passed;
+        let Passed { time: before, raised, .. } = self.map.passed;
         if time > before && raised <= self.map.globals.settled {
             let raised = self.barrier();
             self.change(Change::Passed(Passed { time, raised, before }));
@@ -29,13 +29,13 @@ impl State {
 
     /// The time is forgotten once no key depends on it, so a wrong one does not outlive its clock's correction.
     pub(super) fn reaped(&mut self, raised: MapVersion, mut shards: Vec<ShardId>) {
-        let (all, map) = (self.map.shards.len(), &self.map.additions);
+        let (all, map) = (self.map.shards.len(), &self.map);
         shards.retain(|id| id.index() < all && !map.reaped.contains(id));
         if raised != map.passed.raised || shards.is_empty() {
             return;
         }
         self.change(Change::Reaped(shards));
-        if self.map.additions.reaped.len() == all {
+        if self.map.reaped.len() == all {
             self.change(Change::Passed(Passed::default()));
         }
     }

@@ -11,14 +11,14 @@ use crate::pool::Crew;
 impl State {
     /// Nodes that are away may be back, and need their room again. Only [`crate::tenure`] gives it up.
     pub(super) fn note_crew(&mut self) {
-        let Crew { members, stewards } = self.additions.crew;
+        let Crew { members, stewards } = self.crew;
         let has_grown =
             self.able().count() as u64 > members || self.holdings.len() as u64 > stewards;
-        if !has_grown || self.is_of_older_release() {
+        if !has_grown || self.before_format(3) {
             return;
         }
         let now = self.present_crew();
-        self.additions.crew =
+        self.crew =
             Crew { members: members.max(now.members), stewards: stewards.max(now.stewards) };
     }
 
@@ -37,13 +37,13 @@ impl State {
     }
 
     pub(super) fn ration(&mut self, is_rationed: bool) {
-        if self.map.additions.rationed.is_some() != is_rationed {
+        if self.map.rationed.is_some() != is_rationed {
             self.change(Change::Rationed(is_rationed.then(|| self.next_version())));
         }
     }
 
     pub(super) fn pack(&mut self, is_packed: bool) {
-        if self.map.additions.packed.is_some() != is_packed {
+        if self.map.packed.is_some() != is_packed {
             self.change(Change::Packed(is_packed.then(|| self.next_version())));
         }
     }

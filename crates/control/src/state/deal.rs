@@ -96,7 +96,7 @@ impl State {
                 handed_over: none,
             };
             formed.put_shard(id, row);
-            formed.set_mark(Mark::Unwritten(id), !self.is_of_older_release());
+            formed.set_mark(Mark::Unwritten(id), !self.before_format(3));
         }
         *self = formed;
     }

@@ -13,8 +13,8 @@ use super::State;
 impl State {
     /// Returns the barrier that the heir waits for.
     pub(super) fn hand_over(&mut self, id: ShardId, giver: Incarnation) -> MapVersion {
-        if !self.is_of_older_release() {
-            self.additions.givers.insert(id, giver);
+        if !self.before_format(3) {
+            self.givers.insert(id, giver);
         }
         self.barrier()
     }
@@ -42,7 +42,7 @@ impl State {
     }
 
     fn given_by(&self, giver: Incarnation) -> Vec<(ShardId, Shard)> {
-        let given = self.additions.givers.iter().filter(|(_, by)| **by == giver);
+        let given = self.givers.iter().filter(|(_, by)| **by == giver);
         given.map(|(id, _)| (*id, self.map.shards[id.index()].clone())).collect()
     }
 }

@@ -32,7 +32,7 @@ impl State {
     /// Forgets the tails whose segments are no longer kept, since no stale table can need those.
     pub(super) fn release_tails(&mut self) {
         let writer = |id| self.map.segment(id).and_then(|row| row.state.writer());
-        let unneeded = self.map.additions.tails_in_place.iter().filter(|(evicted, tail)| {
+        let unneeded = self.map.tails_in_place.iter().filter(|(evicted, tail)| {
             tail.records.iter().take(1).any(|span| writer(span.segment) != Some(**evicted))
         });
         for evicted in Vec::from_iter(unneeded.map(|(evicted, _)| *evicted)) {
@@ -48,7 +48,7 @@ impl State {
         (id, server): (SegmentId, ServerId),
         (offset, bytes): (u32, Bytes),
     ) {
-        let kept = self.map.additions.owed.get(&(id, server)).and_then(|parts| parts.get(&offset));
+        let kept = self.map.owed.get(&(id, server)).and_then(|parts| parts.get(&offset));
         let is_new = kept.is_none_or(|kept| kept.len() < bytes.len());
         let is_there =
             self.map.segment(id).is_some_and(|it| Homes::of(&it.replicas).include(server));
@@ -67,7 +67,7 @@ impl State {
 
     /// Drops what the map keeps for the segment's replicas on the servers that are `done`.
     pub(super) fn write_off(&mut self, id: SegmentId, done: impl Fn(ServerId) -> bool) {
-        let owed = self.map.additions.owed.range((id, ServerId(0))..(id.next(), ServerId(0)));
+        let owed = self.map.owed.range((id, ServerId(0))..(id.next(), ServerId(0)));
         let servers = owed.map(|(&(_, server), _)| server).filter(|server| done(*server));
         for server in Vec::from_iter(servers) {
             self.change(Change::Owed(id, server, None));

@@ -39,7 +39,6 @@ use stale::Keeping;
 /// What the log's entries add up to. A snapshot is [`State::encode`] of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
-    #[serde(with = "upgrade::MapWithoutAdditions")]
     pub(crate) map: Map,
     pub(crate) policy: Policy,
     /// How many members the cluster needs to form.
@@ -55,24 +54,17 @@ pub struct State {
     keeping: Keeping,
     pub(crate) round: Option<Round>,
     pub(crate) tally: Tally,
-    #[serde(skip)]
-    pub(crate) additions: Additions,
+    pub(crate) drained: Drained,
+    pub(crate) crew: Crew,
+    /// Where the name of each server that has one last led to it.
+    pub(crate) sockets: BTreeMap<ServerId, SocketAddr>,
+    /// The incarnations that answer at addresses which are not theirs in the map.
+    pub(crate) sightings: BTreeMap<String, u64>,
+    /// The steward that last handed each shard over.
+    givers: BTreeMap<ShardId, Incarnation>,
     /// Empty between commands.
     #[serde(skip)]
     effects: Effects,
-}
-
-/// The parts of the state that releases up to 0.2.0 did not store, and that nodes do not need.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Additions {
-    pub drained: Drained,
-    pub crew: Crew,
-    /// Where the name of each server that has one last led to it.
-    pub sockets: BTreeMap<ServerId, SocketAddr>,
-    /// The incarnations that answer at addresses which are not theirs in the map.
-    pub sightings: BTreeMap<String, u64>,
-    /// The steward that last handed each shard over.
-    pub givers: BTreeMap<ShardId, Incarnation>,
 }
 
 /// The shards of one steward.
@@ -205,13 +197,14 @@ impl State {
             Step::Locate { server, socket } => self.locate(server, socket),
             Step::Sight { address, incarnation } => self.sight(address, incarnation),
             Step::Readdress { server, from, to } => self.readdress(server, from, to),
+            Step::Adopt(rules) => self.adopt(rules),
             Step::Upgrade { pool_format } => self.upgrade(pool_format),
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
             Step::AcceptDamage => self.note_accepted_damage(),
             Step::Count(ended) => self.count(ended),
             Step::Pack(is_packed) => self.pack(is_packed),
             Step::Ration(is_rationed) => self.ration(is_rationed),
-            Step::KeepRoomFor(crew) => self.additions.crew = crew,
+            Step::KeepRoomFor(crew) => self.crew = crew,
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {

@@ -55,7 +55,7 @@ impl State {
         avoid: &[ServerId],
     ) {
         let Some(mut row) = self.undecided(from, evicted, attempt) else { return };
-        let (supply, older) = (self.supply(), self.is_of_older_release());
+        let (supply, older) = (self.supply(), self.before_format(3));
         let may_spare = older || supply.free >= u64::from(segments) + supply.kept;
         let avoid = (0..if may_spare { segments } else { 0 }).map(|_| avoid);
         let Some(room) = self.open_segments(SegmentState::Pinned(evicted), avoid) else { return };

@@ -35,7 +35,7 @@ impl State {
         let avoid = &avoid[..avoid.len().min(most as usize)];
         // Older releases kept the deep reserve for recoveries, and then for their heirs' first segments.
         let first = ordinal == 0 && self.map.recoveries.values().all(|row| row.done);
-        let room = !self.is_of_older_release() || supply.free > supply.deep || first;
+        let room = !self.before_format(3) || supply.free > supply.deep || first;
         if !self.formed() || !room || self.map.members[&from].allocations != ordinal {
             return;
         }
@@ -91,7 +91,7 @@ impl State {
 
     /// An older release wrote no footers.
     pub(super) fn note_footed(&mut self, id: SegmentId) {
-        if !self.map.is_footed(id) && !self.is_of_older_release() {
+        if !self.map.is_footed(id) && !self.before_format(3) {
             self.change(Change::Footed(id));
         }
     }
@@ -182,7 +182,7 @@ impl State {
 
     /// Tells dumps, and whatever else spans this version, that keys may have vanished.
     pub(super) fn note_forfeit(&mut self) {
-        if !self.is_of_older_release() {
+        if !self.before_format(3) {
             self.change(Change::LastForfeit(self.next_version()));
             self.note_accepted_loss();
         }

@@ -51,7 +51,7 @@ impl State {
 
     /// Where each server that is listed by a name was last found, by incarnation.
     pub fn sockets(&self) -> impl Iterator<Item = (u64, SocketAddr)> {
-        let known = self.additions.sockets.iter();
+        let known = self.sockets.iter();
         known.filter_map(|(id, socket)| Some((self.map.servers.get(id)?.incarnation, *socket)))
     }
 
@@ -137,14 +137,14 @@ impl State {
 
     pub(super) fn locate(&mut self, id: ServerId, socket: SocketAddr) {
         if self.map.servers.contains_key(&id) {
-            self.additions.sockets.insert(id, socket);
+            self.sockets.insert(id, socket);
         }
     }
 
     pub(super) fn sight(&mut self, address: String, incarnation: Option<u64>) {
         match incarnation {
-            Some(incarnation) => self.additions.sightings.insert(address, incarnation),
-            None => self.additions.sightings.remove(&address),
+            Some(incarnation) => self.sightings.insert(address, incarnation),
+            None => self.sightings.remove(&address),
         };
     }
 
@@ -231,7 +231,7 @@ impl State {
             stale.replica.server == id || broken_logs.iter().any(|by| stale.writers.include(*by))
         });
         self.pool.arenas.remove(&id);
-        self.additions.sockets.remove(&id);
+        self.sockets.remove(&id);
         self.change(Change::Server(id, None));
         remember(&mut self.roster.removed, incarnation);
     }

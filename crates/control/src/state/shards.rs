@@ -41,7 +41,7 @@ impl State {
     fn draft_both(&mut self, buckets: u32, old: u32) -> Option<Tables> {
         let (supply, bytes) = (self.supply(), u64::from(buckets) * BUCKET_BYTES);
         let blocks = bytes / u64::from(self.map.settings.segment_bytes);
-        if !self.is_of_older_release() {
+        if !self.before_format(3) {
             // Tables that take less than one of the old ones soon give back what they take.
             let least = if buckets <= old / 2 { (supply.deep / 2).max(1) } else { supply.kept };
             return self.leaving(least, bytes, |state| state.new_tables(buckets));
@@ -66,7 +66,7 @@ impl State {
     ) -> Option<T> {
         let free = self.supply().free;
         let most_cost = 2 * (bytes / u64::from(self.map.settings.segment_bytes) + 2);
-        if free >= kept + most_cost || self.is_of_older_release() {
+        if free >= kept + most_cost || self.before_format(3) {
             return take(self);
         }
         let before = self.pool.clone();
@@ -80,7 +80,7 @@ impl State {
     fn draft_one(&mut self, tables: &Tables, beside: ServerId) -> Option<Tables> {
         let supply = self.supply();
         let least =
-            if self.is_of_older_release() { supply.deep / 2 } else { supply.kept.min(supply.free) };
+            if self.before_format(3) { supply.deep / 2 } else { supply.kept.min(supply.free) };
         let replica = self.sparing(tables.bytes(), |state| {
             state.pool.take_second_table(&state.map, tables.bytes(), beside, least)
         })?;
@@ -158,7 +158,7 @@ impl State {
         };
         let giver = self.map.members.get(&old.placement.steward);
         let could_stay = giver.is_some_and(|giver| giver.takes_shards());
-        if !stays && could_stay && !self.loadable(tables) && !self.is_of_older_release() {
+        if !stays && could_stay && !self.loadable(tables) && !self.before_format(3) {
             return false;
         }
         if !placement.owned {

@@ -370,15 +370,15 @@ fn the_copy_of_a_tail_is_footed_from_its_decision_until_it_is_sealed() {
     let propose = |proposal| command(vec![Step::Proposal(row.recoverer.unwrap(), proposal)]);
     let (attempt, avoid) = (row.attempt, Vec::new());
     state.apply(propose(Proposal::Room { evicted, attempt, segments: 2, avoid }));
-    assert!(state.map.additions.footed.is_empty());
+    assert!(state.map.footed.is_empty());
 
     let segment = state.map.recoveries[&evicted].room[0];
     let tail = Tail { records: vec![Span { segment, offset: 0, length: 64 }], ..Tail::default() };
     state.apply(propose(Proposal::Decide { evicted, attempt: attempt + 1, tail }));
     state.apply(propose(Proposal::Recovered { evicted }));
-    assert_eq!(state.map.additions.footed, BTreeSet::from([segment]));
+    assert_eq!(state.map.footed, BTreeSet::from([segment]));
     state.apply(command(vec![Step::Forget(evicted)]));
-    assert!(state.map.additions.footed.is_empty());
+    assert!(state.map.footed.is_empty());
 }
 
 #[test]

@@ -442,8 +442,8 @@ fn a_crowded_pool_has_room_for_ids_and_stays_crowded_while_nodes_are_away() {
     cluster.run(ms(5000));
 
     let [packed, rationed] = [
-        load_until(&mut cluster, |c| c.map().additions.packed.is_some()),
-        load_until(&mut cluster, |c| c.map().additions.rationed.is_some()),
+        load_until(&mut cluster, |c| c.map().packed.is_some()),
+        load_until(&mut cluster, |c| c.map().rationed.is_some()),
     ];
     assert!(packed >= crowded + 7 && rationed >= packed + 7, "{crowded}, {packed}, {rationed}");
     // Each steward may still take a segment of ids, and all the while overwrites spread their garbage evenly.
@@ -454,9 +454,9 @@ fn a_crowded_pool_has_room_for_ids_and_stays_crowded_while_nodes_are_away() {
     });
     cluster.elect(1);
     cluster.run(ms(1000));
-    assert!(cluster.map().additions.rationed.is_some());
+    assert!(cluster.map().rationed.is_some());
     cluster.world.records.homes.truncate(64 * crowded as usize);
-    cluster.within(ms(5000), |c| c.map().additions.packed.or(c.map().additions.rationed).is_none());
+    cluster.within(ms(5000), |c| c.map().packed.or(c.map().rationed).is_none());
 }
 
 #[test]

@@ -30,7 +30,7 @@ fn visitors_soon_give_their_room_back_though_leaders_change() {
     let mut cluster = visited(5000);
     assert_eq!(space_after(&mut cluster, 10), Space::Crowded);
     assert_eq!(space_after(&mut cluster, 20), Space::Ample);
-    assert_eq!(cluster.map().additions.packed.or(cluster.map().additions.rationed), None);
+    assert_eq!(cluster.map().packed.or(cluster.map().rationed), None);
 }
 
 #[test]

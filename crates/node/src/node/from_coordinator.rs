@@ -96,7 +96,7 @@ impl Node {
 
     /// Brings every part in line with the map. No verb is issued between the two.
     fn follow(&mut self, mut touched: Touched) {
-        self.copies.follow_passed(self.ctx.map.additions.passed.time);
+        self.copies.follow_passed(self.ctx.map.passed.time);
         self.loss.follow(&self.ctx.map, &touched.shards, &touched.segments);
         if self.ctx.is_member() && !self.ctx.map.members.contains_key(&self.ctx.me) {
             return self.end_life();

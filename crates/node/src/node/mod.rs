@@ -109,7 +109,7 @@ impl Node {
         (self.ctx.now, self.ctx.own_wall) = (now.moment.max(self.ctx.now), now.wall);
         self.wall_clocks.follow_own(now);
         let (wall, from) = self.wall_clocks.read(now);
-        let passed = self.ctx.map.additions.passed.time;
+        let passed = self.ctx.map.passed.time;
         (self.ctx.wall.0, self.ctx.expiry_from) = (wall.0.max(passed), from);
     }
 

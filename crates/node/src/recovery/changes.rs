@@ -19,7 +19,7 @@ pub struct Changes {
 
 impl Changes {
     pub fn new(map: &Map, evicted: Incarnation, records: &[Span]) -> Self {
-        let in_place = map.additions.tails_in_place.get(&evicted);
+        let in_place = map.tails_in_place.get(&evicted);
         let epochs = in_place.map(|tail| tail.epochs.clone()).unwrap_or_default();
         Self { batches: SpanReader::new(records), epochs, last: BTreeMap::new() }
     }

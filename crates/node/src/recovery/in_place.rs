@@ -109,7 +109,7 @@ fn unkept(
     replica: (SegmentId, ServerId),
     parts: &Parts,
 ) -> impl Iterator<Item = (u32, Bytes)> {
-    let kept = ctx.map.additions.owed.get(&replica);
+    let kept = ctx.map.owed.get(&replica);
     let parts = parts.iter().map(|(offset, bytes)| (*offset, bytes.clone()));
     parts.filter(move |(offset, bytes)| {
         kept.and_then(|kept| kept.get(offset)).is_none_or(|kept| kept.len() < bytes.len())

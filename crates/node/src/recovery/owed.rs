@@ -65,7 +65,7 @@ pub struct Payer(BTreeMap<(SegmentId, ServerId), Debt>);
 impl Payer {
     pub fn poll(&mut self, ctx: &mut Context) {
         // While a segment is open, its recoverer may add to what it is owed.
-        let payable = ctx.map.additions.owed.keys().filter_map(|&(id, server)| {
+        let payable = ctx.map.owed.keys().filter_map(|&(id, server)| {
             let row =
                 ctx.map.segment(id).filter(|row| !matches!(row.state, SegmentState::Open(_)))?;
             ctx.pool.is_ready(server).then_some(((id, server), row.born))
@@ -78,10 +78,8 @@ impl Payer {
             let debt = self.0.entry(replica).or_insert(new);
             match debt.writing.as_ref().map_or(Some(false), |writing| writing.outcome(ctx)) {
                 Some(false) if ctx.now >= debt.due => {
-                    let (start, parts) = (
-                        Address { segment, born, offset: 0 },
-                        ctx.map.additions.owed[&replica].clone(),
-                    );
+                    let (start, parts) =
+                        (Address { segment, born, offset: 0 }, ctx.map.owed[&replica].clone());
                     debt.writing = Some(Writing::begin(ctx, server, start, &parts));
                     debt.due = ctx.now + REPEAT;
                 }

@@ -126,7 +126,7 @@ impl CatchUp {
             let reader = LogReader::new(&ctx.map, start, |server| !ctx.pool.is_healthy(server));
             Some((reader, writer))
         });
-        let tails = ctx.map.additions.tails_in_place.iter();
+        let tails = ctx.map.tails_in_place.iter();
         let tails = tails.filter(|(writer, _)| needed(writer) && upheld(Rule::CatchUpWithTails));
         self.tails = Vec::from_iter(
             tails.map(|(&writer, tail)| (Changes::new(&ctx.map, writer, &tail.records), writer)),
@@ -136,7 +136,7 @@ impl CatchUp {
 
     fn read_tails(&mut self, ctx: &mut Context) {
         // The map keeps a tail for as long as a stale table may need it.
-        self.tails.retain(|(_, writer)| ctx.map.additions.tails_in_place.contains_key(writer));
+        self.tails.retain(|(_, writer)| ctx.map.tails_in_place.contains_key(writer));
         while let Some((tail, writer)) = self.tails.last_mut()
             && let Some((changes, is_whole)) = tail.poll(ctx)
         {

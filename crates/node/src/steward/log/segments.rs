@@ -81,7 +81,7 @@ pub struct Segments {
     stale: bool,
     /// A segment with no more room than this is no spare.
     wanted: usize,
-    /// What it has last seen of [`hotshard_map::Additions::packed`].
+    /// What it has last seen of [`hotshard_map::Map::packed`].
     packed: Option<MapVersion>,
     allocations: u64,
     allocating: Every,
@@ -261,7 +261,7 @@ impl Segments {
     /// In a packed pool, closes the segments that are mostly empty but for the emptiest, so that the
     /// cleaner can have their room. Otherwise only writes would fill them, and those may be stopped.
     fn give_up_spares(&mut self, ctx: &Context) {
-        let packed = ctx.map.additions.packed;
+        let packed = ctx.map.packed;
         if std::mem::replace(&mut self.packed, packed) == packed {
             return;
         }
@@ -301,7 +301,7 @@ impl Segments {
         let segments = capacity(&ctx.map) / u64::from(ctx.map.settings.segment_bytes);
         let extra = self.filled.len().min(segments as usize / 16 / ctx.map.members.len());
         // In a packed pool, the room of the other spares is what lets writes go on.
-        let is_lean = ctx.map.additions.packed.is_some();
+        let is_lean = ctx.map.packed.is_some();
         let wanted = if ample && !is_lean { (2 + extra).clamp(LEAST_SPARES, MOST) } else { 1 };
         // So the next is asked for before the one is full.
         let early = if ample && is_lean { ctx.map.settings.segment_bytes as usize / 4 } else { 0 };

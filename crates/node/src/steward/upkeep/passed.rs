@@ -41,14 +41,14 @@ impl Clearance {
         (shards, timers, reaper): (&Shards, &Timers, &Reaper),
         finished: BatchNumber,
     ) {
-        let passed = ctx.map.additions.passed;
+        let passed = ctx.map.passed;
         self.found.take_if(|found| found.raised != passed.raised);
         if passed.is_none() || !self.look.due(ctx.now, LOOK) {
             return;
         }
         if let Some(found) = self.found.as_mut().filter(|found| found.needed <= finished) {
             let quiet_at = *found.quiet_at.get_or_insert(ctx.now + plus_drift(REQUEST_LIMIT));
-            found.shards.retain(|id| !ctx.map.additions.reaped.contains(id));
+            found.shards.retain(|id| !ctx.map.reaped.contains(id));
             if found.shards.is_empty() {
                 self.found = None;
             } else if ctx.now >= quiet_at {
@@ -60,7 +60,7 @@ impl Clearance {
             let has_none = !timers.may_have_key_until(passed.time);
             let clear = shards.all().filter(|shard| {
                 let is_clear = has_none && shard.in_upkeep == 0 && reaper.has_timed(shard);
-                !ctx.map.additions.reaped.contains(&shard.id)
+                !ctx.map.reaped.contains(&shard.id)
                     && (is_clear || !upheld(Rule::ReapBeforeForgetting))
             });
             let (shards, needed): (Vec<_>, Vec<_>) = clear.map(|it| (it.id, it.needed())).unzip();

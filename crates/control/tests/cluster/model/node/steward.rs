@@ -112,7 +112,7 @@ impl Steward {
             proposals.extend((!segments.is_empty()).then_some(Proposal::Seal { trim, segments }));
             proposals.push(Proposal::SealPlain { trim, segments: those(false) });
         }
-        let wanted = if map.additions.packed.is_some() { 1 } else { OPEN };
+        let wanted = if map.packed.is_some() { 1 } else { OPEN };
         if usable.len() < wanted
             && map.members[&me].applicant.index_budget > 0
             && (beat || !closed.is_empty())

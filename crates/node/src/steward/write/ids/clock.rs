@@ -10,7 +10,7 @@ use crate::context::Context;
 #[inline]
 fn uptime(ctx: &Context) -> Uptime {
     match upheld(Rule::SharedClock) {
-        true => ctx.map.additions.ageing.uptime,
+        true => ctx.map.ageing.uptime,
         false => Uptime((ctx.own_wall.0 / 1000) as u32),
     }
 }

@@ -225,7 +225,7 @@ impl<'a> Gate<'a> {
 /// With no room at all, writes wait or fail for that.
 #[inline]
 fn is_rationed(ctx: &Context) -> bool {
-    ctx.map.additions.rationed.is_some() && ctx.map.globals.space.has_room()
+    ctx.map.rationed.is_some() && ctx.map.globals.space.has_room()
 }
 
 /// Gives `recent` the ids that were seen, and says whether any verdict is open.

@@ -133,7 +133,7 @@ impl Ids {
 impl Steward {
     pub fn has_young_ids(&self, ctx: &Context) -> bool {
         !self.writes.ids.latest.has_come(forgetting_time(ctx))
-            || lost_until(ctx, ctx.map.additions.ageing.last_loss).is_some()
+            || lost_until(ctx, ctx.map.ageing.last_loss).is_some()
     }
 }
 

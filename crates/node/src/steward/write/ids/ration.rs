@@ -26,7 +26,7 @@ pub struct Ration {
 impl Ration {
     /// Whether a write may add so many bytes of ids, which it is then charged for.
     pub fn admits(&mut self, ctx: &Context, bytes: usize) -> bool {
-        let Some(since) = ctx.map.additions.rationed else { return true };
+        let Some(since) = ctx.map.rationed else { return true };
         self.began.take_if(|(version, _)| *version != since);
         if ctx.grown < self.began.get_or_insert((since, ctx.grown)).1 {
             return true;
@@ -70,7 +70,7 @@ mod tests {
         ctx.config.remember_ids_for = Duration::from_secs(60);
         assert_eq!(offer(&mut ration, &mut ctx, 2), 2 * 100_000 * 29);
 
-        ctx.map.additions.rationed = Some(MapVersion(7));
+        ctx.map.rationed = Some(MapVersion(7));
         let taken = Vec::from_iter((0..70).map(|_| offer(&mut ration, &mut ctx, 1)));
         assert!(taken.iter().all(|bytes| *bytes > SEGMENT / 80));
         assert!(taken.iter().sum::<i64>() <= SEGMENT);

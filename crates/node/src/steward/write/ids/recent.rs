@@ -34,7 +34,7 @@ impl Recent {
     pub fn of(ctx: &Context, record: Record<'_>) -> Self {
         let mut recent = Self::new(record.ids, forgetting_time(ctx));
         if let Some(mark) = record.loss {
-            let ageing = ctx.map.additions.ageing;
+            let ageing = ctx.map.ageing;
             recent.lose(ctx, mark.time(ageing.last_loss.unwrap_or(ageing.uptime)));
         }
         recent
@@ -45,7 +45,7 @@ impl Recent {
         if let Some(until) = lost_until(ctx, Some(loss)) {
             self.set_chunks(Chunks::lost(until));
             // A mark is read by the map's last loss, so it cannot stand for a later one.
-            let is_in_map = Some(loss) <= ctx.map.additions.ageing.last_loss;
+            let is_in_map = Some(loss) <= ctx.map.ageing.last_loss;
             self.mark = is_in_map.then(|| LossMark::of(loss));
         }
     }

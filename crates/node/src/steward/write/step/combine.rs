@@ -135,7 +135,7 @@ impl WriteStep<'_> {
     /// When a key that has no record may have lost ids with one, if those can still be repeated. Nothing
     /// tells them from new ids, so the key takes neither, and its next record says so.
     fn lost_ids<'r>(&self, known: impl Iterator<Item = Known<'r>>) -> Option<Uptime> {
-        let (map, ageing) = (&self.ctx.map, self.ctx.map.additions.ageing);
+        let (map, ageing) = (&self.ctx.map, self.ctx.map.ageing);
         let is_gone = |slot: Slot| {
             !slot.is_lost() && map.segment(slot.segment()).is_some_and(|it| it.replicas.is_empty())
         };

@@ -158,7 +158,7 @@ impl WriteStep<'_> {
             let ids = own.and_then(|(.., record)| Some(Seen::all_in(record?.value)));
             self.ctx.counters.id_chunks_read += 1;
             let after_loss = self.shard.renewal.may_delete
-                || lost_until(self.ctx, self.ctx.map.additions.ageing.accepted_loss).is_some();
+                || lost_until(self.ctx, self.ctx.map.ageing.accepted_loss).is_some();
             self.end_chore(Done::Read { seen: ids.or((!any_lost).then_some(&[])), after_loss });
             return Ok(());
         };
