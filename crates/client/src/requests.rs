@@ -141,7 +141,9 @@ impl Store {
     /// [`spend`](Self::spend), made safe to repeat by an id of up to 64 bytes, such as the auction's.
     ///
     /// For at least a minute, the same key and id again, through any node, change nothing and give
-    /// the first result. So the answer to [`Error::Unknown`] is to repeat the call.
+    /// the first result, even with another amount. So the answer to [`Error::Unknown`] is to repeat
+    /// the call. A refund is an [`increment_once`](Self::increment_once) with an id of its own, since
+    /// the spend's would end with [`Error::IdReused`].
     ///
     /// ```no_run
     /// # use hotshard_client::{Error, Store};

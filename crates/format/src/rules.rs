@@ -83,6 +83,8 @@ pub enum Rule {
     WithholdLease,
     /// An origin says that a write's outcome is unknown only at the write's deadline.
     UnknownAtDeadline,
+    /// A write is a repeat only if it is of the same kind as the first with its id.
+    IdHasOneUse,
     /// A key that is deleted or expires leaves its ids in a tombstone.
     DeleteKeepsIds,
     /// A put keeps the ids of the record that it replaces.

@@ -13,6 +13,7 @@ use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::ids::ShardId;
+use crate::rules::{Rule, upheld};
 use crate::slot::Fingerprint;
 use crate::time::{REQUEST_LIMIT, UnixMillis, Uptime};
 use crate::write::{Error, Outcome, WriteId};
@@ -69,27 +70,48 @@ impl Horizon {
     }
 }
 
-/// One id, and how its first write ended.
+/// The kind of write that an id was first used for. Only a write of the same kind is a repeat of it.
+///
+/// The numbers are stored, and there is room for 15. Writes need different kinds if one may be
+/// meant to undo the other, or if their replies have different forms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdUse {
+    Spend = 1,
+    Add = 2,
+    Subtract = 3,
+}
+
+impl IdUse {
+    /// Whether 0.2.0 and 0.3.0 had this kind. They stored zero for all of theirs.
+    fn was_stored_as_zero(self) -> bool {
+        matches!(self, Self::Spend | Self::Add | Self::Subtract)
+    }
+}
+
+/// One id, what it was used for, and how its first write ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 pub struct Seen {
     id: [u8; 16],
     number: I64,
     until: U32,
-    /// [`APPLIED`] and [`EXISTED`], or else [`FAILED`] plus a place in [`ERRORS`].
-    ending: u8,
+    /// The low bits have [`APPLIED`] and [`EXISTED`], or else [`FAILED`] plus a place in [`ERRORS`].
+    /// The [`IdUse`] is above them.
+    use_and_ending: u8,
 }
 
+const ENDING_BITS: u32 = 4;
 const APPLIED: u8 = 1;
 const EXISTED: u8 = 2;
 const FAILED: u8 = 4;
 /// The errors that come from what the key held, and so are a write's result as much as a sum is.
 const ERRORS: [Error; 3] = [Error::NotAnInteger, Error::Overflow, Error::WrongType];
+const _: () = assert!(FAILED as usize + ERRORS.len() <= 1 << ENDING_BITS);
 
 impl Seen {
     /// `result` is that of a spend or an increment.
     #[inline]
-    pub fn new(id: WriteId, result: &Result<Outcome, Error>, until: Until) -> Self {
+    pub fn new(id: WriteId, used: IdUse, result: &Result<Outcome, Error>, until: Until) -> Self {
         let (number, ending) = match result {
             Ok(it) => (it.number, u8::from(it.applied) * APPLIED + u8::from(it.existed) * EXISTED),
             Err(error) => {
@@ -97,7 +119,8 @@ impl Seen {
                 (0, FAILED + place.expect("a counter fails in no other way") as u8)
             }
         };
-        Self { id: id.0, number: number.into(), until: until.0.into(), ending }
+        let use_and_ending = (used as u8) << ENDING_BITS | ending;
+        Self { id: id.0, number: number.into(), until: until.0.into(), use_and_ending }
     }
 
     #[inline]
@@ -110,12 +133,18 @@ impl Seen {
         Until(self.until.get())
     }
 
-    /// The first write's result.
-    pub fn result(&self) -> Result<Outcome, Error> {
-        if let Some(place) = self.ending.checked_sub(FAILED) {
+    /// The reply to a later write with this id: the first write's result, if it is of the same kind.
+    pub fn reply_to(&self, used: IdUse) -> Result<Outcome, Error> {
+        let (first, ending) =
+            (self.use_and_ending >> ENDING_BITS, self.use_and_ending % (1 << ENDING_BITS));
+        let is_repeat = first == used as u8 || first == 0 && used.was_stored_as_zero();
+        if !is_repeat && upheld(Rule::IdHasOneUse) {
+            return Err(Error::IdReused);
+        }
+        if let Some(place) = ending.checked_sub(FAILED) {
             return Err(ERRORS[usize::from(place)]);
         }
-        let (applied, existed) = (self.ending & APPLIED != 0, self.ending & EXISTED != 0);
+        let (applied, existed) = (ending & APPLIED != 0, ending & EXISTED != 0);
         Ok(Outcome { applied, existed, number: self.number.get(), ..Outcome::default() })
     }
 
@@ -224,8 +253,10 @@ impl WriteId {
 mod tests {
     use super::*;
 
+    const USES: [IdUse; 3] = [IdUse::Spend, IdUse::Add, IdUse::Subtract];
+
     #[test]
-    fn every_result_of_a_counter_comes_back() {
+    fn every_result_of_a_counter_comes_back_but_only_to_a_write_of_its_kind() {
         let (id, until) = (WriteId::new("a").unwrap(), Until(7));
         let outcomes =
             [(true, true, i64::MIN), (true, false, 5), (false, true, 0), (false, false, 0)].map(
@@ -237,9 +268,24 @@ mod tests {
                 },
             );
         for result in outcomes.map(Ok).into_iter().chain(ERRORS.map(Err)) {
-            let seen = Seen::new(id, &result, until);
-            let [read] = Seen::all_in(seen.as_bytes()) else { panic!("not one id") };
-            assert_eq!((read.id(), read.result(), read.until()), (id, result, until));
+            for first in USES {
+                let seen = Seen::new(id, first, &result, until);
+                let [read] = Seen::all_in(seen.as_bytes()) else { panic!("not one id") };
+                let expected =
+                    USES.map(|it| if it == first { result.clone() } else { Err(Error::IdReused) });
+                let replies = USES.map(|it| read.reply_to(it));
+                assert_eq!((read.id(), replies, read.until()), (id, expected, until));
+            }
+        }
+    }
+
+    #[test]
+    fn an_id_that_was_stored_without_its_use_gives_every_write_the_first_reply() {
+        let taken = Outcome { applied: true, existed: true, number: 30, ..Outcome::default() };
+        for (ending, result) in [(3, Ok(taken)), (6, Err(Error::WrongType))] {
+            let stored = [&[7; 16][..], &30i64.to_le_bytes(), &[0; 4], &[ending]].concat();
+            let replies = USES.map(|it| Seen::all_in(&stored)[0].reply_to(it));
+            assert_eq!(replies, USES.map(|_| result.clone()));
         }
     }
 

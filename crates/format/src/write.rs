@@ -5,6 +5,7 @@ use sha2::{Digest, Sha256};
 
 use crate::fields::FieldsBuf;
 use crate::record::{Content, Kind};
+use crate::seen::IdUse;
 use crate::time::UnixMillis;
 use crate::{MAX_ID, MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
 
@@ -37,9 +38,10 @@ pub enum Write {
     /// [`Inspect`](Self::Inspect) without the value.
     Describe,
     /// A spend that is safe to repeat: with an id that the key has seen, it changes nothing and
-    /// ends as the first write with that id did.
+    /// ends as the first write with that id did, or with [`Error::IdReused`] if that was no spend.
     SpendOnce { amount: u64, id: WriteId },
-    /// An increment that is as safe to repeat. The expiry is set only if it creates the key.
+    /// An increment that is as safe to repeat. The expiry is set only if it creates the key. One by
+    /// a negative number is another kind of write than one that adds, so they cannot share an id.
     IncrementOnce { by: i64, id: WriteId, expiry: Expiry },
     /// Adds the number in this text to the value, in 80-bit floating point, taking an absent key for
     /// zero. The expiry stays. The outcome has the sum, as text, in `old`.
@@ -133,8 +135,17 @@ impl Write {
     /// The id of a write that is safe to repeat. A list has none of its own.
     #[inline]
     pub fn id(&self) -> Option<WriteId> {
-        match self {
-            Self::SpendOnce { id, .. } | Self::IncrementOnce { id, .. } => Some(*id),
+        self.id_and_use().map(|(id, _)| id)
+    }
+
+    /// Its id, and what it uses the id for.
+    #[doc(hidden)]
+    #[inline]
+    pub fn id_and_use(&self) -> Option<(WriteId, IdUse)> {
+        match *self {
+            Self::SpendOnce { id, .. } => Some((id, IdUse::Spend)),
+            Self::IncrementOnce { id, by: 0.., .. } => Some((id, IdUse::Add)),
+            Self::IncrementOnce { id, .. } => Some((id, IdUse::Subtract)),
             _ => None,
         }
     }
@@ -336,6 +347,10 @@ pub enum Error {
     ListTooLong,
     #[error("an atomic list cannot hold another")]
     NestedList,
+    #[error(
+        "this id was used on this key for another kind of command, so nothing was changed; give a refund or any other new command an id of its own"
+    )]
+    IdReused,
 }
 
 /// Reads a counter: a decimal `i64` in its one shortest spelling.

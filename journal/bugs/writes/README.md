@@ -15,3 +15,4 @@ These bugs are about puts, spends, transactions, ids and when a write is final. 
 | [survivor-forgets-lost-ids](survivor-forgets-lost-ids.md) | 2027-01-07 | A budget that survived a loss forgot that its ids had not. |
 | [transaction-on-a-large-hash](transaction-on-a-large-hash.md) | 2027-01-07 | A transaction on a large hash was never applied. |
 | [unknown-after-a-node-dies](unknown-after-a-node-dies.md) | 2027-01-07 | Other nodes' writes ended as UNKNOWN when a node died. |
+| [refund-with-the-spends-id](refund-with-the-spends-id.md) | 2027-01-08 | A refund with its spend's id succeeded and refunded nothing. |

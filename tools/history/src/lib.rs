@@ -21,6 +21,7 @@
 //! println!("{report}");
 //! ```
 
+mod attempts;
 mod explain;
 mod history;
 mod lookahead;

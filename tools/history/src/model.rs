@@ -83,6 +83,7 @@ pub enum Answer {
     NotAnInteger,
     Overflow,
     WrongType,
+    IdReused,
     Steps(u32),
     /// What nothing answers.
     Contradiction,

@@ -39,8 +39,9 @@ pub enum Action {
     Spend(u64),
     /// Sets the expiry of a key that exists. Answers [`Reply::Applied`].
     Expire(Expiry),
-    /// An attempt at a write that is safe to repeat. All attempts on a key with one id must have the
-    /// same action. Together they take effect once, and each that is answered gets the same reply.
+    /// An attempt at a write that is safe to repeat. The attempts on a key with one id take effect
+    /// once. Those of the kind that did so get the same reply, and must have the same action. Those of
+    /// another kind answer [`Reply::IdReused`]. Spending, adding and subtracting are the kinds.
     Once { id: u64, action: Box<Action> },
     /// Answers [`Reply::Fields`] with all of a hash's. An absent key has none.
     GetFields,
@@ -111,6 +112,8 @@ pub enum Reply {
     Unknown,
     /// The client gave up on a node that may still be alive, and so may begin the write at any time.
     Unanswered,
+    /// The key has seen the id with another kind of action.
+    IdReused,
 }
 
 /// A write whose node died is final this many nanoseconds after it began.
@@ -192,6 +195,7 @@ impl fmt::Display for Reply {
             Self::NotAnInteger => write!(f, "not an integer"),
             Self::Overflow => write!(f, "overflow"),
             Self::WrongType => write!(f, "wrong type"),
+            Self::IdReused => write!(f, "id reused"),
             Self::Fields(fields) => list(f, fields.iter().map(show_field)),
             Self::Steps(replies) => list(f, replies),
             Self::Refused => write!(f, "refused"),

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 
 use crate::model::{Answer, Fields, Life, NewLife, Tables, Test, Value, Verb};
 use crate::step::Step;
-use crate::{Action, Condition, Expiry, Field, Operation, Options, Reply};
+use crate::{Action, Condition, Expiry, Field, Operation, Options, Reply, attempts};
 
 /// The steps come in the order of their calls. Refused operations are left out, so that any trace
 /// of them is a violation.
@@ -12,33 +12,19 @@ pub fn steps(operations: &[Operation], options: &Options, tables: &Tables) -> Ve
     let slack = [options.expiry_slack, options.expiry_slack.saturating_add(options.expiry_lag)]
         .map(|span| u64::try_from(span.as_nanos()).unwrap_or(u64::MAX));
     let mut translator = Translator { texts: FxHashMap::default(), slack, tables };
-    let (mut steps, mut attempts) = (Vec::with_capacity(operations.len()), Vec::new());
+    let (mut steps, mut with_ids) = (Vec::with_capacity(operations.len()), Vec::new());
     for (origin, operation) in operations.iter().enumerate() {
         match (translator.step(origin, operation), &operation.action) {
-            (Some(step), Action::Once { id, .. }) => attempts.push((*id, step)),
+            (Some(step), Action::Once { id, .. }) => with_ids.push((*id, step)),
             (step, _) => steps.extend(step),
         }
     }
-    attempts.sort_by_key(|(id, step)| (*id, step.end.is_none(), step.end));
-    for same_id in attempts.chunk_by(|one, other| one.0 == other.0) {
-        join_attempts(same_id.iter().map(|(_, step)| *step), &mut steps);
+    with_ids.sort_by_key(|(id, step)| (*id, step.end.is_none(), step.end));
+    for same_id in with_ids.chunk_by(|one, other| one.0 == other.0) {
+        attempts::join(same_id.iter().map(|(_, step)| *step), &mut steps);
     }
     steps.sort_by_key(|step| step.call);
     steps
-}
-
-/// All attempts with one id are one step, which happens after the first call and before the first
-/// answer. Every other answer must repeat that one. `attempts` come in the order of their answers.
-fn join_attempts(mut attempts: impl Iterator<Item = Step>, steps: &mut Vec<Step>) {
-    let Some(mut first) = attempts.next() else { return };
-    for later in attempts {
-        first.call = first.call.min(later.call);
-        first.lapses = first.lapses.zip(later.lapses).map(|(one, other)| one.max(other));
-        if later.answer.is_some() && later.answer != first.answer {
-            steps.push(Step { verb: Verb::Get, answer: Some(Answer::Contradiction), ..later });
-        }
-    }
-    steps.push(first);
 }
 
 struct Translator<'a> {
@@ -79,6 +65,7 @@ impl<'a> Translator<'a> {
             Reply::NotAnInteger => Answer::NotAnInteger,
             Reply::Overflow => Answer::Overflow,
             Reply::WrongType => Answer::WrongType,
+            Reply::IdReused => Answer::IdReused,
         })
     }
 

@@ -144,6 +144,31 @@ fn attempts_with_one_id_take_effect_once_and_get_the_first_reply() {
 }
 
 #[test]
+fn an_id_belongs_to_the_kind_of_write_that_took_it() {
+    let verdict = |lines: &[(Action, Reply)]| in_turn([&[(put("10"), OK)], lines].concat());
+    let add = |by, reply| (Action::Once { id: 1, action: Increment(by).into() }, reply);
+    let (first, doubt) = (|| (once(1), spent(true, 7)), || (once(1), Unknown));
+    let refund = || add(3, Reply::IdReused);
+    assert_eq!(verdict(&[first(), refund(), first(), saw("7")]), Linearizable);
+    assert_eq!(verdict(&[first(), add(3, Number(7)), saw("7")]), Violated);
+    assert_eq!(verdict(&[first(), add(3, Number(10)), saw("10")]), Violated);
+    assert_eq!(verdict(&[first(), refund(), saw("10")]), Violated);
+    assert_eq!(verdict(&[first(), add(3, Unknown), saw("10")]), Violated);
+    assert_eq!(verdict(&[first(), (once(1), Reply::IdReused)]), Violated);
+    assert_eq!(verdict(&[refund(), first()]), Violated);
+    assert_eq!(verdict(&[(once(1), Refused), refund()]), Violated);
+    assert_eq!(verdict(&[doubt(), refund(), saw("7")]), Linearizable);
+    assert_eq!(verdict(&[doubt(), refund(), saw("10")]), Violated);
+    assert_eq!(verdict(&[doubt(), refund(), saw("10"), first()]), Violated);
+    assert_eq!(verdict(&[doubt(), saw("10"), refund()]), Violated);
+    assert_eq!(verdict(&[doubt(), add(3, Number(13)), saw("13")]), Linearizable);
+    assert_eq!(verdict(&[doubt(), add(3, Number(10))]), Violated);
+    assert_eq!(verdict(&[doubt(), add(3, Unknown), saw("13")]), Linearizable);
+    assert_eq!(verdict(&[add(3, Number(13)), add(-3, Reply::IdReused)]), Linearizable);
+    assert_eq!(verdict(&[add(3, Number(13)), add(-3, Number(13))]), Violated);
+}
+
+#[test]
 fn nobody_sees_half_of_a_list() {
     let twice = Action::Atomic(vec![Increment(1), Increment(1)]);
     let verdict = |seen| {

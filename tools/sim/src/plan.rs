@@ -95,6 +95,8 @@ pub struct Load {
     /// The share of writes with a short deadline, which a short fault can leave unknown.
     pub hurried_percent: u64,
     pub delete_percent: u64,
+    /// Some ids are used again for another kind of write.
+    pub reuses_ids: bool,
     pub expiring_percent: u64,
     /// The time at which those keys all expire. Otherwise each write draws one.
     pub expire_at: Option<Nanos>,

@@ -1,8 +1,9 @@
-//! Clients that send a write with an id again: after a doubt, a refusal, or for no reason.
+//! Clients that send a write with an id again: after a doubt, a refusal, or for no reason. Some also
+//! try to undo it with the same id.
 
 use std::collections::BTreeSet;
 
-use hotshard_format::write::{Write, WriteId};
+use hotshard_format::write::{Expiry, Write, WriteId};
 use hotshard_history::Reply;
 use hotshard_node::Job;
 use rustc_hash::FxHashMap;
@@ -14,6 +15,8 @@ use crate::world::{Event, World};
 
 /// How many ids are tried once more after every node was lost.
 const LAST_REPEATS: usize = 40;
+/// One id in this many is also used for another kind of write, whenever it is repeated.
+const REUSED_ONE_IN: usize = 8;
 /// The least time in which a repeat is worth sending.
 const LEAST_TIME: Nanos = 300 * MILLI;
 
@@ -49,6 +52,10 @@ impl World {
     pub(crate) fn consider_repeating(&mut self, key: &[u8], write: Write, reply: &Reply) {
         let Some(id) = write.id() else { return };
         let place = self.repeats.places[&(key.to_vec(), id)];
+        self.tally.add("ids refused to another kind of write", (*reply == Reply::IdReused).into());
+        if write != self.repeats.first_calls[place].2 {
+            return;
+        }
         let (chance, most_delay) = match reply {
             Reply::Unknown => {
                 self.repeats.doubted.insert(place);
@@ -78,7 +85,12 @@ impl World {
         if left >= LEAST_TIME {
             self.tally.add("repeats", 1);
             let n = self.dice.below(self.setup.nodes);
-            self.call(n, Job::Write { key, write }, left.min(PATIENT), 0);
+            let is_reused = self.workload.load.reuses_ids && place.is_multiple_of(REUSED_ONE_IN);
+            let undo = is_reused.then(|| undoing(&write));
+            for (write, n) in [write].into_iter().chain(undo).zip(n..) {
+                let job = Job::Write { key: key.clone(), write };
+                self.call(n % self.setup.nodes, job, left.min(PATIENT), 0);
+            }
         }
     }
 
@@ -88,5 +100,16 @@ impl World {
         let mut places = Vec::from_iter(self.repeats.doubted.iter().copied().take(LAST_REPEATS));
         places.extend((0..all.min(LAST_REPEATS)).map(|_| self.dice.below(all)));
         places.into_iter().for_each(|place| self.repeat(place));
+    }
+}
+
+/// A write of another kind with the same id.
+fn undoing(write: &Write) -> Write {
+    let add = |by, id| Write::IncrementOnce { by, id, expiry: Expiry::Never };
+    match *write {
+        Write::SpendOnce { amount, id } => add(amount.cast_signed(), id),
+        Write::IncrementOnce { by, id, .. } if by % 2 == 0 => add(-by, id),
+        Write::IncrementOnce { by, id, .. } => Write::SpendOnce { amount: by.unsigned_abs(), id },
+        _ => unreachable!("{write:?} has no id"),
     }
 }

@@ -264,6 +264,7 @@ fn load(theme: Theme, setup: &Setup, dice: &mut Dice) -> Load {
         rate: if theme == Theme::Large { dice.spread(1000, 3000) } else { dice.spread(100, 600) },
         write_percent: dice.pick(&[10, 30, 50, 70]),
         hurried_percent: dice.pick(&[1, 1, 10, 50]),
+        reuses_ids: true,
         delete_percent: dice.pick(&[0, 5, 10, 40]),
         expiring_percent: dice.pick(&[0, 0, 10, 50]),
         expire_at: None,

@@ -85,6 +85,7 @@ pub fn reply(action: &Action, result: Result<Outcome, Error>) -> Reply {
         Err(Error::NotAnInteger | Error::FieldNotAnInteger) => return Reply::NotAnInteger,
         Err(Error::Overflow) => return Reply::Overflow,
         Err(Error::WrongType) => return Reply::WrongType,
+        Err(Error::IdReused) => return Reply::IdReused,
         Err(_) => return Reply::Refused,
     };
     match action {

@@ -81,3 +81,32 @@ fn a_repeat_through_another_node_gets_the_first_reply() {
     }
     assert!(rig.redis(0).pttl::<_, i64>("b").unwrap() > 0);
 }
+
+#[test]
+fn a_refund_needs_an_id_of_its_own_in_a_pipeline_and_in_a_transaction() {
+    let rig = Rig::new();
+    let reused = format!(r"-ERR {}\r\n", hotshard_client::Error::IdReused);
+    let spent = r"*2\r\n:1\r\n:30\r\n";
+    let script = [
+        ("HS.INCRBY b 100 funds", r":100\r\n"),
+        ("HS.SPEND b 70 won", spent),
+        ("HS.INCRBY b 70 won", &reused),
+        ("HS.INCRBY b -70 won", &reused),
+        ("HS.SPEND b 5 funds", &reused),
+        ("HS.INCRBY b -100 funds", &reused),
+        ("HS.SPEND b 5 won", spent),
+        ("HS.INCRBY b 70 won:refund", r":100\r\n"),
+        ("HS.INCRBY b 70 won:refund", r":100\r\n"),
+    ];
+    let commands = script.map(|(command, _)| format!("{command}\n")).concat();
+    let expected = script.map(|(_, reply)| reply).concat();
+    let mut client = rig.raw(0);
+    client.send(&commands);
+    assert_eq!(script.map(|_| client.reply()).concat(), expected);
+
+    let mut client = rig.raw(1);
+    client.send(format!("MULTI\n{}EXEC\n", commands.replace(" b ", " c ")));
+    let executed = (0..script.len() + 2).map(|_| client.reply()).last();
+    assert_eq!(executed, Some(format!(r"*{}\r\n{expected}", script.len())));
+    assert_eq!(rig.redis(0).mget(&["b", "c"]), Ok([100, 100]));
+}

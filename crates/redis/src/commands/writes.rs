@@ -167,10 +167,12 @@ pub fn increment_float(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     context.write(words, Write::IncrementFloat(words[2].to_vec()), Shape::Returned)
 }
 
+const NEGATIVE_SPEND: &str = "ERR the amount is negative; to refund a spend or add to a budget, use \
+                              HS.INCRBY with a positive amount and an id other than the spend's";
+
 /// `HS.SPEND key amount id`
 pub fn spend(context: &mut Context<'_>, words: Words<'_>) -> Handled {
-    let amount = u64::try_from(integer(&words[2])?)
-        .map_err(|_| "ERR the amount is negative; use HS.INCRBY to add to a budget")?;
+    let amount = u64::try_from(integer(&words[2])?).map_err(|_| NEGATIVE_SPEND)?;
     context.write(words, Write::SpendOnce { amount, id: WriteId::new(&words[3])? }, Shape::Spent)
 }
 

@@ -12,6 +12,7 @@ use hotshard_history::{Action, Condition, Expiry, Reply};
 use serde::Deserialize;
 
 use super::recorder::{Recorder, Request};
+use super::repeats::reuse_of;
 use super::resp::Fate;
 use super::{Group, Site};
 
@@ -32,7 +33,7 @@ pub enum Kind {
     /// Reads all hot keys, often enough for its node to get copies.
     HotReads,
     HotWrites,
-    /// Increments, spends and reads a few write-hot keys, and repeats writes with ids.
+    /// Increments, spends and reads a few write-hot keys, repeats writes with ids, and reuses ids.
     Counters,
     /// Increments one of those counters many times in a pipeline, which must apply in order.
     Pipelines,
@@ -102,6 +103,12 @@ impl Mix {
             Kind::Sweeps => self.sweep(recorder, requests, stop),
             _ => {
                 for ((reply, fate), request) in recorder.send(&requests).into_iter().zip(requests) {
+                    // Only an id that is surely taken is reused, so that counters still move one way.
+                    if fate == Fate::Served
+                        && let Some(reuse) = reuse_of(&request)
+                    {
+                        recorder.send(&[reuse]);
+                    }
                     if let Reply::Value(Some(value)) = reply {
                         self.seen = Some((request.0, value));
                     } else if fate != Fate::Served || self.rng.u8(..4) == 0 {

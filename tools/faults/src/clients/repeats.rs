@@ -12,6 +12,19 @@ use super::recorder::Request;
 /// A third of the time for which the store remembers an id, since a paused node may hold a repeat.
 const OLDEST: u64 = 20_000_000_000;
 const MOST_WAITING: usize = 10_000;
+const REUSED_ONE_IN: u64 = 7;
+
+/// For some ids, a write that would undo this one, and that wrongly has the same id.
+pub fn reuse_of((key, action): &Request) -> Option<Request> {
+    let Action::Once { id, ref action } = *action else { return None };
+    let other = match **action {
+        Action::Spend(amount) => Action::Increment(amount.cast_signed()),
+        Action::Increment(by) if id.is_multiple_of(2) => Action::Increment(-by),
+        _ => Action::Spend(1),
+    };
+    id.is_multiple_of(REUSED_ONE_IN)
+        .then(|| (key.clone(), Action::Once { id, action: other.into() }))
+}
 
 #[derive(Default)]
 pub struct Repeats {

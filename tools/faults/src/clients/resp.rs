@@ -118,6 +118,11 @@ fn error_code<'a>(action: &Action, value: &'a Value) -> Option<&'a str> {
     }
 }
 
+fn is_id_reused(value: &Value) -> bool {
+    let says_so = |text: &str| text.starts_with("this id was used on this key for another kind");
+    matches!(value, Value::ServerError(error) if error.details().is_some_and(says_so))
+}
+
 /// `None` if the store should never say this to that action.
 pub fn reply(action: &Action, value: &Value) -> Option<(Reply, Fate)> {
     if let Some(code) = error_code(action, value) {
@@ -125,6 +130,7 @@ pub fn reply(action: &Action, value: &Value) -> Option<(Reply, Fate)> {
             "TRYAGAIN" => Some((Reply::Refused, Fate::Refused)),
             "DATALOSS" => Some((Reply::Refused, Fate::DataLoss)),
             "WRONGTYPE" => Some((Reply::WrongType, Fate::Served)),
+            "ERR" if is_id_reused(value) => Some((Reply::IdReused, Fate::Served)),
             "UNKNOWN" if !action.only_reads() => Some((Reply::Unknown, Fate::Unknown)),
             "OOM" if !action.only_reads() && !matches!(action, Action::Delete { .. }) => {
                 Some((Reply::Refused, Fate::OutOfMemory))

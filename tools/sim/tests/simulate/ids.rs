@@ -9,6 +9,7 @@ use crate::script::{assert_reaches, at, crash, plan, server};
 pub fn busy_counters(seed: u64) -> Plan {
     let mut plan = plan(seed);
     plan.load = Load { keys: 12, rate: 800, write_percent: 90, delete_percent: 2, ..plan.load };
+    plan.load.reuses_ids = true;
     plan.scenes = vec![at(1200, Who::Owner, &[(0, Who::Subject, crash(100))])];
     plan
 }

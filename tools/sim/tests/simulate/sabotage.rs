@@ -186,6 +186,7 @@ rules! {
     pair_lease_cap: PairLeaseCap, steward_without_grants;
     withhold_lease: WithholdLease, late_appends(Policy::Pooled);
     unknown_at_deadline: UnknownAtDeadline, evicted_with_writes_out;
+    id_has_one_use: IdHasOneUse, busy_counters;
     delete_keeps_ids: DeleteKeepsIds, busy_counters;
     put_keeps_ids: PutKeepsIds, themed(Theme::Calm);
     chunk_before_drop: ChunkBeforeDrop, chunks_without_slots;

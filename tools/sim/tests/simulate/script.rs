@@ -46,6 +46,7 @@ pub fn plan(seed: u64) -> Plan {
         write_percent: 50,
         hurried_percent: 1,
         delete_percent: 0,
+        reuses_ids: false,
         expiring_percent: 0,
         expire_at: None,
         scan_every: None,

@@ -31,6 +31,7 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
         "datagrams lost",
         "departures",
         "doubts that a repeat settled",
+        "ids refused to another kind of write",
         "drafts",
         "expirations",
         "hashes read",

@@ -65,9 +65,15 @@ fn a_repeat_gives_the_first_reply_whatever_became_of_the_key() {
     assert_eq!(spend(&one, 800, ""), Ok((false, 700)));
     let repeats = || ["absent", "text", "paid", ""].map(|id| spend(&other, 1, id));
     let first = [Ok((false, 0)), Err(Error::NotAnInteger), Ok((true, 700)), Ok((false, 700))];
+    let refunds = || {
+        let refund = |id| other.increment_once("budget", 300, id, Expiry::Never).wait();
+        ["absent", "text", "paid", ""].map(|id| refund(id).err())
+    };
+    assert_eq!(refunds(), [Some(Error::IdReused); 4]);
     assert_eq!((repeats(), number(&one, "budget")), (first, 700));
 
     one.delete("budget").wait().unwrap();
+    assert_eq!(refunds(), [Some(Error::IdReused); 4]);
     assert_eq!((repeats(), other.get("budget").wait()), (first, Ok(None)));
     assert_eq!((one.count().wait(), everything(&one)), (Ok(0), Vec::new()));
 
@@ -112,6 +118,9 @@ fn budgets_are_exact_through_moves_and_the_double_failure() {
         left.extend(mine);
     }
 
+    let refund = |id: u64| one.increment_once(budget_of(id), 1, id.to_le_bytes(), Expiry::Never);
+    let refunds = results((0..5 * ROUND).step_by(7), refund);
+    assert!(refunds.iter().all(|it| *it == Err(Error::IdReused)), "a spend's id made a refund");
     assert!(spend_all(&other, 0..5 * ROUND) == left, "a late repeat had another reply");
     let spent: i64 = budgets.iter().map(|key| BUDGET - number(&one, key)).sum();
     assert_eq!(spent, 5 * ROUND as i64);

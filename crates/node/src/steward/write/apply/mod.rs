@@ -166,12 +166,13 @@ impl<'a> State<'a> {
         })
     }
 
-    /// The first result of a write whose id the key has seen.
+    /// The reply to a write whose id the key has seen.
     #[inline]
     pub fn repeat(&mut self, write: &Write) -> Option<Result<Outcome, Error>> {
-        let seen = self.ids.find(write.id()?)?;
+        let (id, used) = write.id_and_use()?;
+        let seen = self.ids.find(id)?;
         self.ids.repeats += 1;
-        Some(seen.result())
+        Some(seen.reply_to(used))
     }
 
     /// Whether a step may store something, and is no repeat.
@@ -188,7 +189,7 @@ impl<'a> State<'a> {
         if write.steps().iter().any(|step| terms.would_lose(step)) {
             return Err(Error::TryAgain);
         }
-        let (id, existed) = (write.id(), self.value.is_some());
+        let (id, existed) = (write.id_and_use(), self.value.is_some());
         let mut outcome = Outcome { existed, kind: self.kind, ..Outcome::default() };
         // A list's steps say for themselves whether they change anything, and repeats do not.
         let is_list = matches!(write, Write::Atomic(_));
@@ -197,8 +198,8 @@ impl<'a> State<'a> {
         self.changed |= applied == Ok(true) && !is_list || id.is_some();
         self.expire(terms.wall);
         let result = applied.map(|applied| Outcome { applied, ..outcome });
-        if let Some(id) = id {
-            self.ids.push(Seen::new(id, &result, terms.until));
+        if let Some((id, used)) = id {
+            self.ids.push(Seen::new(id, used, &result, terms.until));
         }
         result
     }

@@ -325,3 +325,25 @@ fn a_list_that_only_repeats_and_reads_needs_no_room() {
     state.apply(list(2), TERMS).unwrap();
     assert!(!state.changed);
 }
+
+#[test]
+fn an_id_that_is_used_for_another_kind_of_write_changes_nothing_alone_or_in_a_list() {
+    let id = WriteId::new(b"bid").unwrap();
+    let add = |by| Write::IncrementOnce { by, id, expiry: Expiry::Never };
+    let kinds = [Write::SpendOnce { amount: 5, id }, add(5), add(-5)];
+    for first in &kinds {
+        for other in kinds.iter().filter(|it| *it != first) {
+            let mut state = holding("100", None);
+            let list = Write::Atomic(vec![first.clone(), other.clone(), first.clone()]);
+            let results = Vec::from_iter(state.apply(list, TERMS).unwrap().steps());
+            assert_eq!(results, [results[0].clone(), Err(Error::IdReused), results[0].clone()]);
+
+            let before = State { changed: false, ..state };
+            let mut state = before.clone();
+            assert_eq!(state.apply(other.clone(), TERMS), Err(Error::IdReused));
+            assert_eq!((state.changed, state.record(b"k")), (false, before.record(b"k")));
+            let left = results[0].as_ref().unwrap().number.to_string();
+            assert_eq!(state.content().unwrap().value, left.as_bytes());
+        }
+    }
+}

@@ -45,6 +45,7 @@ impl Gaps {
 mod tests {
     use std::time::Duration;
 
+    use hotshard_format::seen::IdUse;
     use hotshard_format::time::Uptime;
     use hotshard_format::write::{Outcome, WriteId};
 
@@ -53,7 +54,8 @@ mod tests {
     #[test]
     fn an_absent_chunk_is_lost_unless_the_next_shows_that_it_has_expired() {
         let until = Until::after(Uptime(10), Duration::ZERO);
-        let ids = [Seen::new(WriteId::new("a").unwrap(), &Ok(Outcome::default()), until)];
+        let ids =
+            [Seen::new(WriteId::new("a").unwrap(), IdUse::Spend, &Ok(Outcome::default()), until)];
         let hides = |chunks: &[&[Seen]], uptime| {
             let mut gaps = Gaps::default();
             (0..chunks.len()).rev().for_each(|at| gaps.read(at as u64, chunks[at]));
