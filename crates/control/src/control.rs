@@ -203,6 +203,15 @@ impl Control {
         leader.request(request, shared.view(now))
     }
 
+    /// Who has yet to show, since `asked`, that [`Control::status`] is right about it. Repeat it until
+    /// there is nobody.
+    pub fn awaited_since(&mut self, asked: Moment, now: Now) -> Vec<String> {
+        match &mut self.leader {
+            Some(leader) => leader.awaited_since(asked, self.shared.view(now)),
+            None => vec!["a leader".to_owned()],
+        }
+    }
+
     pub fn status(&self, now: Now) -> Status {
         crate::overview::status(self.shared.view(now), self.leader.as_ref())
     }

@@ -80,6 +80,8 @@ pub struct Probe {
     pub claims: bool,
     /// What to tell the server, if it has this incarnation.
     pub notice: Option<(u64, Notice)>,
+    /// Likewise.
+    pub answer: Option<(u64, Readiness)>,
     /// The server that the map had at this address before the probe began. Only that one can be
     /// shown to be gone, however late the result is.
     pub(crate) known: Option<ServerId>,
@@ -95,6 +97,14 @@ pub enum Notice {
     Refusal(String),
 }
 
+/// Whether the pool could lose a server, at some time after a memory server asked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Readiness {
+    pub question: u64,
+    /// Why it could not.
+    pub objection: Option<String>,
+}
+
 /// The result of a [`Probe`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Probed {
@@ -106,6 +116,8 @@ pub enum Probed {
         resolved: Option<SocketAddr>,
         /// It has been told to stop.
         leaving: bool,
+        /// Its newest question about the pool, unless that has been answered.
+        question: Option<u64>,
     },
     /// Another cluster has claimed it.
     Foreign,

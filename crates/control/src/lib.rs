@@ -23,7 +23,9 @@ mod uptime;
 pub use command::Command;
 pub use config::{Config, ConfigError, Policy};
 pub use control::Control;
-pub use io::{Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Refusal, Request, Seed};
+pub use io::{
+    Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request, Seed,
+};
 pub use state::State;
 pub use status::{Era, HotKeyStatus, HotShard, NodeStatus, ServerStatus, Status};
 

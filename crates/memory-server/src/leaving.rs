@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hotshard_wire::region::{CLAIM, LEAVING, REFUSAL, REFUSAL_BYTES, RELEASED};
+use hotshard_wire::region::{CLAIM, LEAVING, REFUSAL, RELEASED};
 
 use crate::Region;
 
@@ -21,17 +21,20 @@ pub(crate) struct Leaving {
 }
 
 impl Leaving {
+    pub fn is_requested(&self) -> bool {
+        self.requested.load(Ordering::Relaxed)
+    }
+
     /// Passes on a request to leave, and says whether the server may stop now.
     pub fn is_done(&mut self, region: &mut Region, now: u64) -> bool {
-        if !self.requested.load(Ordering::Relaxed) {
+        if !self.is_requested() {
             return false;
         }
         if [0, region.word(RELEASED)].contains(&region.word(CLAIM)) {
             return true;
         }
         region.set_word(LEAVING, 1);
-        let padded = &region.bytes()[REFUSAL as usize..][..REFUSAL_BYTES];
-        let refusal = padded.split(|byte| *byte == 0).next().unwrap_or_default();
+        let refusal = region.text(REFUSAL);
         if refusal != self.refusal || now >= self.next_reminder {
             (self.refusal, self.next_reminder) = (refusal.to_vec(), now + REMINDER_NANOS);
             if refusal.is_empty() {

@@ -8,12 +8,14 @@ mod config;
 mod counters;
 mod leaving;
 mod network;
+mod readiness;
 mod region;
 mod room;
 mod server;
 
 pub use config::{Config, Error};
 pub use counters::Counters;
+pub use readiness::{Question, Readiness};
 pub use region::{Attached, Place, Refusal, Region, Tally};
 pub use room::{Limits, Room};
 pub use server::{Running, Server};

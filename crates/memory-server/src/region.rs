@@ -2,7 +2,7 @@
 
 use hotshard_wire::frame::{self, MAX_BODY};
 use hotshard_wire::prefetch::prefetch_span;
-use hotshard_wire::region::{CLOCK, FIRST_EXTENT, HEADER_BYTES, MAX_CONNECTIONS};
+use hotshard_wire::region::{CLOCK, FIRST_EXTENT, HEADER_BYTES, MAX_CONNECTIONS, REFUSAL_BYTES};
 use hotshard_wire::verb::{DONE, Malformed, REFUSED, Verb};
 use hotshard_wire::{Identity, Role};
 use memmap2::{Advice, MmapMut};
@@ -141,6 +141,12 @@ impl Region {
 
     pub(crate) fn word(&self, offset: u64) -> u64 {
         u64::from_le_bytes(*self.bytes[offset as usize..].first_chunk().expect("it is reserved"))
+    }
+
+    /// What the coordinators wrote there, without its padding.
+    pub(crate) fn text(&self, offset: u64) -> &[u8] {
+        let padded = &self.bytes[offset as usize..][..REFUSAL_BYTES];
+        padded.split(|byte| *byte == 0).next().unwrap_or_default()
     }
 
     /// Runs all the verbs in a request's `body`, or none, and appends the reply to `out` as a whole

@@ -23,7 +23,8 @@ use slab::Slab;
 use crate::client::Client;
 use crate::leaving::Leaving;
 use crate::network::Network;
-use crate::{Config, Counters, Error, Refusal, Region, Tally};
+use crate::readiness::Courier;
+use crate::{Config, Counters, Error, Readiness, Refusal, Region, Tally};
 
 const LISTENER: Token = Token(MAX_CONNECTIONS);
 const STOP: Token = Token(MAX_CONNECTIONS + 1);
@@ -62,6 +63,7 @@ pub struct Server {
     ready: Vec<usize>,
     departures: BinaryHeap<Reverse<(u64, usize)>>,
     leaving: Leaving,
+    courier: Courier,
     /// The connections that had just sent a frame at the last sweep.
     active: usize,
     /// The frames served by the last sweep.
@@ -99,6 +101,7 @@ impl Server {
             ready: Vec::new(),
             departures: BinaryHeap::new(),
             leaving: Leaving::default(),
+            courier: Courier::default(),
             active: 0,
             frames_swept: 0,
             rest: Duration::ZERO,
@@ -115,6 +118,11 @@ impl Server {
     /// Its counters, for any thread to read.
     pub fn counters(&self) -> Arc<Counters> {
         self.counters.clone()
+    }
+
+    /// The way to ask its cluster whether the pool could lose a server.
+    pub fn readiness(&self) -> Arc<Readiness> {
+        self.courier.readiness.clone()
     }
 
     /// Once `requested` is set, the server asks its cluster to drain it, and stops when that is done.
@@ -191,6 +199,7 @@ impl Server {
         if now >= self.next_sweep {
             self.sweep(now);
         }
+        self.courier.carry(&mut self.region, || self.leaving.is_requested());
         self.counters.connections.set(self.clients.len() as u64);
     }
 

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{future, io, net, thread};
+use std::{io, net, thread};
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::server::conn::http1;
@@ -29,7 +29,7 @@ pub fn serve(listener: net::TcpListener, subject: impl Subject) -> io::Result<()
     Endpoint::start(listener, subject).map(std::mem::forget)
 }
 
-/// A port that answers `/metrics` and `/health`. Dropping this closes it.
+/// A port that answers `/metrics`, `/health` and `/ready`. Dropping this closes it.
 #[derive(Debug)]
 #[must_use = "dropping an endpoint closes its port"]
 pub struct Endpoint {
@@ -81,7 +81,7 @@ async fn accept(listener: TcpListener, subject: Arc<dyn Subject>) {
 
 async fn converse(stream: TcpStream, subject: Arc<dyn Subject>) {
     let service =
-        service_fn(|request| future::ready(Ok::<_, Infallible>(answer(&request, &*subject))));
+        service_fn(|request| async { Ok::<_, Infallible>(answer(request, &*subject).await) });
     let connection = http1::Builder::new()
         .keep_alive(false)
         .max_buf_size(MAX_REQUEST_BYTES)
@@ -90,17 +90,22 @@ async fn converse(stream: TcpStream, subject: Arc<dyn Subject>) {
     let _ = tokio::time::timeout(CONNECTION_LIFE, connection).await;
 }
 
-fn answer<Body>(request: &Request<Body>, subject: &dyn Subject) -> Response<String> {
+async fn answer<Body>(request: Request<Body>, subject: &dyn Subject) -> Response<String> {
     if ![Method::GET, Method::HEAD].contains(request.method()) {
         return response(StatusCode::METHOD_NOT_ALLOWED, PLAIN, "use GET\n");
     }
     match request.uri().path() {
-        "/health" => match subject.health() {
-            Ok(()) => response(StatusCode::OK, PLAIN, "ok\n"),
-            Err(reason) => response(StatusCode::SERVICE_UNAVAILABLE, PLAIN, reason + "\n"),
-        },
+        "/health" => verdict(subject.health()),
+        "/ready" => verdict(subject.readiness().await),
         "/metrics" => response(StatusCode::OK, OPEN_METRICS, render(subject)),
-        _ => response(StatusCode::NOT_FOUND, PLAIN, "try /metrics or /health\n"),
+        _ => response(StatusCode::NOT_FOUND, PLAIN, "try /metrics, /health or /ready\n"),
+    }
+}
+
+fn verdict(verdict: Result<(), String>) -> Response<String> {
+    match verdict {
+        Ok(()) => response(StatusCode::OK, PLAIN, "ok\n"),
+        Err(reason) => response(StatusCode::SERVICE_UNAVAILABLE, PLAIN, reason + "\n"),
     }
 }
 

@@ -1,6 +1,6 @@
 //! The layout of the start of a memory server's region, which is all zeros when the server starts.
 //!
-//! The server itself knows the header, its clock, and the words by which it asks its cluster to let it go.
+//! The server itself knows the header, its clock, and the words by which it talks to its coordinators.
 
 /// The read-only header: one little-endian `u64` for each connection that the server can hold,
 /// with the incarnation of the node that has it open, or zero.
@@ -39,7 +39,15 @@ pub const ERA: u64 = REFUSAL + REFUSAL_BYTES as u64;
 /// The server's boot clock in nanoseconds, read after the frame in hand came. Up to 0.2.0 it stays zero.
 pub const CLOCK: u64 = ERA + 40;
 
+/// A word that the server raises to ask whether the pool could lose a server.
+pub const QUESTION: u64 = CLOCK + 8;
+
+/// The cluster's answer, written in one verb: the word of the question, and then why the pool could
+/// not, as text that is padded with zeros.
+pub const ANSWER: u64 = QUESTION + 8;
+pub const ANSWER_BYTES: usize = 8 + REFUSAL_BYTES;
+
 /// Where the space for tables and segments begins.
 pub const FIRST_EXTENT: u64 = 16 << 10;
 
-const _: () = assert!(CLOCK + 8 <= FIRST_EXTENT);
+const _: () = assert!(ANSWER + ANSWER_BYTES as u64 <= FIRST_EXTENT);

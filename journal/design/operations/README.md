@@ -9,3 +9,4 @@ These decisions are about building, running, watching and upgrading a cluster. T
 | [listing-hot-keys](listing-hot-keys.md) | 2027-01-06 | How `top` finds the keys that copies answer. |
 | [guided-build](guided-build.md) | 2027-01-05 | What a profile-guided build gains. |
 | [first-use](first-use.md) | 2027-01-06 | Where a new user stumbled, and what a review of the style found. |
+| [readiness](readiness.md) | 2027-01-08 | How `/ready` and `status --check` avoid being stale. |

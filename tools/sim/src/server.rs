@@ -40,6 +40,7 @@ impl Server {
                 region_bytes: bytes.len() as u64,
                 resolved: None,
                 leaving: false,
+                question: None,
             },
             false => Probed::Foreign,
         }

@@ -1,9 +1,9 @@
 //! `hotshard status`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use hotshard_control::{NodeStatus, ServerStatus, Status};
-use hotshard_coordinator::admin::{CoordinatorStatus, Overview};
+use hotshard_coordinator::admin::{Client, CoordinatorStatus, Overview};
 use hotshard_coordinator::{Health, Phase};
 use hotshard_map::{MemberState, Space};
 use serde_json::json;
@@ -17,13 +17,21 @@ pub struct Args {
     pub target: Target,
     #[command(flatten)]
     pub output: Output,
+    /// Wait to hear from every process, and exit with 0 only if the cluster is healthy
+    #[arg(long)]
+    pub check: bool,
 }
 
-/// Fails only if there is nothing to report. An unhealthy cluster is a report like any other.
+/// Without `--check`, an unhealthy cluster is a report like any other.
 pub fn run(args: Args) -> Result<()> {
-    let ask = |access: Access| Ok((access.client().status()?, access));
+    let status = if args.check { Client::checked_status } else { Client::status };
+    let ask = |access: Access| Ok((status(&access.client())?, access));
     match args.target.access().and_then(ask) {
-        Ok((overview, access)) => args.output.report(&overview, describe(&overview, &access)),
+        Ok((overview, access)) => {
+            args.output.report(&overview, describe(&overview, &access))?;
+            ensure!(overview.status.healthy || !args.check, "the cluster is not healthy");
+            Ok(())
+        }
         Err(error) if args.output.json => {
             say(json!({"healthy": false, "problems": [format!("{error:#}")]}))?;
             Err(error)

@@ -6,11 +6,16 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hotshard_memory_server::{Config, Counters, Server};
-use hotshard_metrics::{Samples, Subject};
+use hotshard_memory_server::{Config, Counters, Readiness, Server};
+use hotshard_metrics::{Awaited, Samples, Subject};
+use tokio::time::{sleep, timeout};
 
 use super::{Common, Process};
 use crate::settings;
+
+/// How long `/ready` waits for the coordinators, and how often it looks. Many probers give up after a second.
+const ANSWER_LIMIT: Duration = Duration::from_millis(900);
+const ANSWER_POLL: Duration = Duration::from_millis(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -71,7 +76,8 @@ pub fn run(args: Args) -> Result<()> {
         ..Config::new(args.listen, args.memory)
     })?;
     server.leave_on(process.stop.flag());
-    process.serve_metrics(Measured { counters: server.counters(), bytes: args.memory })?;
+    let (counters, readiness) = (server.counters(), server.readiness());
+    process.serve_metrics(Measured { counters, readiness, bytes: args.memory })?;
     tracing::info!(address = %server.address(), bytes = args.memory, "memory server started");
     let serving = thread::Builder::new().name("hotshard-memory".into()).spawn(|| server.run())?;
     serving.join().ok().context("the server's thread panicked")??;
@@ -81,6 +87,7 @@ pub fn run(args: Args) -> Result<()> {
 
 struct Measured {
     counters: Arc<Counters>,
+    readiness: Arc<Readiness>,
     bytes: u64,
 }
 
@@ -88,6 +95,20 @@ impl Subject for Measured {
     /// The process ends when its server does.
     fn health(&self) -> Result<(), String> {
         Ok(())
+    }
+
+    fn readiness(&self) -> Awaited<'_> {
+        let question = self.readiness.ask();
+        let answer = async move {
+            loop {
+                sleep(ANSWER_POLL).await;
+                if let Some(answer) = self.readiness.answer(question) {
+                    return answer;
+                }
+            }
+        };
+        let silence = |_| Err("no leading coordinator has confirmed the pool in time".to_owned());
+        Box::pin(async move { timeout(ANSWER_LIMIT, answer).await.unwrap_or_else(silence) })
     }
 
     fn measure(&self, samples: &mut Samples) {

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use hotshard_client::Secret;
 use hotshard_coordinator::admin::{Client, Progress, Request};
-use hotshard_metrics::{Samples, Subject};
+use hotshard_metrics::{Awaited, Samples, Subject};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_appender::non_blocking::ErrorCounter;
 
@@ -29,7 +29,7 @@ pub struct Common {
     /// The file with the cluster secret, which is needed beyond loopback [default: $HOTSHARD_SECRET]
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
-    /// Where to serve /metrics and /health
+    /// Where to serve /metrics, /health and /ready
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
     /// The form of the logs on standard error. $HOTSHARD_LOG sets their level
@@ -86,6 +86,10 @@ struct WithLogs<S> {
 impl<S: Subject> Subject for WithLogs<S> {
     fn health(&self) -> Result<(), String> {
         self.role.health()
+    }
+
+    fn readiness(&self) -> Awaited<'_> {
+        self.role.readiness()
     }
 
     fn measure(&self, samples: &mut Samples) {

@@ -12,6 +12,7 @@ mod maintenance;
 mod memory_client;
 mod ports;
 mod regions;
+mod rolling;
 mod room;
 mod scanning;
 mod settings;

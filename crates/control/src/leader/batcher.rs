@@ -82,9 +82,18 @@ impl Batcher {
         if self.queue.is_empty() {
             self.due = now + ROUTINE_GAP;
         }
+        Some(self.entry(steps, has_decisions, now))
+    }
+
+    /// An entry that changes nothing, and shows by coming back that this coordinator still leads.
+    pub fn empty(&mut self, now: Awake) -> Command {
+        self.entry(Vec::new(), false, now)
+    }
+
+    fn entry(&mut self, steps: Vec<Step>, has_decisions: bool, now: Awake) -> Command {
         self.last_tag = self.last_tag.wrapping_add(1);
         self.flights.push(Flight { tag: self.last_tag, sent: now, has_decisions });
-        Some(Command { tag: self.last_tag, steps, ..Command::default() })
+        Command { tag: self.last_tag, steps, ..Command::default() }
     }
 }
 

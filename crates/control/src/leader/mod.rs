@@ -6,6 +6,7 @@ mod batcher;
 pub(crate) mod group;
 mod loss;
 mod members;
+mod muster;
 mod probes;
 mod reports;
 mod requests;
@@ -22,7 +23,7 @@ use tracing::warn;
 
 use crate::cleaner::{Cleaner, Clearer};
 use crate::clock::{Awake, Streak, TICK};
-use crate::command::{Hints, Step};
+use crate::command::{Command, Hints, Step};
 use crate::control::Shared;
 use crate::feed::Feed;
 use crate::planner::Planner;
@@ -31,6 +32,7 @@ use batcher::Batcher;
 use group::{LASTING, OUTDONE};
 use loss::Acceptance;
 use members::MemberWatch;
+use muster::Muster;
 pub(crate) use reports::Reports;
 pub(crate) use servers::ServerWatch;
 use tables::Spreader;
@@ -68,6 +70,7 @@ pub(crate) struct Leader {
     pub planner: Planner,
     spreader: Spreader,
     acceptance: Acceptance,
+    muster: Muster,
     next_tick: Moment,
     next_review: Moment,
     next_form: Awake,
@@ -90,6 +93,7 @@ impl Leader {
             planner: Planner::default(),
             spreader: Spreader::default(),
             acceptance: Acceptance::default(),
+            muster: Muster::default(),
             next_tick: view.now,
             next_review: view.now,
             next_form: view.awake,
@@ -103,6 +107,7 @@ impl Leader {
 
     pub fn applied(&mut self, tag: u64) {
         self.batcher.applied(tag);
+        self.muster.applied(tag);
     }
 
     pub fn received(&mut self, message: ToCoordinator, view: View) {
@@ -154,7 +159,8 @@ impl Leader {
             self.reports.follow(view);
             self.acceptance.poll(view, feed, out);
             self.offer_lead(view, out);
-            self.servers.probes.probe(view, out);
+            self.answer_servers(view);
+            self.servers.probes.probe(self.muster.called, view, out);
             let advice = self.planner.poll(view, &self.reports).into_iter();
             let advice = advice.map(|(steward, advice)| (steward, ToNode::Advice(advice)));
             let close = Clearer::in_the_way(view).into_iter();
@@ -168,14 +174,23 @@ impl Leader {
         if self.batcher.may_decide(view.awake) {
             self.decide(view, &mut decisions);
         }
-        while let Some(mut command) = self.batcher.next(std::mem::take(&mut decisions), view.awake)
-        {
+        while let Some(mut command) = self.next_entry(std::mem::take(&mut decisions), view) {
             command.hints = self.hints(&command.steps, view);
             command.steps.splice(..0, view.state.steps_to_take_over());
             out.push(Output::Propose(command));
         }
         let held = self.batcher.held_for(view.awake);
         held.map_or(self.next_tick, |span| self.next_tick.min(view.now + span))
+    }
+
+    fn next_entry(&mut self, decisions: Vec<Step>, view: View) -> Option<Command> {
+        let entry = self.batcher.next(decisions, view.awake);
+        if !self.muster.wants_entry(view.now) {
+            return entry;
+        }
+        let entry = entry.unwrap_or_else(|| self.batcher.empty(view.awake));
+        self.muster.proposed(entry.tag, view.now);
+        Some(entry)
     }
 
     fn offer_lead(&mut self, view: View, out: &mut Vec<Output>) {

@@ -10,12 +10,12 @@ use hotshard_format::ids::ServerId;
 use hotshard_format::time::Moment;
 use tracing::{info, warn};
 
-use super::View;
+use super::{View, muster};
 use crate::ages::taken_over;
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::io::Notice;
-use crate::{Output, Probe, Probed, Refusal};
+use crate::{Output, Probe, Probed, Readiness, Refusal};
 
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// A server that was removed may come back, and then needs to hear that it can stop.
@@ -46,6 +46,18 @@ struct Target {
     claimed: bool,
     /// The process that answers has been told that it is not needed.
     released: bool,
+    inquiry: Option<Inquiry>,
+}
+
+/// What the process that answers has asked about the pool.
+#[derive(Debug)]
+enum Inquiry {
+    Open {
+        question: u64,
+        asked: Moment,
+    },
+    /// The next probe carries it.
+    Answered(Readiness),
 }
 
 impl Target {
@@ -70,6 +82,13 @@ impl Target {
         }
         let refusal = self.refusal.as_ref().map(Refusal::to_string);
         leaving.then(|| (incarnation, Notice::Refusal(refusal.unwrap_or_default())))
+    }
+
+    fn take_answer(&mut self) -> Option<(u64, Readiness)> {
+        match self.inquiry.take_if(|it| matches!(it, Inquiry::Answered(_)))? {
+            Inquiry::Answered(answer) => self.found().zip(Some(answer)),
+            Inquiry::Open { .. } => None,
+        }
     }
 
     /// Whether whatever is at this removed address is known to need no more from the cluster.
@@ -136,7 +155,8 @@ pub(crate) struct Probes {
 }
 
 impl Probes {
-    pub fn probe(&mut self, view: View, out: &mut Vec<Output>) {
+    /// Every server is to be probed soon after `called`.
+    pub fn probe(&mut self, called: Moment, view: View, out: &mut Vec<Output>) {
         let roster = &view.state.roster;
         self.removals.retain(|_, (_, until)| view.awake < *until);
         self.appeals.retain(|_, (_, until)| view.awake < *until);
@@ -158,7 +178,11 @@ impl Probes {
             let known = view.state.server_at(address);
             // A process that answers by mistake may be meant for another cluster.
             let claims = is_sought && known.is_none_or(|id| target.shows_gone(id, view));
-            let hurries = claims && !target.claimed && target.waiting_since.is_none();
+            let is_awaited = known.is_some() && target.asked < called
+                || matches!(target.inquiry, Some(Inquiry::Answered(_)));
+            let hurries = target.waiting_since.is_none()
+                && (claims && !target.claimed
+                    || is_awaited && view.now - target.asked >= muster::GAP);
             if hurries || view.awake >= target.next {
                 target.next = view.awake + PROBE_LOST;
                 target.waiting_since.get_or_insert(view.awake);
@@ -169,6 +193,7 @@ impl Probes {
                     known,
                     began: view.now,
                     notice: target.notice(view),
+                    answer: target.take_answer(),
                 }));
             }
         }
@@ -205,9 +230,11 @@ impl Probes {
             let sighted = view.ages.sightings.get(&probe.address);
             let sighted = sighted.filter(|it| is_first && Some(it.value) == target.found());
             let since = sighted.map_or(view.awake, |it| taken_over(it.since, LASTING, view.awake));
-            (target.since, target.refusal) = (since, None);
+            (target.since, target.refusal, target.inquiry) = (since, None, None);
         }
-        let Probed::Found { incarnation, leaving, .. } = result else { return None };
+        let Probed::Found { incarnation, leaving, question, .. } = result else { return None };
+        let new = question.map(|question| Inquiry::Open { question, asked: view.now });
+        target.inquiry = target.inquiry.take().or(new);
         target.released = probe.notice == Some((incarnation, Notice::Released));
         view.state.server_with(incarnation).filter(|_| leaving)
     }
@@ -217,6 +244,33 @@ impl Probes {
         if let Some(target) = self.targets.get_mut(address) {
             target.refusal = refusal;
         }
+    }
+
+    /// The address and incarnation of each server that waits for an answer about the pool, and when it
+    /// was heard to ask.
+    pub fn questions(&self) -> Vec<(String, u64, Moment)> {
+        let open = |(address, target): (&String, &Target)| match target.inquiry {
+            Some(Inquiry::Open { asked, .. }) => Some((address.clone(), target.found()?, asked)),
+            _ => None,
+        };
+        self.targets.iter().filter_map(open).collect()
+    }
+
+    pub fn answer(&mut self, address: &str, objection: Option<String>) {
+        if let Some(target) = self.targets.get_mut(address)
+            && let Some(Inquiry::Open { question, .. }) = target.inquiry
+        {
+            target.inquiry = Some(Inquiry::Answered(Readiness { question, objection }));
+        }
+    }
+
+    /// Whether the last probe missed this server, or found that it has been told to stop.
+    pub fn is_going(&self, id: ServerId, view: View) -> bool {
+        let row = &view.map.servers[&id];
+        let last = self.targets.get(&row.address).and_then(|target| target.last);
+        last.is_some_and(|(_, result)| {
+            !matches!(result, Probed::Found { incarnation, leaving: false, .. } if incarnation == row.incarnation)
+        })
     }
 
     /// Why the server that answers at an address is not in the map, if there is a lasting reason.
@@ -282,10 +336,15 @@ impl Probes {
 
     /// Succeeds if every server that is up has answered a probe that began no longer than `span` ago.
     pub fn confirm(&self, span: Duration, view: View) -> Result<(), Refusal> {
+        let silent = self.silent(span, view);
+        if silent.is_empty() { Ok(()) } else { Err(Refusal::Unconfirmed(silent)) }
+    }
+
+    /// The addresses of those that have not.
+    pub fn silent(&self, span: Duration, view: View) -> Vec<String> {
         let up = view.map.servers.iter().filter(|(_, row)| row.up);
         let silent = up.filter(|(id, _)| !self.confirms(**id, span, view));
-        let silent = Vec::from_iter(silent.map(|(_, row)| row.address.clone()));
-        if silent.is_empty() { Ok(()) } else { Err(Refusal::Unconfirmed(silent)) }
+        silent.map(|(_, row)| row.address.clone()).collect()
     }
 
     /// Whether this server has answered a probe that began no longer than `span` ago, and no other since.

@@ -9,5 +9,6 @@ mod model;
 mod names;
 mod operators;
 mod placement;
+mod readiness;
 mod relapses;
 mod shrinking;

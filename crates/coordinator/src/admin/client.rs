@@ -72,8 +72,17 @@ impl Client {
 
     /// The leader's view, or if there is no leader another coordinator's, which is never healthy.
     pub fn status(&self) -> Result<Overview, Error> {
+        self.overview(Question::Status)
+    }
+
+    /// The same, but healthy only if every process has been heard since the call began.
+    pub fn checked_status(&self) -> Result<Overview, Error> {
+        self.overview(Question::CheckedStatus)
+    }
+
+    fn overview(&self, question: Question) -> Result<Overview, Error> {
         let mut best: Option<Overview> = None;
-        let led = self.ask(Question::Status, |answer| {
+        let led = self.ask(question, |answer| {
             let Answer::Status(status, coordinators, coordinator_counters) = answer else {
                 return Verdict::Wait;
             };

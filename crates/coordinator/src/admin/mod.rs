@@ -48,6 +48,8 @@ enum Question {
         address: String,
         serial: Option<u64>,
     },
+    /// A status that is healthy only if every process has been heard since the question.
+    CheckedStatus,
 }
 
 /// A coordinator that has the cluster's log, and so a say in a replacement.

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use hotshard_control::{Progress, Refusal, Request};
 use hotshard_format::ids::ShardId;
+use hotshard_link::clock;
 use hotshard_map::{MemberState, Placement};
 use tokio::sync::oneshot;
+use tokio::time::sleep;
 
 use super::{Answer, CoordinatorStatus, Question, Witness};
 use crate::config::check_address;
@@ -19,6 +21,9 @@ use crate::stamps::UNWITNESSED;
 use crate::{Error, Phase, Status, leadership, lineup, restart};
 
 const IDLE_LIMIT: Duration = Duration::from_secs(60);
+/// How long every process gets to be heard for a checked status, and how often that is looked at.
+const MUSTER_LIMIT: Duration = Duration::from_millis(800);
+const MUSTER_POLL: Duration = Duration::from_millis(10);
 const MAY_BE_IN_USE: &str = "the coordinators have yet to check their map against the pool, so they \
     cannot tell what that server holds, or whether earlier coordinators still use it; bring it back \
     within their reach, or if it is off for good start an empty one at its IP address and port";
@@ -36,7 +41,8 @@ async fn answer(shared: &Shared, question: Question) -> io::Result<Answer> {
         shared.fitness.reach.ask_for(address);
     }
     Ok(match question {
-        Question::Status => status(shared).await?,
+        Question::Status => status(shared, Vec::new()).await?,
+        Question::CheckedStatus => checked_status(shared).await?,
         Question::StepAside(id) => step_aside(shared, id).await,
         Question::Readdress { id, address, serial } => {
             readdress(shared, id, address, serial).await?
@@ -67,7 +73,29 @@ async fn ask_desk<T>(
     answer.await.map_err(|_| io::Error::other(Error::Desk))
 }
 
-async fn status(shared: &Shared) -> io::Result<Answer> {
+/// A crash takes a moment to show in a status, and a restart in turn must not go on in that moment.
+async fn checked_status(shared: &Shared) -> io::Result<Answer> {
+    let (roster, asked) = (&shared.roster, clock::now().moment);
+    let mut answer = status(shared, Vec::new()).await?;
+    let is_healthy = |answer: &Answer| matches!(answer, Answer::Status(it, ..) if it.healthy);
+    if is_healthy(&answer) {
+        roster.others().iter().for_each(|peer| roster.nudge(peer.id).notify_one());
+    }
+    while is_healthy(&answer) {
+        let mut awaited = ask_desk(shared, |reply| Event::Muster(asked, reply)).await?;
+        let peers = roster.others().into_iter().filter(|peer| peer.asked <= Some(asked));
+        awaited.extend(peers.map(|peer| format!("coordinator {} at {}", peer.id, peer.address)));
+        if awaited.is_empty() || clock::now().moment - asked >= MUSTER_LIMIT {
+            let late = awaited.iter().map(|who| format!("{who} has not answered in time"));
+            return status(shared, late.collect()).await;
+        }
+        sleep(MUSTER_POLL).await;
+        answer = status(shared, Vec::new()).await?;
+    }
+    Ok(answer)
+}
+
+async fn status(shared: &Shared, more_problems: Vec<String>) -> io::Result<Answer> {
     let id = shared.roster.id;
     let mut status = match shared.raft.get() {
         Some(_) => Status::clone(&*ask_desk(shared, Event::Status).await?),
@@ -106,6 +134,7 @@ async fn status(shared: &Shared) -> io::Result<Answer> {
     if !status.leading {
         status.problems.push(format!("no leader answered; this is coordinator {id}'s view"));
     }
+    status.problems.extend(more_problems);
     status.healthy &= status.problems.is_empty();
     Ok(Answer::Status(Box::new(status), coordinators, shared.monitor.counters()))
 }

@@ -55,6 +55,8 @@ pub enum Event {
     Errand,
     Node(std::net::TcpStream, OwnedSemaphorePermit),
     Status(oneshot::Sender<Arc<Status>>),
+    /// Answers with those that have not been heard since then.
+    Muster(Moment, oneshot::Sender<Vec<String>>),
     Request(Request, oneshot::Sender<Result<Progress, Refusal>>),
     /// Answers with the shard's row, after advising its steward if the placement is another one.
     Place(ShardId, Placement, oneshot::Sender<Option<Shard>>),
@@ -198,6 +200,13 @@ impl Desk {
             Event::Status(reply) => {
                 self.refresh_status(FRESH_STATUS, now);
                 reply.send(self.shared.monitor.status()).ok();
+            }
+            Event::Muster(asked, reply) => {
+                let awaited = self.control.awaited_since(asked, now);
+                if awaited.is_empty() {
+                    self.status_at = Moment::default();
+                }
+                reply.send(awaited).ok();
             }
             Event::Request(request, reply) => {
                 reply.send(self.control.request(request, now)).ok();

@@ -1,5 +1,5 @@
 //! Learns a memory server's incarnation and size, claims its region for the cluster, and carries
-//! what the two have to say about stopping.
+//! what the two have to say about stopping and readiness.
 
 use std::io;
 use std::net::SocketAddr;
@@ -29,8 +29,8 @@ async fn visit(probe: &Probe, secret: Option<&Secret>) -> io::Result<Probed> {
     let is_name = probe.address.parse::<SocketAddr>().is_err();
     let resolved = is_name.then(|| connection.peer_address()).transpose()?;
     connection.send_frame(&request(probe, incarnation)).await?;
-    let reply = connection.receive_frame(1 + 2 * WORD).await?;
-    let Some((&DONE, ([claim, leaving], _))) =
+    let reply = connection.receive_frame(1 + 4 * WORD).await?;
+    let Some((&DONE, ([claim, leaving, asked, answered], _))) =
         reply.split_first().map(|(status, words)| (status, words.as_chunks::<WORD>()))
     else {
         return Err(io::Error::other("it refused the probe's verbs"));
@@ -38,10 +38,13 @@ async fn visit(probe: &Probe, secret: Option<&Secret>) -> io::Result<Probed> {
     if ![0, probe.cluster].contains(&u64::from_le_bytes(*claim)) {
         return Ok(Probed::Foreign);
     }
-    Ok(Probed::Found { incarnation, region_bytes, resolved, leaving: *leaving != [0; WORD] })
+    let question = (asked != answered).then_some(u64::from_le_bytes(*asked));
+    let leaving = *leaving != [0; WORD];
+    Ok(Probed::Found { incarnation, region_bytes, resolved, leaving, question })
 }
 
-/// Its reply has the claim word as it was, and then the word that says whether the server is leaving.
+/// Its reply has the claim word as it was, the word that says whether the server is leaving, and those
+/// of its newest question and answer.
 fn request(probe: &Probe, incarnation: u64) -> Vec<u8> {
     let mut out = Vec::new();
     let start = frame::begin(&mut out);
@@ -54,12 +57,22 @@ fn request(probe: &Probe, incarnation: u64) -> Vec<u8> {
                 .encode(&mut out);
         }
         Some((_, Notice::Refusal(reason))) => {
-            let mut bytes = reason.clone().into_bytes();
-            bytes.resize(region::REFUSAL_BYTES, 0);
-            Verb::Write { offset: region::REFUSAL, bytes: &bytes }.encode(&mut out);
+            Verb::Write { offset: region::REFUSAL, bytes: &padded(reason) }.encode(&mut out);
         }
         None => {}
     }
+    if let Some((_, answer)) = probe.answer.as_ref().filter(|(to, _)| *to == incarnation) {
+        let objection = padded(answer.objection.as_deref().unwrap_or_default());
+        let bytes = [&answer.question.to_le_bytes(), &objection[..]].concat();
+        Verb::Write { offset: region::ANSWER, bytes: &bytes }.encode(&mut out);
+    }
+    Verb::Read { offset: region::QUESTION, length: 2 * WORD as u32 }.encode(&mut out);
     frame::end(&mut out, start);
     out
+}
+
+fn padded(text: &str) -> Vec<u8> {
+    let mut bytes = text.as_bytes().to_vec();
+    bytes.resize(region::REFUSAL_BYTES, 0);
+    bytes
 }

@@ -6,7 +6,7 @@ pub mod recording;
 mod records;
 pub mod traffic;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use hotshard_control::{
@@ -112,6 +112,9 @@ pub struct Cluster {
     pub has_names: bool,
     /// The servers that have been told that they may stop.
     pub released: BTreeSet<u64>,
+    /// By incarnation: the servers' open questions about the pool, and the objection in their last answers.
+    pub questions: BTreeMap<u64, u64>,
+    pub answers: BTreeMap<u64, Option<String>>,
     /// Further addresses of servers, each with the server's own.
     pub aliases: Vec<(String, String)>,
     /// Whether to encode each message to a node, and count that as the sender's time.
@@ -164,6 +167,8 @@ impl Cluster {
             has_names: true,
             aliases: Vec::new(),
             released: BTreeSet::new(),
+            questions: BTreeMap::new(),
+            answers: BTreeMap::new(),
             encode: false,
             frames: 0,
         };
@@ -304,6 +309,12 @@ impl Cluster {
                 if let Some((incarnation, Notice::Released)) = probe.notice {
                     self.released.insert(incarnation);
                 }
+                if let Some((incarnation, answer)) = probe.answer.clone()
+                    && self.questions.get(&incarnation) == Some(&answer.question)
+                {
+                    self.questions.remove(&incarnation);
+                    self.answers.insert(incarnation, answer.objection);
+                }
                 let mut hosts = (1..).zip(&self.world.servers);
                 let alias = self.aliases.iter().find(|(alias, _)| *alias == probe.address);
                 let address = alias.map_or(&probe.address, |(_, own)| own);
@@ -315,6 +326,7 @@ impl Cluster {
                     region_bytes: server.region_bytes,
                     resolved: self.has_names.then(|| ([127, 0, 0, host], 7200).into()),
                     leaving: false,
+                    question: self.questions.get(&server.incarnation).copied(),
                 });
                 self.coordinators[from].control.probed(probe, result, now);
             }
