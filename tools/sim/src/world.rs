@@ -53,8 +53,8 @@ pub struct World {
     pub queue: Queue<Event>,
     pub net: Net,
     pub clocks: [Clock; HOSTS],
-    /// `None` while the process is down.
-    pub nodes: Vec<Option<NodeProcess>>,
+    /// `None` while the process is down. Each turn takes one out, and a node is too large to copy.
+    pub nodes: Vec<Option<Box<NodeProcess>>>,
     pub servers: Vec<Option<Server>>,
     pub coordinators: [Option<Coordinator>; COORDINATORS],
     pub raft: Raft,

@@ -6,9 +6,12 @@ use super::{Origin, Work, request_of};
 
 impl Origin {
     pub fn audit(&self) {
+        // The ring is mostly empty places, and this runs after every poll, so it is walked once.
+        let mut jobs = Vec::with_capacity(self.jobs.len());
+        jobs.extend(self.jobs.iter().map(|(id, running)| (running.work.class(), id, running)));
         for (class, admission) in self.admissions.iter().enumerate() {
-            let jobs = self.jobs.iter().filter(|(_, running)| running.work.class() == class);
-            admission.audit(jobs.map(|(id, running)| (id, running.pass)));
+            let own = jobs.iter().filter(|job| job.0 == class);
+            admission.audit(own.map(|&(_, id, running)| (id, running.pass)));
         }
         self.large.audit(|job| self.jobs.contains_key(job));
 
@@ -21,7 +24,7 @@ impl Origin {
         for &request in self.soon.iter().chain(self.parked.iter()).filter(|&&it| is_write(it)) {
             assert!(to_send.insert(request), "a write is listed once");
         }
-        for (id, running) in self.jobs.iter() {
+        for (_, id, running) in jobs {
             if let Work::Write(writing) = &running.work {
                 let places = [
                     !running.pass.has_started(),

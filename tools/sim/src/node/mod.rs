@@ -134,7 +134,7 @@ impl World {
             tuning: self.setup.tuning,
         };
         let copies = Arc::new(Copies::default());
-        self.nodes[n] = Some(NodeProcess {
+        self.nodes[n] = Some(Box::new(NodeProcess {
             node: Node::new(config, copies.clone(), self.dice.any()),
             fetcher: Fetcher::new(copies.clone()),
             fetching: FxHashMap::default(),
@@ -148,7 +148,7 @@ impl World {
             links: FxHashMap::default(),
             routes: FxHashSet::default(),
             counted: Counters::default(),
-        });
+        }));
     }
 
     pub(crate) fn stop_node(&mut self, n: usize) {

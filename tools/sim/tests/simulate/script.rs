@@ -85,9 +85,14 @@ pub fn cut(others: Hosts, way: Way, millis: u64) -> Fault {
     Fault::Cut { others, way, span: millis * MILLI }
 }
 
+/// For a fixed set of seeds, so that the longest tests do not end alone on two cores.
+fn threads() -> usize {
+    std::thread::available_parallelism().unwrap().get().min(8)
+}
+
 /// Runs a script with many seeds, so that it keeps reaching its bug when timings change.
 pub fn assert_passes(seeds: u64, script: impl Fn(u64) -> Plan + Sync) -> Tally {
-    assert_all_pass(0..seeds, |seed| run(&script(seed), false))
+    assert_all_pass(0..seeds, threads(), |seed| run(&script(seed), false))
 }
 
 /// Runs every seed of a script that shows an open bug, and counts those that fail. At most `most` may,
@@ -98,7 +103,7 @@ pub fn assert_passes_but_for(
     script: impl Fn(u64) -> Plan + Sync,
 ) -> (usize, Tally) {
     let Findings { failures, tally, .. } =
-        search(0..seeds, 2, usize::MAX, |seed| run(&script(seed), false));
+        search(0..seeds, threads(), usize::MAX, |seed| run(&script(seed), false));
     for (seed, failure) in &failures {
         assert!(failure.to_string().contains(complaint), "seed {seed} failed: {failure}");
     }
@@ -108,9 +113,10 @@ pub fn assert_passes_but_for(
 
 fn assert_all_pass(
     seeds: impl Iterator<Item = u64> + Send,
+    threads: usize,
     attempt: impl Fn(u64) -> Report + Sync,
 ) -> Tally {
-    let Findings { failures, tally, .. } = search(seeds, 2, 1, attempt);
+    let Findings { failures, tally, .. } = search(seeds, threads, 1, attempt);
     if let Some((seed, failure)) = failures.first() {
         panic!("seed {seed} failed: {failure}");
     }
@@ -123,7 +129,8 @@ fn assert_all_pass(
 pub fn assert_reaches(paths: &[&str], times: u64, script: impl Fn(u64) -> Plan + Sync) {
     let (reached, most) = (AtomicU64::new(0), RAREST * times);
     let seeds = (0..most).take_while(|_| reached.load(Relaxed) < times);
-    let tally = assert_all_pass(seeds, |seed| {
+    // Each further thread would run a seed that is not needed.
+    let tally = assert_all_pass(seeds, 2, |seed| {
         let report = run(&script(seed), false);
         let all = paths.iter().all(|path| report.tally.counts.contains_key(path));
         reached.fetch_add(all.into(), Relaxed);

@@ -58,6 +58,12 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
     }
 }
 
+/// A sample of the test above, for the quick tier.
+#[test]
+fn a_few_seeds_of_every_theme_pass() {
+    assert_passes(6 * Theme::TURNS.len() as u64, Plan::random);
+}
+
 #[test]
 fn the_planner_balances_forty_nodes_under_faults() {
     let paths = ["moves for load among over 32 nodes", "invalidations", "recoveries"];
