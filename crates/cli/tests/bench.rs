@@ -36,8 +36,21 @@ fn right_report(dir: &Path, line: &str) -> Value {
     for field in ["lookups_per_s", "p99_ms", "worst_shift_p99_ms", "update_p99_ms"] {
         assert!(report[field].as_f64().unwrap() > 0.0, "{field}");
     }
-    assert!(report["pass"].is_boolean() && report["budgets_audited"].as_u64() > Some(0));
+    assert!(report["budgets_audited"].as_u64() > Some(0));
+    let passes = meets_its_limits(&report);
+    assert_eq!(report["pass"], passes, "{}", report["failures"]);
+    assert_eq!(report["failures"].as_array().unwrap().is_empty(), passes);
     report
+}
+
+/// Whether a run is fast enough depends on the machine, but its verdict must follow from its figures.
+fn meets_its_limits(report: &Value) -> bool {
+    let within = |figure: &Value, limit| {
+        figure.as_f64().unwrap() <= report["limits"][limit].as_f64().unwrap()
+    };
+    within(&report["p99_ms"], "auction_ms")
+        && within(&report["worst_shift_p99_ms"], "auction_ms")
+        && within(&report["update_p99_ms"], "update_ms")
 }
 
 #[track_caller]
