@@ -11,3 +11,4 @@ These bugs are about loading and dumping files. The [design](../../design/files/
 | [load-misreads](load-misreads.md) | 2027-01-07 | `load` stored the wrong thing from eight kinds of file. |
 | [load-misses-added-servers](load-misses-added-servers.md) | 2027-01-08 | A load succeeded although servers that it had used were dead. |
 | [load-rate-burst](load-rate-burst.md) | 2027-01-07 | `load --rate` made up for a stall in one burst. |
+| [null-empties-a-budget](null-empties-a-budget.md) | 2027-01-08 | A missing value in a file replaced a live one. |

@@ -2,6 +2,8 @@
 
 Date: 2027-01-06
 
+Its rule for values is replaced by [null-empties-a-budget](../../bugs/files/null-empties-a-budget.md).
+
 `hotshard load` ended with success on files that it had misread:
 
 | File | What was stored |

@@ -3,18 +3,16 @@
 //! A row that cannot be used as it stands stops the load. One that may be meant gets a note.
 
 use anyhow::{Result, ensure};
-use hotshard_format::fields::Fields;
-use hotshard_format::record::Kind;
 use hotshard_format::write::parse_counter;
 
 use super::Row;
+use super::missing::{PLACEHOLDERS, is_missing};
 
 /// How much of a key or a value a message shows.
 const SHOWN_BYTES: usize = 100;
+/// The longest counter, with a separator of three bytes between its groups.
+const LONGEST_NUMBER: usize = 38;
 
-/// What databases and spreadsheets export in place of something that they do not have.
-const PLACEHOLDERS: [&[u8]; 8] =
-    [br"\N", b"NULL", b"#N/A", b"#REF!", b"#DIV/0!", b"#VALUE!", b"#NAME?", b"#NUM!"];
 const TOTALS: [&[u8]; 5] = [b"Total", b"TOTAL", b"Totals", b"Grand Total", b"Sum"];
 
 /// What the user should know about how a file is read: the first case of each kind.
@@ -74,7 +72,7 @@ pub fn refuse_spoilt_key(key: &[u8]) -> Result<()> {
 
 /// Notes what is doubtful in the row on this line.
 pub fn note_row(row: &Row, line: u64, notes: &mut Notes) {
-    let (key, value) = (&*row.key, &*row.value);
+    let key = &*row.key;
     let the_key = || format!("line {line}: the key {}", quoted(key));
     if has_hidden_characters(key) {
         notes.add(the_key, "has a space at an end or a hidden character, and is stored as written");
@@ -85,17 +83,11 @@ pub fn note_row(row: &Row, line: u64, notes: &mut Notes) {
     if is_formatted_number(key) {
         notes.add(the_key, "looks like an id that was formatted, and is stored as written");
     }
-    match row.kind {
-        Kind::String => note_value(value, line, notes),
-        Kind::Hash => Fields::new(value).iter().for_each(|(_, it)| note_value(it, line, notes)),
-    }
+    row.values().for_each(|value| note_value(value, line, notes));
 }
 
 fn note_value(value: &[u8], line: u64, notes: &mut Notes) {
     let the_value = || format!("line {line}: the value {}", quoted(value));
-    if PLACEHOLDERS.contains(&value) {
-        notes.add(the_value, "is what an export writes for a missing one, and is stored as text");
-    }
     if is_rounded_number(value) {
         notes.add(the_value, "may have been rounded; it is stored as text, and is no counter");
     }
@@ -104,11 +96,28 @@ fn note_value(value: &[u8], line: u64, notes: &mut Notes) {
     }
 }
 
+/// Whether the value by itself looks like what an export made of a counter, or put in its place:
+/// `1200.0`, `2.5E+11`, `$1,200`, `+5`, `-` or `?`.
+pub fn may_be_spoilt_counter(value: &[u8]) -> bool {
+    (!value.iter().any(u8::is_ascii_alphabetic) || is_rounded_number(value)) && is_stand_in(value)
+}
+
+/// Whether the value is short text that would be out of place among counters. A fraction such as
+/// `0.75` is not, and nor is a missing value, which is stored only on request.
+pub fn is_stand_in(value: &[u8]) -> bool {
+    let is_fraction = || {
+        let text = str::from_utf8(value).unwrap_or_default();
+        text.parse::<f64>().is_ok_and(|number| number.fract() != 0.0)
+    };
+    value.len() <= LONGEST_NUMBER
+        && parse_counter(value).is_none()
+        && (is_rounded_number(value) || is_formatted_number(value) || !is_fraction())
+        && !is_missing(value)
+}
+
 /// A whole number as a data frame or a spreadsheet shows it: `1200.0`, `1,200` or `1 200`.
 fn is_formatted_number(text: &[u8]) -> bool {
-    /// The longest counter, with a separator of three bytes between its groups.
-    const LONGEST: usize = 38;
-    let may_be = matches!(text, [b'1'..=b'9', .., b'0'..=b'9']) && text.len() <= LONGEST;
+    let may_be = matches!(text, [b'1'..=b'9', .., b'0'..=b'9']) && text.len() <= LONGEST_NUMBER;
     let Some(text) = may_be.then(|| str::from_utf8(text).ok()).flatten() else { return false };
     let Some(separator) = text.chars().find(|c| !c.is_ascii_digit()) else { return false };
     let mut groups = text.split(separator);

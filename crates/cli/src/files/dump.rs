@@ -170,7 +170,7 @@ fn split_entry<'a>(rest: &mut &'a [u8], version: u16) -> Option<Row<'a>> {
         at => Expiry::At(UnixMillis(at)),
     };
     let (key, value) = (take(key_length.into())?, take(value_length as usize)?);
-    let row = Row { key: key.into(), kind, value: value.into(), expiry };
+    let row = Row { key: key.into(), kind, value: value.into(), expiry, gaps: None };
     (kind == Kind::String || is_whole_hash(value)).then_some(row)
 }
 

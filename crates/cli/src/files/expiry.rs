@@ -6,6 +6,8 @@ use anyhow::{Context, Result, bail};
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Expiry;
 
+use super::gaps::ExpiryGap;
+
 pub const TTL: &str = "ttl_seconds";
 pub const EXPIRES: &str = "expires_at_ms";
 
@@ -20,10 +22,27 @@ const LATEST_MILLIS: u64 = 253_402_387_200_000;
 /// Over 31 years. Any time since 2001, in seconds since 1970, is at least this.
 const TOO_LONG_SECONDS: u64 = 1_000_000_000;
 
-/// How databases and R export a missing number, and what Redis gives for a key with no expiry.
-const ABSENT: [&[u8]; 6] = [b"", br"\N", b"NULL", b"null", b"NA", b"-1"];
+/// What Redis gives for a key with no expiry.
+const NEVER: &[u8] = b"-1";
+/// That, and how databases and R export a missing number.
+const ABSENT: [&[u8]; 6] = [b"", br"\N", b"NULL", b"null", b"NA", NEVER];
 
-pub fn parse(ttl_seconds: &[u8], expires_at_ms: &[u8]) -> Result<Expiry> {
+/// A field is `None` if the row has no place for it.
+pub fn parse(
+    ttl_seconds: Option<&[u8]>,
+    expires_at_ms: Option<&[u8]>,
+) -> Result<(Expiry, ExpiryGap)> {
+    let expiry = of_fields(ttl_seconds.unwrap_or_default(), expires_at_ms.unwrap_or_default())?;
+    let mut fields = [ttl_seconds, expires_at_ms].into_iter().flatten();
+    let gap = match expiry {
+        _ if ttl_seconds.or(expires_at_ms).is_none() => ExpiryGap::Unmentioned,
+        Expiry::Never if !fields.any(|field| field.trim_ascii() == NEVER) => ExpiryGap::Blank,
+        _ => ExpiryGap::Stated,
+    };
+    Ok((expiry, gap))
+}
+
+fn of_fields(ttl_seconds: &[u8], expires_at_ms: &[u8]) -> Result<Expiry> {
     match (whole_number(TTL, ttl_seconds)?, whole_number(EXPIRES, expires_at_ms)?) {
         (None, None) => Ok(Expiry::Never),
         (Some(_), Some(_)) => bail!("give {TTL} or {EXPIRES}, not both"),
@@ -61,7 +80,9 @@ fn whole_number(name: &str, field: &[u8]) -> Result<Option<u64>> {
     }
     let text = String::from_utf8_lossy(field.trim_ascii());
     let number = text.strip_suffix(".0").unwrap_or(&text).parse().ok();
-    let complaint = || format!("{name} must be a whole number in plain digits, but is {text:?}");
+    let complaint = || {
+        format!("{name} must be a whole number in plain digits, or -1 for none, but is {text:?}")
+    };
     number.or_else(|| scientific(&text)).map(Some).with_context(complaint)
 }
 

@@ -13,8 +13,8 @@ use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::expiry::{self, EXPIRES, TTL};
-use super::{JOINT, MAX_ROW_BYTES, Notes, Row, Rows, quoted, text};
+use super::missing::SKIP_HINT;
+use super::{Gaps, JOINT, MAX_ROW_BYTES, Notes, Options, Row, Rows, expiry, quoted, text};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with a key and a value")]
@@ -24,8 +24,14 @@ struct Line<'a> {
     value: Option<&'a RawValue>,
     #[serde(borrow)]
     fields: Option<Fields<'a>>,
+    #[serde(borrow, default, deserialize_with = "even_if_null")]
     ttl_seconds: Option<&'a RawValue>,
+    #[serde(borrow, default, deserialize_with = "even_if_null")]
     expires_at_ms: Option<&'a RawValue>,
+}
+
+fn even_if_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<&'de RawValue>, D::Error> {
+    Deserialize::deserialize(input).map(Some)
 }
 
 /// A hash's fields. A plain map would keep only the last value of a name that is given twice.
@@ -60,12 +66,12 @@ pub struct Reader<R> {
     input: R,
     line: Vec<u8>,
     number: u64,
-    as_written: bool,
+    options: Options,
 }
 
 impl<R: BufRead> Reader<R> {
-    pub fn new(input: R, as_written: bool) -> Self {
-        Self { input, line: Vec::new(), number: 0, as_written }
+    pub fn new(input: R, options: &Options) -> Self {
+        Self { input, line: Vec::new(), number: 0, options: options.clone() }
     }
 }
 
@@ -82,8 +88,8 @@ impl<R: BufRead> Rows for Reader<R> {
                 self.line.drain(..JOINT.len());
             }
             if !self.line.trim_ascii().is_empty() {
-                return parse(&self.line)
-                    .and_then(|row| row.screened(self.number, self.as_written, notes))
+                return parse(&self.line, self.options.skip_missing)
+                    .and_then(|row| row.screened(self.number, &self.options, notes))
                     .map(Some)
                     .with_context(|| format!("line {}", self.number));
             }
@@ -91,7 +97,7 @@ impl<R: BufRead> Rows for Reader<R> {
     }
 }
 
-fn parse(line: &[u8]) -> Result<Row<'_>> {
+fn parse(line: &[u8], skip_missing: bool) -> Result<Row<'_>> {
     ensure!(line.len() <= MAX_ROW_BYTES, "it is over {} MiB long", MAX_ROW_BYTES >> 20);
     let line = text::of_row(line)?.trim();
     ensure!(
@@ -104,35 +110,46 @@ fn parse(line: &[u8]) -> Result<Row<'_>> {
         quoted(line.as_bytes())
     );
     let line: Line = serde_json::from_str(line).map_err(|error| explain(line, error))?;
-    if line.key.get().starts_with(['{', '[']) {
+    if line.key.get().starts_with(['{', '[']) || is_null(line.key) {
         bail!("the key must be a string or a number");
     }
-    let optional =
-        |name, json: Option<_>| json.map_or(Ok(Cow::default()), |json| bytes(name, json));
-    let expiry =
-        expiry::parse(&optional(TTL, line.ttl_seconds)?, &optional(EXPIRES, line.expires_at_ms)?)?;
+    let (ttl, expires) = (line.ttl_seconds.map(bytes), line.expires_at_ms.map(bytes));
+    let (expiry, gap) =
+        expiry::parse(ttl.transpose()?.as_deref(), expires.transpose()?.as_deref())?;
+    let mut gaps = Gaps { expiry: gap, ..Gaps::default() };
+    let mut missing = |what: String| {
+        ensure!(skip_missing, "{what}. Fill it in, {SKIP_HINT}");
+        gaps.value = true;
+        Ok((Kind::String, Cow::default()))
+    };
     let (kind, value) = match (line.value, line.fields) {
-        (Some(value), None) => (Kind::String, bytes("value", value)?),
-        (None, Some(fields)) => (Kind::Hash, encode(fields)?.into()),
-        (None, None) => bail!("the value is null or missing; give a value, or fields for a hash"),
+        (Some(value), None) => (Kind::String, bytes(value)?),
+        (None, Some(Fields(fields))) => match fields.iter().find(|(_, json)| is_null(json)) {
+            Some((name, _)) => missing(format!("the field {name:?}: the value is null"))?,
+            None if fields.is_empty() => missing("a hash needs at least one field".into())?,
+            None => (Kind::Hash, encode(fields)?.into()),
+        },
+        (None, None) => missing("the value is null or missing, and there are no fields".into())?,
         (Some(_), Some(_)) => bail!("give a value or fields, not both"),
     };
-    Ok(Row { key: bytes("key", line.key)?, kind, value, expiry })
+    Ok(Row { key: bytes(line.key)?, kind, value, expiry, gaps: Some(gaps) })
 }
 
-fn encode(Fields(fields): Fields) -> Result<Vec<u8>> {
-    ensure!(!fields.is_empty(), "a hash needs at least one field");
+fn is_null(json: &RawValue) -> bool {
+    json.get() == "null"
+}
+
+fn encode(fields: BTreeMap<String, &RawValue>) -> Result<Vec<u8>> {
     let mut encoded = FieldsBuf::new();
     for (name, json) in fields {
-        encoded.push(&name, bytes("value", json).with_context(|| format!("the field {name:?}"))?);
+        encoded.push(&name, bytes(json).with_context(|| format!("the field {name:?}"))?);
     }
     Ok(encoded.into_bytes())
 }
 
 /// A string's text, or any other value exactly as it was written.
-fn bytes<'a>(field: &str, json: &'a RawValue) -> Result<Cow<'a, [u8]>> {
+fn bytes(json: &RawValue) -> Result<Cow<'_, [u8]>> {
     match json.get() {
-        "null" => bail!("the {field} is null"),
         string if string.starts_with('"') && memchr(b'\\', string.as_bytes()).is_none() => {
             Ok(string.as_bytes()[1..string.len() - 1].into())
         }
@@ -149,7 +166,12 @@ fn explain(line: &str, error: serde_json::Error) -> anyhow::Error {
         let first = serde_json::Deserializer::from_str(line).into_iter::<&RawValue>().next();
         error.is_syntax() && matches!(first, Some(Ok(_)))
     };
-    if line.contains('\r') {
+    // Python writes these. The parser stops at their first letter.
+    let rest = line.get(error.column().saturating_sub(1)..).unwrap_or_default();
+    let word = ["NaN", "Infinity", "None"].into_iter().find(|word| rest.starts_with(word));
+    if let Some(word) = word.filter(|_| error.is_syntax()) {
+        anyhow!("it is not valid JSON: it has {word}. Write a number, or null for a missing one")
+    } else if line.contains('\r') {
         anyhow!("lines must end with LF or CRLF, not with CR alone")
     } else if error.is_eof() {
         anyhow!(

@@ -5,7 +5,9 @@ mod doubts;
 pub mod dump;
 mod expiry;
 mod format;
+mod gaps;
 mod jsonl;
+mod missing;
 pub mod parts;
 mod text;
 
@@ -14,6 +16,7 @@ use std::io::{BufReader, Chain, Cursor, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use hotshard_format::fields::Fields;
 use hotshard_format::record::Kind;
 use hotshard_format::write::{Error, Expiry};
 use hotshard_format::{MAX_KEY, MAX_VALUE};
@@ -21,6 +24,7 @@ use hotshard_format::{MAX_KEY, MAX_VALUE};
 use self::csv::CsvOptions;
 pub use self::doubts::{Notes, quoted};
 pub use self::format::Format;
+pub use self::gaps::{Columns, Gaps};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -37,8 +41,14 @@ pub struct Options {
     /// The file's format [default: by its first bytes, else jsonl if named so, else csv]
     #[arg(long)]
     pub format: Option<Format>,
-    /// Store rows that look like mistakes too: ids that a spreadsheet rounded, a repeated header,
-    /// and rows beside an expiry column that is not read
+    /// Leave a key as it is if its row's value is missing, as an empty one, NULL, \N or NaN is
+    #[arg(long, conflicts_with = "as_written")]
+    pub skip_missing: bool,
+    /// Store this value as text, though it looks like a missing one. Can be given several times
+    #[arg(long, value_name = "TEXT")]
+    literal: Vec<String>,
+    /// Store rows that look like mistakes too: ids that a spreadsheet rounded, missing values, a
+    /// repeated header, and rows beside an expiry column that is not read. Implies --overwrite
     #[arg(long)]
     pub as_written: bool,
     #[command(flatten)]
@@ -53,6 +63,8 @@ pub struct Row<'a> {
     /// A string's bytes, or a hash's encoded fields.
     pub value: Cow<'a, [u8]>,
     pub expiry: Expiry,
+    /// For a row of text.
+    pub gaps: Option<Gaps>,
 }
 
 impl Row<'_> {
@@ -63,12 +75,30 @@ impl Row<'_> {
     }
 
     /// Looks a row of text over for what its author cannot have meant.
-    fn screened(self, line: u64, as_written: bool, notes: &mut Notes) -> Result<Self> {
-        if !as_written {
+    fn screened(mut self, line: u64, options: &Options, notes: &mut Notes) -> Result<Self> {
+        let mut gaps = Gaps { line, ..self.gaps.unwrap_or_default() };
+        if !options.as_written {
             doubts::refuse_spoilt_key(&self.key)?;
-            doubts::note_row(&self, line, notes);
+            gaps.value = gaps.value || !missing::has_values(&self, options)?;
+            gaps.digits = self.values().any(doubts::may_be_spoilt_counter);
+            if gaps.value {
+                let key = || format!("line {line}: the key {}", quoted(&self.key));
+                notes.add(key, "lacks a value, and is left as it is; so are others like it");
+            } else {
+                doubts::note_row(&self, line, notes);
+            }
         }
+        self.gaps = Some(gaps);
         self.within_limits()
+    }
+
+    /// A string's value, or those of a hash's fields.
+    fn values(&self) -> impl Iterator<Item = &[u8]> {
+        let (string, hash) = match self.kind {
+            Kind::String => (Some(&*self.value), &[][..]),
+            Kind::Hash => (None, &*self.value),
+        };
+        string.into_iter().chain(Fields::new(hash).iter().map(|(_, value)| value))
     }
 }
 
@@ -91,9 +121,9 @@ pub fn open<'a>(
     if chosen.unwrap_or_else(|| Format::named_by(path)) == Format::Dump {
         return Ok(Box::new(dump::Reader::new(input)?));
     }
-    let input = peek(text::decoded(input)?, format::HEAD_BYTES)?;
+    let input = peek(text::decoded(input), format::HEAD_BYTES)?;
     Ok(match chosen.map_or_else(|| Format::of_text(head(&input), path), Ok)? {
-        Format::Jsonl => Box::new(jsonl::Reader::new(buffered(input), options.as_written)),
+        Format::Jsonl => Box::new(jsonl::Reader::new(buffered(input), options)),
         _ => Box::new(csv::Reader::new(input, options, notes)?),
     })
 }

@@ -9,18 +9,24 @@ use std::thread;
 use anyhow::Result;
 use indicatif::ProgressBar;
 
-use super::{MAX_ROW_BYTES, Notes, Rows, buffered, jsonl, text};
+use super::{Columns, MAX_ROW_BYTES, Notes, Options, Rows, buffered, jsonl, text};
 
-/// Whether every line is a valid row in UTF-8. If not, reading the file in order tells why.
-pub fn are_valid_jsonl(path: &Path, parts: u64, as_written: bool, bar: &ProgressBar) -> bool {
-    let Ok(cuts) = cuts(path, parts) else { return false };
+/// The file's columns, if every line is a valid row in UTF-8. If not, reading it in order tells why.
+pub fn check_jsonl(
+    path: &Path,
+    parts: u64,
+    options: &Options,
+    bar: &ProgressBar,
+) -> Option<Columns> {
+    let cuts = cuts(path, parts).ok()?;
     thread::scope(|scope| {
         let start = |cut: &[u64]| {
             let (from, to) = (cut[0], cut[1]);
-            scope.spawn(move || check(path, from, to, as_written, bar))
+            scope.spawn(move || check(path, from, to, options, bar))
         };
         let threads: Vec<_> = cuts.windows(2).map(start).collect();
-        threads.into_iter().all(|thread| matches!(thread.join(), Ok(Ok(()))))
+        let mut found = threads.into_iter().map(|thread| thread.join().ok()?.ok());
+        found.try_fold(Columns::default(), |all, part| Some(all.merge(part?)))
     })
 }
 
@@ -39,13 +45,16 @@ fn cuts(path: &Path, parts: u64) -> Result<Vec<u64>> {
     Ok(cuts)
 }
 
-fn check(path: &Path, from: u64, to: u64, as_written: bool, bar: &ProgressBar) -> Result<()> {
+fn check(path: &Path, from: u64, to: u64, options: &Options, bar: &ProgressBar) -> Result<Columns> {
     let mut file = File::open(path)?;
     file.seek(SeekFrom::Start(from))?;
     let part = bar.wrap_read(file.take(to.saturating_sub(from)));
     let input: Box<dyn Read> =
-        if from == 0 { Box::new(text::decoded(part)?) } else { Box::new(part) };
-    let (mut rows, mut notes) = (jsonl::Reader::new(buffered(input), as_written), Notes::default());
-    while rows.next_row(&mut notes)?.is_some() {}
-    Ok(())
+        if from == 0 { Box::new(text::decoded(part)) } else { Box::new(part) };
+    let (mut rows, mut notes) = (jsonl::Reader::new(buffered(input), options), Notes::default());
+    let mut columns = Columns::default();
+    while let Some(mut row) = rows.next_row(&mut notes)? {
+        columns.compare(&mut row);
+    }
+    Ok(columns)
 }

@@ -7,6 +7,8 @@ use proptest::prelude::*;
 
 use super::*;
 
+mod missing;
+
 #[derive(Parser)]
 struct Flags {
     #[command(flatten)]
@@ -27,7 +29,7 @@ fn read_noting(line: &str, content: &[u8], notes: &mut Notes) -> Result<Vec<Row<
 
 fn row(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, expiry: Expiry) -> Row<'static> {
     let (key, value) = (key.as_ref().to_vec().into(), value.as_ref().to_vec().into());
-    Row { key, kind: Kind::String, value, expiry }
+    Row { key, kind: Kind::String, value, expiry, gaps: None }
 }
 
 fn hash(key: &str, fields: &[(&str, &str)], expiry: Expiry) -> Row<'static> {
@@ -203,9 +205,9 @@ fn a_file_that_could_be_misread_is_refused() {
         ("a.csv --no-header", &whole[2..], "this seems to be UTF-16"),
         ("a.csv --no-header", b"\xff\xfe\0\0a\0\0\0,\0\0\0", "this is text in UTF-32"),
         ("a.csv", b"key, value\na, 1\nkey,value\nb,  2\n", "line 3: this is a header unlike"),
-        ("a.csv", b"May,\nkey,value\na,1\nJune,\nkey,value\n", "line 5: a further file"),
+        ("a.csv --literal=", b"May,\nkey,value\na,1\nJune,\nkey,value\n", "line 5: a further file"),
         ("a.csv", b"Year:,26\nkey,value\na,1\nYear:,27\nkey,value\n", "line 5: a further file"),
-        ("a.csv", b"key,value\na,1\nsep=,\nkey,value\n", "line 4: a further file"),
+        ("a.csv --literal=", b"key,value\na,1\nsep=,\nkey,value\n", "line 4: a further file"),
         ("a.csv", b"key,value\na,1\nFor June, final\nkey,value\n", "line 4: a further file"),
         ("a.csv", b"budget:1,5\nkey,value\nuser:1,x\n", "line 1: \"budget:1\" looks like a row"),
         ("a.csv", b"'key','value'\n'a','1'\n", "line 1: the column \"'key'\" has quotes"),
@@ -249,9 +251,11 @@ fn a_check_in_parts_finds_a_fault_on_any_line() {
     let valid = |lines: &[String], parts| {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, format!("\u{feff}{}", lines.join("\r\n"))).unwrap();
-        parts::are_valid_jsonl(file.path(), parts, false, &indicatif::ProgressBar::hidden())
+        let options = Flags::parse_from(["load"]).options;
+        parts::check_jsonl(file.path(), parts, &options, &indicatif::ProgressBar::hidden())
+            .is_some()
     };
-    let line = |n: usize| format!(r#"{{"key": {n}, "value": "{}"}}"#, "é".repeat(n * n));
+    let line = |n: usize| format!(r#"{{"key": {n}, "value": "{}"}}"#, "é".repeat(n * n + 1));
     let lines: Vec<String> = (0..12).map(line).collect();
     for parts in [1, 2, 3, 8, 40] {
         assert!(valid(&lines, parts));
@@ -298,7 +302,6 @@ fn the_first_doubtful_row_of_each_kind_gets_a_note() {
     let hidden = [" a", "a ", "a\0", "\x1b[32ma", "a\u{a0}", "a\u{200b}b", "e\u{301}"];
     let others = [
         ("Total,5", "row of totals"),
-        ("a,\\N", "missing one"),
         ("a,2.5E+11", "rounded"),
         ("key,value", "is a header"),
         ("a,250000.0", "plain digits"),
@@ -365,6 +368,6 @@ proptest! {
         writer.write_record(["key", "value"]).unwrap();
         pairs.iter().for_each(|(key, value)| writer.write_record([key, value]).unwrap());
         let expected = pairs.iter().map(|(key, value)| row(key, value, Expiry::Never)).collect();
-        prop_assert_eq!(read("a.csv", writer.into_inner().unwrap()), Ok(expected));
+        prop_assert_eq!(read("a.csv --as-written", writer.into_inner().unwrap()), Ok(expected));
     }
 }

@@ -3,20 +3,16 @@
 use std::io::{self, BufRead, Cursor, Read};
 
 use anyhow::{Context, Result};
-use encoding_rs::{Decoder, DecoderResult, Encoding, UTF_8};
+use encoding_rs::{Decoder, DecoderResult, UTF_8};
 
-use super::{BUFFER_BYTES, buffered, head, peek};
+use super::{BUFFER_BYTES, buffered};
 
 /// Stands for what could not be decoded. No UTF-8 has it, so the row's own check fails at that line.
 const MALFORMED: u8 = 0xff;
-const BOM_BYTES: u64 = 3;
 
 /// UTF-8, or whatever a byte order mark names.
-pub fn decoded(input: impl Read) -> Result<impl Read> {
-    let input = peek(input, BOM_BYTES)?;
-    let encoding = Encoding::for_bom(head(&input)).map_or(UTF_8, |(encoding, _)| encoding);
-    let decoder = Some(encoding.new_decoder_with_bom_removal());
-    Ok(Strict { input: buffered(input), decoder, output: Cursor::default() })
+pub fn decoded(input: impl Read) -> impl Read {
+    Strict { input: buffered(input), decoder: Some(UTF_8.new_decoder()), output: Cursor::default() }
 }
 
 /// A row's text. It fails if the file was not in its encoding there.

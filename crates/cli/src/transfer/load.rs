@@ -13,12 +13,13 @@ use hotshard_client::{Expiry, Fields, Kind};
 use indicatif::ProgressBar;
 
 use super::backup::kept_beside;
-use super::census::{Census, Fate};
+use super::census::{Census, Counts, Fate};
 use super::losses::Outset;
+use super::spared::Spared;
 use super::summary::Summary;
-use super::writer::{self, Batch};
+use super::writer::{self, Batch, Live};
 use super::{Membership, Progress, join_all, progress_bar};
-use crate::files::{self, Format, Notes, Row, Rows, quoted};
+use crate::files::{self, Columns, Format, Notes, Row, Rows, quoted};
 use crate::output::{Output, note};
 use crate::signals::Stop;
 use crate::stdio;
@@ -41,6 +42,10 @@ pub struct Args {
     /// Leave keys that exist as they are, so that a restore overwrites no live write
     #[arg(long)]
     if_absent: bool,
+    /// Store a row even if it takes an expiry or a field from a live key by leaving it blank, or
+    /// replaces a counter with a value like 1200.0
+    #[arg(long, conflicts_with = "if_absent")]
+    overwrite: bool,
     /// Only check the file and show its first rows. Needs no cluster
     #[arg(long)]
     dry_run: bool,
@@ -68,10 +73,12 @@ pub fn run(args: Args) -> Result<()> {
     // A missing cluster should not come to light only after a long check.
     args.membership.target.access()?;
     let checked = !args.no_check && args.file != Path::new("-") && !is_stream(&args.file);
-    if checked && !passes_quick_check(&args) {
-        check(&args).with_context(|| format!("nothing was loaded: {name}"))?;
-    }
-    let summary = load(&args)?.timed(start.elapsed());
+    let columns = match checked.then(|| quick_check(&args)) {
+        None => Columns::default(),
+        Some(Some(columns)) => columns,
+        Some(None) => check(&args).with_context(|| format!("nothing was loaded: {name}"))?,
+    };
+    let summary = load(&args, columns)?.timed(start.elapsed());
     args.output.report(&summary, summary.of_load(args.if_absent))
 }
 
@@ -80,21 +87,25 @@ fn is_stream(path: &Path) -> bool {
     path.metadata().is_ok_and(|metadata| !metadata.is_file())
 }
 
-fn passes_quick_check(args: &Args) -> bool {
+/// `None` unless the file is JSON Lines and has no fault.
+fn quick_check(args: &Args) -> Option<Columns> {
     let format = args.reading.format.unwrap_or_else(|| Format::named_by(&args.file));
     let length = args.file.metadata().map_or(0, |metadata| metadata.len());
     let threads = thread::available_parallelism().map_or(1, usize::from).min(CHECK_THREADS);
-    format == Format::Jsonl
-        && length > 0
-        && progress_bar("checking", Some(length)).is_ok_and(|bar| {
-            files::parts::are_valid_jsonl(&args.file, threads as u64, args.reading.as_written, &bar)
-        })
+    if format != Format::Jsonl || length == 0 {
+        return None;
+    }
+    let bar = progress_bar("checking", Some(length)).ok()?;
+    files::parts::check_jsonl(&args.file, threads as u64, &args.reading, &bar)
 }
 
 /// The file, being read.
 struct Source {
     rows: Box<dyn Rows>,
     notes: Notes,
+    columns: Columns,
+    /// The rows that were left out for lack of a value. They are not in `progress`.
+    skipped: u64,
     bar: ProgressBar,
     progress: Progress,
     rows_between_updates: u64,
@@ -112,7 +123,8 @@ impl Source {
         let (bar, mut notes) = (progress_bar(verb, length)?, Notes::default());
         let rows = files::open(bar.wrap_read(input), &args.file, &args.reading, &mut notes)?;
         let rows_between_updates = args.rate.map_or(u64::MAX, u64::from).min(ROWS_BETWEEN_UPDATES);
-        Ok(Self { rows, notes, bar, progress: Progress::default(), rows_between_updates })
+        let (columns, skipped, progress) = Default::default();
+        Ok(Self { rows, notes, columns, skipped, bar, progress, rows_between_updates })
     }
 
     /// Gives each row to `take` with its number, from 1. With `aloud` it prints the notes too.
@@ -122,7 +134,12 @@ impl Source {
             for text in self.notes.fresh().iter().filter(|_| aloud) {
                 self.bar.suspend(|| note(text));
             }
-            let Some(row) = row? else { return Ok(()) };
+            let Some(mut row) = row? else { return Ok(()) };
+            self.columns.compare(&mut row);
+            if row.is_skipped() {
+                self.skipped += 1;
+                continue;
+            }
             take(self.progress.rows + 1, &row)?;
             self.progress.add(&row.key, &row.value);
             if self.progress.rows.is_multiple_of(self.rows_between_updates) {
@@ -130,11 +147,17 @@ impl Source {
             }
         }
     }
+
+    fn summary(self, counts: Counts) -> Summary {
+        Summary::new(self.progress, counts).with_skipped(self.skipped).with_notes(self.notes)
+    }
 }
 
 /// Reads the whole file. The load that follows prints the notes.
-fn check(args: &Args) -> Result<()> {
-    Source::open(args, "checking")?.read(false, |_, _| Ok(()))
+fn check(args: &Args) -> Result<Columns> {
+    let mut source = Source::open(args, "checking")?;
+    source.read(false, |_, _| Ok(()))?;
+    Ok(source.columns)
 }
 
 /// Tells what loading the file into an empty store would do, and gives its first rows as text.
@@ -148,7 +171,7 @@ fn dry_run(args: &Args) -> Result<(Summary, String)> {
         census.add(Census::hash(&row.key), Fate::of_storing(row.expiry));
         Ok(())
     })?;
-    Ok((Summary::new(source.progress, census.counts()).with_notes(source.notes), preview))
+    Ok((source.summary(census.counts()), preview))
 }
 
 fn describe(row: &Row) -> String {
@@ -169,9 +192,11 @@ fn describe(row: &Row) -> String {
     format!("{} = {value}{expiry}\n", quoted(&row.key))
 }
 
-fn load(args: &Args) -> Result<Summary> {
+/// `columns` are those that the check found, if there was one.
+fn load(args: &Args, columns: Columns) -> Result<Summary> {
     let name = args.file.display();
     let mut source = Source::open(args, "loading").with_context(|| name.to_string())?;
+    source.columns = columns;
     let stop = Stop::on_signal()?;
     let kept = Vec::from_iter(kept_beside(&args.file).iter().map(|it| it.1.display().to_string()));
     if !kept.is_empty() {
@@ -180,13 +205,19 @@ fn load(args: &Args) -> Result<Summary> {
     }
     let guests = args.membership.join()?;
     let outset = Outset::note(&args.membership)?;
-    thread::scope(|scope| {
+    let spared = Spared::default();
+    let live = match args.overwrite || args.reading.as_written {
+        _ if args.if_absent => Live::Keep,
+        true => Live::Overwrite,
+        false => Live::Spare(&spared),
+    };
+    let counts = thread::scope(|scope| {
         let (mut feeders, mut streams) = (Vec::new(), Vec::new());
         for store in &guests.0 {
             let (sender, batches) = mpsc::sync_channel(QUEUED_BATCHES);
             feeders.push(Feeder { sender, batch: Batch::default() });
             let census = Census::new(guests.0.len());
-            streams.push(scope.spawn(|| writer::run(store, batches, args.if_absent, census)));
+            streams.push(scope.spawn(|| writer::run(store, batches, live, census)));
         }
         source.bar.reset_elapsed();
         let mut dealer = Dealer { feeders, rate: args.rate, due: Instant::now() };
@@ -206,8 +237,12 @@ fn load(args: &Args) -> Result<Summary> {
             outset.has_kept_writes()?,
             "data was lost or put out of reach while the load ran, or still is; run it again"
         );
-        Ok(Summary::new(source.progress, counts).with_notes(source.notes))
-    })
+        Ok(counts)
+    })?;
+    if !args.reading.skip_missing {
+        spared.refuse().with_context(|| name.to_string())?;
+    }
+    Ok(source.summary(counts))
 }
 
 /// Gives each row to the stream that its key belongs to, which keeps a key's rows in order.

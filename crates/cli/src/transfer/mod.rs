@@ -6,6 +6,7 @@ mod census;
 pub mod dump;
 pub mod load;
 mod losses;
+mod spared;
 mod summary;
 mod writer;
 

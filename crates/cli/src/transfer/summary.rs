@@ -10,7 +10,7 @@ use super::census::{Counts, Fate};
 use crate::files::Notes;
 use crate::output::short;
 
-/// `rows` is the sum of the four counts that follow it.
+/// `rows` is the sum of the five counts that follow it.
 #[derive(Default, Serialize)]
 pub struct Summary {
     rows: u64,
@@ -22,6 +22,8 @@ pub struct Summary {
     existed: u64,
     /// Rows that count for nothing, because another has the same key.
     repeated: u64,
+    /// Rows that were left out for lack of a value.
+    skipped: u64,
     /// False if there were so many keys that the repeats were counted in a sample of them.
     exact: bool,
     /// Of all rows' keys and values.
@@ -37,6 +39,10 @@ impl Summary {
             [Fate::Stored, Fate::Expired, Fate::Existed].map(|fate| counts.of(fate));
         let (repeated, exact) = (rows - keys - expired - existed, !counts.is_estimate);
         Self { rows, keys, expired, existed, repeated, exact, bytes, ..Self::default() }
+    }
+
+    pub fn with_skipped(self, skipped: u64) -> Self {
+        Self { rows: self.rows + skipped, skipped, ..self }
     }
 
     pub fn with_notes(self, notes: Notes) -> Self {
@@ -76,6 +82,7 @@ impl Summary {
             (self.repeated, "row", repeats.as_str()),
             (self.expired, "key", "had expired already"),
             (self.existed, "key", "had a value already, which stays"),
+            (self.skipped, "row", "had no value to store"),
         ];
         let line = |(count, noun, why)| format!("\n  {} {why}.", self.count(count, noun));
         reasons.into_iter().filter(|&(count, ..)| count > 0).map(line).collect()

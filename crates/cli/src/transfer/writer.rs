@@ -14,8 +14,9 @@ use hotshard_client::{
 use rustc_hash::FxHashMap;
 
 use super::census::{Census, Counts, Fate};
+use super::spared::Spared;
 use super::{PAUSE, allow_retry, flush_and_wait, pipeline};
-use crate::files::{Row, quoted};
+use crate::files::{Gaps, Row, quoted};
 
 /// No more rows are taken while this much is held.
 const WINDOW_BYTES: usize = 2 << 20;
@@ -32,15 +33,25 @@ fn weight(row: &Row) -> usize {
 #[derive(Default)]
 pub struct Batch {
     bytes: Vec<u8>,
-    /// Each row's hash, the lengths of its key and value, its kind and its expiry.
-    rows: Vec<(u64, usize, usize, Kind, Expiry)>,
+    rows: Vec<Head>,
+}
+
+/// All of a row but its bytes.
+struct Head {
+    hash: u64,
+    /// Of its key and its value.
+    lengths: [usize; 2],
+    kind: Kind,
+    expiry: Expiry,
+    gaps: Option<Gaps>,
 }
 
 impl Batch {
     pub fn push(&mut self, hash: u64, row: &Row) {
         self.bytes.extend_from_slice(&row.key);
         self.bytes.extend_from_slice(&row.value);
-        self.rows.push((hash, row.key.len(), row.value.len(), row.kind, row.expiry));
+        let (lengths, &Row { kind, expiry, gaps, .. }) = ([row.key.len(), row.value.len()], row);
+        self.rows.push(Head { hash, lengths, kind, expiry, gaps });
     }
 
     pub fn weight(&self) -> usize {
@@ -55,13 +66,29 @@ impl Batch {
 
     fn rows(&self) -> impl Iterator<Item = (u64, Row<'static>)> {
         let mut end = 0;
-        self.rows.iter().map(move |&(hash, key_length, value_length, kind, expiry)| {
+        self.rows.iter().map(move |&Head { hash, lengths, kind, expiry, gaps }| {
             let mut next = |length| {
                 end += length;
                 self.bytes[end - length..end].to_vec().into()
             };
-            (hash, Row { key: next(key_length), kind, value: next(value_length), expiry })
+            (hash, Row { key: next(lengths[0]), kind, value: next(lengths[1]), expiry, gaps })
         })
+    }
+}
+
+/// What becomes of a key that exists.
+#[derive(Clone, Copy)]
+pub enum Live<'a> {
+    Keep,
+    Overwrite,
+    /// It is replaced, unless its row would [harm](Row::harm_to) it.
+    Spare(&'a Spared),
+}
+
+impl Live<'_> {
+    /// Whether the row is first stored only if its key is absent, and otherwise compared with it.
+    fn looks_first(self, row: &Row) -> bool {
+        matches!(self, Self::Spare(_)) && row.may_harm()
     }
 }
 
@@ -74,13 +101,13 @@ struct Flight {
     behind: VecDeque<Row<'static>>,
 }
 
-struct Writer {
+struct Writer<'a> {
     pipeline: Pipeline,
     /// By hash, which is also the request's token.
     flights: FxHashMap<u64, Flight>,
     retries: VecDeque<(Instant, u64)>,
     held_bytes: usize,
-    if_absent: bool,
+    live: Live<'a>,
     census: Census,
 }
 
@@ -88,12 +115,12 @@ struct Writer {
 pub fn run(
     store: &Store,
     batches: Receiver<Batch>,
-    if_absent: bool,
+    live: Live<'_>,
     census: Census,
 ) -> Result<Counts> {
     let (flights, retries, held_bytes) = Default::default();
     let pipeline = pipeline(store);
-    let mut writer = Writer { pipeline, flights, retries, held_bytes, if_absent, census };
+    let mut writer = Writer { pipeline, flights, retries, held_bytes, live, census };
     let mut results = Vec::new();
     loop {
         if writer.flights.is_empty() {
@@ -112,7 +139,7 @@ pub fn run(
     }
 }
 
-impl Writer {
+impl Writer<'_> {
     fn take(&mut self, batch: Batch) {
         for (hash, row) in batch.rows() {
             self.held_bytes += weight(&row);
@@ -124,11 +151,12 @@ impl Writer {
                         is_in_doubt: false,
                         behind: VecDeque::new(),
                     };
-                    vacant.insert(flight).submit(&mut self.pipeline, hash, self.if_absent);
+                    vacant.insert(flight).submit(&mut self.pipeline, hash, self.live);
                 }
                 Entry::Occupied(occupied) => {
                     let behind = &mut occupied.into_mut().behind;
-                    let is_moot = |last: &mut Row| last.key == row.key && !self.if_absent;
+                    let replaces = !matches!(self.live, Live::Keep) && !self.live.looks_first(&row);
+                    let is_moot = |last: &mut Row| last.key == row.key && replaces;
                     self.held_bytes -= behind.pop_back_if(is_moot).as_ref().map_or(0, weight);
                     behind.push_back(row);
                 }
@@ -139,7 +167,7 @@ impl Writer {
     fn retry_due(&mut self) {
         let now = Instant::now();
         while let Some((_, hash)) = self.retries.pop_front_if(|(due, _)| *due <= now) {
-            self.flights[&hash].submit(&mut self.pipeline, hash, self.if_absent);
+            self.flights[&hash].submit(&mut self.pipeline, hash, self.live);
         }
     }
 
@@ -150,7 +178,19 @@ impl Writer {
         };
         let flight = entry.get_mut();
         match result {
-            Ok(outcome) => self.census.add(hash, flight.fate(&outcome)),
+            Ok(outcome) => match (self.live, outcome.steps().next().and_then(Result::ok)) {
+                (Live::Spare(spared), Some(ref found)) if let Some(live) = found.inspected() => {
+                    let Some(harm) = flight.row.harm_to(live) else {
+                        // The row is no longer in doubt, and goes again as a plain put.
+                        (flight.row.gaps, flight.failing_since) = (None, None);
+                        flight.submit(&mut self.pipeline, hash, self.live);
+                        return Ok(());
+                    };
+                    spared.add(flight.row.gaps.unwrap_or_default().line, harm);
+                    self.census.add(hash, Fate::Existed);
+                }
+                _ => self.census.add(hash, flight.fate(&outcome)),
+            },
             Err(error) => {
                 allow_retry(error, &mut flight.failing_since)
                     .with_context(|| format!("cannot store {}", quoted(&flight.row.key)))?;
@@ -163,7 +203,7 @@ impl Writer {
         match flight.behind.pop_front() {
             Some(next) => {
                 (flight.row, flight.failing_since, flight.is_in_doubt) = (next, None, false);
-                flight.submit(&mut self.pipeline, hash, self.if_absent);
+                flight.submit(&mut self.pipeline, hash, self.live);
             }
             None => drop(entry.remove()),
         }
@@ -172,8 +212,10 @@ impl Writer {
 }
 
 impl Flight {
-    fn submit(&self, pipeline: &mut Pipeline, hash: u64, if_absent: bool) {
-        let &Row { ref key, kind, ref value, expiry } = &self.row;
+    fn submit(&self, pipeline: &mut Pipeline, hash: u64, live: Live<'_>) {
+        let &Row { ref key, kind, ref value, expiry, .. } = &self.row;
+        let looks_first = live.looks_first(&self.row);
+        let if_absent = looks_first || matches!(live, Live::Keep);
         let condition = if if_absent { Condition::Absent } else { Condition::Always };
         let write = match kind {
             Kind::String => {
@@ -182,7 +224,7 @@ impl Flight {
             Kind::Hash => Write::PutHash { fields: Fields::new(value).into(), condition, expiry },
         };
         // If the earlier try applied, this one finds the key there, and only its value tells whose it is.
-        let asks_value = if_absent && self.is_in_doubt;
+        let asks_value = looks_first || if_absent && self.is_in_doubt;
         let write = if asks_value { Write::Atomic(vec![Write::Inspect, write]) } else { write };
         let job = Job::BulkWrite { key: key.to_vec(), write, patience: REQUEST_LIMIT };
         pipeline.submit(hash, job, REQUEST_LIMIT);

@@ -212,6 +212,55 @@ fn a_bad_file_changes_nothing() {
 }
 
 #[test]
+fn a_missing_value_replaces_a_live_one_only_on_request() {
+    let local = Local::start();
+    let mut redis = local.redis(0);
+    let () = redis.mset(&[("a", 1), ("b", 2), ("c", 3)]).unwrap();
+    let mut values = || redis.mget::<_, Vec<String>>(&["a", "b", "c"]).unwrap();
+    fs::write(local.path("nulls.csv"), "key,value\na,5\nb,\nc,NA\n").unwrap();
+    fails(&mut local.command("load nulls.csv"), "line 3: the value \"\" is what an export writes");
+    assert_eq!(values(), ["1", "2", "3"]);
+    let report = local.json("load nulls.csv --skip-missing --literal=NA");
+    let counts = ["rows", "keys", "skipped"].map(|name| report[name].as_u64());
+    assert_eq!(
+        (counts, values()),
+        ([3, 2, 1].map(Some), ["5", "2", "NA"].map(String::from).into())
+    );
+    succeeds(&mut local.command("load nulls.csv --literal= --literal=NA"));
+    assert_eq!(values(), ["5", "", "NA"]);
+}
+
+#[test]
+fn a_doubtful_row_is_stored_unless_it_would_take_something_from_a_live_key() {
+    let local = Local::start();
+    let mut redis = local.redis(0);
+    let () = redis.set_ex("cap", 1, 3600).unwrap();
+    let () = redis.mset(&[("budget", "900"), ("score", "0.5")]).unwrap();
+    let () = redis.hset_multiple("user", &[("age", 31), ("clicks", 7)]).unwrap();
+    // Only the last row shows what the first two lack.
+    let rows = r#"{"key": "cap", "value": 2}
+                  {"key": "user", "fields": {"age": 32}}
+                  {"key": "budget", "value": 800.0}
+                  {"key": "score", "value": 1.0}
+                  {"key": "new", "value": 2.0}
+                  {"key": "other", "fields": {"age": 9, "clicks": 0}, "ttl_seconds": 600}"#;
+    fs::write(local.path("gaps.jsonl"), rows).unwrap();
+    let mut state = || {
+        let values: Vec<String> = redis.mget(&["cap", "budget", "score", "new"]).unwrap();
+        let (ttl, fields): (i64, u64) = (redis.ttl("cap").unwrap(), redis.hlen("user").unwrap());
+        (values.join(" "), ttl > 0, fields)
+    };
+    let message = fails(&mut local.command("load gaps.jsonl"), "line 1: the expiry is missing");
+    assert!(message.contains("(3 in all)") && message.contains("--overwrite"), "{message}");
+    assert_eq!(state(), ("1 900 1.0 2.0".into(), true, 2));
+    let report = local.json("load gaps.jsonl --skip-missing");
+    assert_eq!((&report["keys"], &report["existed"]), (&3.into(), &3.into()));
+    assert_eq!(state(), ("1 900 1.0 2.0".into(), true, 2));
+    succeeds(&mut local.command("load gaps.jsonl --overwrite"));
+    assert_eq!(state(), ("2 800.0 1.0 2.0".into(), false, 1));
+}
+
+#[test]
 fn a_dump_that_fails_leaves_the_earlier_file() {
     let mut local = Local::with(|spec| spec.memory_servers = 2);
     local.fill(100);

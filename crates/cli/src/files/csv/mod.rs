@@ -13,7 +13,7 @@ use self::header::Shape;
 use self::records::Records;
 use self::titles::Titles;
 use super::{
-    MAX_ROW_BYTES, Notes, Options, Peeked, Row, Rows, buffered, expiry, head, peek, quoted,
+    Gaps, MAX_ROW_BYTES, Notes, Options, Peeked, Row, Rows, buffered, expiry, head, peek, quoted,
 };
 
 #[derive(Clone, Debug, clap::Args)]
@@ -44,7 +44,7 @@ fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
 pub struct Reader<R> {
     records: Records<BufReader<Peeked<R>>>,
     shape: Shape,
-    as_written: bool,
+    options: Options,
     titles: Titles,
 }
 
@@ -62,7 +62,7 @@ impl<R: Read> Reader<R> {
         if shape.header_line > 0 {
             while records.advance()? && records.line() < shape.header_line {}
         }
-        Ok(Self { records, shape, as_written, titles: Titles::default() })
+        Ok(Self { records, shape, options: options.clone(), titles: Titles::default() })
     }
 
     /// Whether the record is a header or the rule under one, which joined files have among their rows.
@@ -87,6 +87,9 @@ impl<R: Read> Reader<R> {
         if self.records.is_unended {
             notes.add(line, "has no line break, so make sure that the file was not cut short");
         }
+        if self.records.fields().len() < self.shape.width {
+            notes.add(line, "has fewer fields than the header; the last are taken to be missing");
+        }
         // Databases write tab-separated text without any quoting, and spreadsheets with it.
         if self.shape.delimiter == b'\t' && self.records.has_quotes {
             ensure!(
@@ -110,7 +113,10 @@ impl<R: Read> Reader<R> {
         );
         let (Some(key), Some(value)) = (record.field(shape.key), record.field(shape.value)) else {
             let start = quoted(record.field(0).unwrap_or_default());
-            bail!("expected {width} fields separated by {delimiter:?} but found {found}: {start}");
+            bail!(
+                "expected {width} fields separated by {delimiter:?} but found {found}: {start}. \
+                 Complete the row, or remove it"
+            );
         };
         ensure!(
             !(record.is_unended && found < width),
@@ -122,22 +128,23 @@ impl<R: Read> Reader<R> {
             "there are spaces around the fields, as in the header. Keys and values are stored \
              exactly as written, so remove the spaces around the separators"
         );
-        let optional =
-            |column: Option<_>| column.and_then(|at| record.field(at)).unwrap_or_default();
-        let expiry = expiry::parse(optional(shape.ttl), optional(shape.expires))?;
-        Ok(Row { key: key.into(), kind: Kind::String, value: value.into(), expiry })
+        let optional = |column: Option<_>| column.map(|at| record.field(at).unwrap_or_default());
+        let (expiry, gap) = expiry::parse(optional(shape.ttl), optional(shape.expires))?;
+        let gaps = Some(Gaps { expiry: gap, columns: found < width, ..Gaps::default() });
+        Ok(Row { key: key.into(), kind: Kind::String, value: value.into(), expiry, gaps })
     }
 }
 
 impl<R: Read> Rows for Reader<R> {
     fn next_row(&mut self, notes: &mut Notes) -> Result<Option<Row<'_>>> {
+        let as_written = self.options.as_written;
         while self.records.advance()? {
-            if self.as_written || !self.is_heading(notes)? {
+            if as_written || !self.is_heading(notes)? {
                 let line = self.records.line();
-                let screened = if self.as_written { Ok(()) } else { self.screen(notes) };
+                let screened = if as_written { Ok(()) } else { self.screen(notes) };
                 let row = screened
                     .and_then(|()| Self::row(&self.records, &self.shape))
-                    .and_then(|row| row.screened(line, self.as_written, notes))
+                    .and_then(|row| row.screened(line, &self.options, notes))
                     .with_context(|| format!("line {line}"))?;
                 self.titles.saw(&row, line, &self.shape);
                 return Ok(Some(row));
