@@ -104,7 +104,7 @@ impl Layout {
 
     fn standard_command(&self, process: &Process, manifest: &Manifest) -> Vec<String> {
         let spec = &self.spec;
-        let with_coordinators = process.role != Role::MemoryServer || spec.released_servers;
+        let with_coordinators = process.role != Role::MemoryServer;
         let mut line = self.line(&process.role.to_string(), with_coordinators, manifest);
         line.flag("--listen", process.address).optional("--metrics", process.metrics);
         match process.role {
@@ -131,19 +131,6 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-
-    #[test]
-    fn only_a_released_memory_server_is_told_of_the_coordinators() {
-        for released_servers in [false, true] {
-            let spec = Spec { released_servers, ..Spec::new("/hotshard", "/dir") };
-            let layout = Layout { spec, first_port: 7000 };
-            let told = [Role::Node, Role::Coordinator, Role::MemoryServer].map(|role| {
-                let command = layout.process(role, 0, &Manifest::empty()).command;
-                command.iter().any(|word| word == "--coordinators")
-            });
-            assert_eq!(told, [true, true, released_servers]);
-        }
-    }
 
     #[test]
     fn a_large_cluster_has_distinct_ports_within_its_range() {

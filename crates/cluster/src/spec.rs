@@ -62,8 +62,6 @@ impl Default for Setup {
 pub struct Spec {
     /// The `hotshard` binary.
     pub program: PathBuf,
-    /// The memory servers run the last release, which needs `--coordinators` to drain on SIGTERM.
-    pub released_servers: bool,
     /// The folder for logs, the coordinators' data and `cluster.json`.
     pub dir: PathBuf,
     pub nodes: usize,
@@ -93,7 +91,6 @@ impl Spec {
     pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
         Self {
             program: program.into(),
-            released_servers: false,
             dir: dir.into(),
             nodes: 3,
             memory_servers: 3,

@@ -27,13 +27,6 @@ pub struct Args {
     listen: SocketAddr,
     #[command(flatten)]
     prefault: Prefault,
-    // The configuration files of 0.1.0 have these two, and an unknown key there is an error.
-    /// Not needed: the coordinators learn from the server's region that it wants to stop
-    #[arg(long, value_name = "HOST:PORT,...", hide = true)]
-    coordinators: Option<String>,
-    /// Not needed: the coordinators know a server by its identity
-    #[arg(long, value_name = "HOST:PORT", hide = true)]
-    advertise: Option<String>,
     #[command(flatten)]
     common: Common,
     /// Add this many microseconds to every round trip

@@ -49,7 +49,7 @@ fn a_bad_file_is_named_but_never_quoted() {
 fn the_example_configuration_is_valid() {
     let examples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging/config");
     for (role, file, flags) in [
-        ("memory-server", "memory-server", "--advertise memory-01:7200 --coordinators a:7100"),
+        ("memory-server", "memory-server", "--log-format json"),
         ("coordinator", "coordinator", "--id 0 --data unused"),
         ("node", "node", "--advertise bidder-01:7300"),
         ("node", "steward", "--advertise bidder-01:7400"),

@@ -31,8 +31,8 @@ fn assert_ends(local: &mut Local, index: usize) {
 }
 
 #[test]
-fn every_stop_signal_drains_a_server_whatever_it_calls_itself() {
-    let mut local = Local::with(|spec| spec.add_flags(SERVER, ["--advertise", "other.invalid:1"]));
+fn every_stop_signal_drains_a_server() {
+    let mut local = Local::start();
     let content = local.fill(20_000);
     for (index, signal) in [Signal::TERM, Signal::HUP, Signal::INT].into_iter().enumerate() {
         local.cluster.signal(SERVER, index, signal).unwrap();

@@ -1,0 +1,57 @@
+//! What an earlier release stored comes through the upgrade whole.
+//!
+//! Each scenario runs against the binary of each release, which `packaging/old-release` builds once:
+//! `cargo test --test operations upgrade -- --ignored`. Only `old_tables` knows the bytes of a table.
+
+mod old_tables;
+mod release;
+mod scenarios;
+mod stored;
+mod traffic;
+
+/// Makes a module with a test of each scenario for one release.
+macro_rules! suite {
+    ($name:ident, $release:ident, $($more:ident::$scenario:ident),*) => {
+        suite!(@all $name, $release,
+            scenarios::a_running_pool_of_owned_shards_comes_through,
+            scenarios::a_running_pool_of_pooled_shards_comes_through,
+            scenarios::a_running_pool_with_a_server_away_comes_through,
+            scenarios::a_stale_table_undoes_nothing,
+            scenarios::a_server_may_go_away_as_the_upgrade_begins,
+            scenarios::kills_in_the_middle_of_the_upgrade_lose_nothing,
+            scenarios::a_pool_that_takes_no_more_keys_comes_through,
+            scenarios::each_replica_has_everything_afterwards,
+            scenarios::keys_still_expire,
+            scenarios::the_old_release_refuses_upgraded_folders_and_harms_none,
+            scenarios::a_dump_loads_whole,
+            old_tables::a_write_that_is_only_in_a_killed_nodes_log_comes_through
+            $(, $more::$scenario)*
+        );
+    };
+    (@all $name:ident, $release:ident, $($module:ident::$scenario:ident),*) => {
+        mod $name {$(
+            #[test]
+            #[ignore = "builds an earlier release"]
+            fn $scenario() {
+                super::$module::$scenario(super::release::Release::$release);
+            }
+        )*}
+    };
+}
+
+suite!(
+    from_0_1,
+    V0_1,
+    old_tables::one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_away,
+    old_tables::zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away,
+    old_tables::slots_get_their_checks_although_bits_have_flipped_in_one_table
+);
+suite!(
+    from_0_2,
+    V0_2,
+    scenarios::ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss,
+    old_tables::one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_away,
+    old_tables::zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away,
+    old_tables::slots_get_their_checks_although_bits_have_flipped_in_one_table
+);
+suite!(from_0_3, V0_3,);

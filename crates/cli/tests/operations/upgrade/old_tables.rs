@@ -1,0 +1,181 @@
+//! Upgrades of tables whose bytes were changed in the memory servers.
+
+use std::time::{Duration, Instant};
+
+use hotshard_cluster::{Role, Signal};
+use hotshard_format::MIN_SEGMENT_BYTES;
+use hotshard_format::cell::Cell;
+use hotshard_format::slot::Slot;
+use hotshard_wire::region::FIRST_EXTENT;
+use hotshard_wire::verb::Verb;
+use redis::Commands;
+
+use super::release::*;
+use crate::damage::{problems, read_region, run};
+use crate::support::{Content, Local, eventually, succeeds};
+use crate::tables::{flip, flip_every_bit, one_shard, table, tables_alike};
+
+/// Undoes what was overwritten since a server held `before`: slots, and the footers that say which
+/// batches the tables have. Appends only replace zeros. It counts the slots, which lie before any footer.
+fn undo_swaps(local: &Local, server: usize, before: &[u8]) -> usize {
+    const LINE: usize = 64;
+    let now = read_region(local, server);
+    let lines = (0..).step_by(LINE).zip(before.chunks(LINE).zip(now.chunks(LINE)));
+    let swapped = Vec::from_iter(lines.filter(|(offset, (old, new))| {
+        *offset >= FIRST_EXTENT && old.iter().zip(*new).any(|(old, new)| *old != 0 && old != new)
+    }));
+    for &(offset, (bytes, _)) in &swapped {
+        run(local, server, &[Verb::Write { offset, bytes }]);
+    }
+    swapped.iter().filter(|(offset, _)| *offset < MIN_SEGMENT_BYTES.into()).count()
+}
+
+/// An owner acknowledges a write before the tables have it. A kill seldom falls between the two, so
+/// the tables are put back to where such a kill leaves them.
+pub fn a_write_that_is_only_in_a_killed_nodes_log_comes_through(release: Release) {
+    let mut local = release.cluster("planner");
+    let () = local.redis(0).set("budget", 1000).unwrap();
+    let regions = || Vec::from_iter((0..SERVERS).map(|server| read_region(&local, server)));
+    let mut before = regions();
+    eventually("the pool is at rest", || {
+        let earlier = std::mem::replace(&mut before, regions());
+        let extents = FIRST_EXTENT as usize..;
+        earlier.iter().zip(&before).all(|(a, b)| a[extents.clone()] == b[extents.clone()])
+    });
+    let id = release.has_ids_and_hashes().then_some("auction");
+    let spent = redis::cmd("HS.SPEND").arg(("budget", 100, id)).query(&mut local.redis(0));
+    assert_eq!(spent, Ok((1, 900)));
+    let mut undone = 0;
+    eventually("both tables have had the write", || {
+        undone += (0..SERVERS).map(|it| undo_swaps(&local, it, &before[it])).sum::<usize>();
+        undone == 2
+    });
+    kill(&mut local, everything_but_the_pool());
+    (0..SERVERS).for_each(|server| assert_eq!(undo_swaps(&local, server, &before[server]), 0));
+    upgrade(&mut local);
+    assert_eq!(local.redis(0).get("budget"), Ok(900));
+}
+
+/// Upgrades 500 keys while memory server 1 is paused, and the other's table has this many slots wiped.
+/// It also gives the table as it was before each key's last write.
+fn upgraded_with_one_table(
+    release: Release,
+    policy: &str,
+    wiped: usize,
+) -> (Local, Content, Vec<u128>) {
+    let mut local = release.cluster_with(policy, |spec| {
+        one_shard(spec);
+        spec.nodes = NODES;
+    });
+    let mut content = local.fill(500);
+    let (earlier, used) = tables_alike(&local, content.len());
+    content.values_mut().for_each(|value| value.iter_mut().for_each(|byte| *byte = !*byte));
+    let () = local.redis(0).mset(&Vec::from_iter(&content)).unwrap();
+    let mut cells = Vec::new();
+    eventually("both tables have the last writes", || {
+        cells = tables_alike(&local, content.len()).0;
+        used.iter().all(|&at| cells[at] != earlier[at])
+    });
+    // A killed steward's log would be replayed, which fills the slots again.
+    stop_in_order(&mut local);
+    flip(&local, 0, used.iter().take(wiped).map(|&at| (at, cells[at])));
+    local.cluster.signal(Role::MemoryServer, 1, Signal::STOP).unwrap();
+    begin_upgrade(&mut local);
+    eventually("the shard has a new steward", || {
+        let status = local.cluster.status();
+        status.is_ok_and(|it| it["nodes"] == NODES && it["shards_recovering"] == 0)
+    });
+    eventually("its table is stale", || local.json("status")["shards_stale"] == 1);
+    assert!(problems(&local).contains("still being upgraded"));
+    (local, content, earlier)
+}
+
+/// Flipped bits can make a slot of an earlier release lead to an older record of its key, which is no less sound.
+pub fn one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_away(
+    release: Release,
+) {
+    /// The bits of a slot's offset and segment.
+    const LOCATION: u128 = (1 << 84) - (1 << 41);
+    for policy in ["planner", "pooled"] {
+        let (mut local, content, earlier) = upgraded_with_one_table(release, policy, 0);
+        // Only now is there no log left whose replay would put the slots right again.
+        let used = table(&local, 0).into_iter().enumerate().filter(|&(_, cell)| cell as u32 != 0);
+        let used = Vec::from_iter(used);
+        flip(&local, 0, used[..100].iter().copied());
+        let misled = used[100..200].iter().map(|&(at, cell)| (at, (cell ^ earlier[at]) & LOCATION));
+        flip(&local, 0, misled.clone());
+        // A write needs two servers.
+        local.cluster.add(Role::MemoryServer).unwrap();
+        succeeds(&mut local.command("add memory-server-2"));
+        let (store, keys) = (local.embed(), Vec::from_iter(content.keys().cloned()));
+        for _ in 0..2 {
+            let reads = Vec::from_iter(keys.iter().map(|key| (key, store.get(key))));
+            for (key, value) in
+                reads.into_iter().filter_map(|(key, it)| Some((key, it.wait().ok()?)))
+            {
+                assert_eq!(value.as_ref(), Some(&content[key]));
+            }
+        }
+        // A put that rests on a wrong slot loses the key's ids, and a new key may take a wiped one's place.
+        let fresh = (0..100).map(|nth| format!("fresh:{nth}").into_bytes());
+        let puts = Vec::from_iter(keys.into_iter().chain(fresh).map(|key| store.put(key, "wrong")));
+        assert!(puts.into_iter().all(|put| put.wait().is_err()));
+
+        // Two slots that lead to sound records of one key would count as lost.
+        flip(&local, 0, misled);
+        local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap();
+        eventually("all is well", || local.json("status")["healthy"] == true);
+        local.assert_holds(0, &content);
+        let () = local.redis(0).set("fresh:0", 1).unwrap();
+    }
+}
+
+/// An unused slot of an earlier release is all zeros, so only the other table tells it from a wiped one.
+pub fn zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away(release: Release) {
+    for (policy, is_wiped) in [("planner", true), ("pooled", true), ("pooled", false)] {
+        let (local, content, _) =
+            upgraded_with_one_table(release, policy, if is_wiped { 500 } else { 0 });
+        let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
+        let keys = Vec::from_iter(content.keys());
+        let read = || client.get_connection()?.mget::<_, Vec<Option<Vec<u8>>>>(&keys);
+        let start = Instant::now();
+        while start.elapsed() < Duration::from_secs(3) {
+            let answer = read();
+            assert!(answer.iter().flatten().all(Option::is_some), "a key is absent");
+        }
+        match is_wiped {
+            true => local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap(),
+            false => drop(succeeds(&mut local.command("remove memory-server-1"))),
+        }
+        eventually("the keys are served", || {
+            read().is_ok_and(|values| {
+                values.iter().map(Option::as_ref).eq(content.values().map(Some))
+            })
+        });
+    }
+}
+
+pub fn slots_get_their_checks_although_bits_have_flipped_in_one_table(release: Release) {
+    for (policy, server) in [("planner", 0), ("pooled", 0), ("pooled", 1)] {
+        let mut local = release.cluster_with(policy, |spec| {
+            one_shard(spec);
+            spec.nodes = NODES;
+        });
+        let content = local.fill(500);
+        let (cells, used) = tables_alike(&local, content.len());
+        kill(&mut local, everything_but_the_pool());
+        flip_every_bit(&local, server, &cells, &used);
+        upgrade(&mut local);
+        local.assert_holds(1, &content);
+        // Only the tags are sure to stay. A recovery may move a record, and of two versions the later is kept.
+        let is_sound = |(&before, now): (&u128, u128)| {
+            Cell::of(Slot::from_bits(now)).as_bytes() == &now.to_le_bytes()
+                && (before as u32 == now as u32)
+        };
+        eventually("both tables are mended and have their checks", || {
+            let [one, other] = [0, 1].map(|server| table(&local, server));
+            one == other && cells.iter().zip(one).all(is_sound)
+        });
+        local.assert_holds(0, &content);
+    }
+}
