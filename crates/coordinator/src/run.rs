@@ -103,9 +103,7 @@ async fn serve(
     let roster = Roster::new(config.id, &config.coordinators);
     let notes = log.notes();
     for peer in roster.others() {
-        if let Some(address) = notes.moved.get(&peer.listed)
-            && !notes.lineup.moves.contains_key(&peer.id)
-        {
+        if let Some(address) = notes.former_move(&peer) {
             roster.set_address(peer.id, address.clone());
         }
     }

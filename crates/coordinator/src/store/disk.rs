@@ -4,17 +4,15 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
-use hotshard_control::{OLDEST_STATE_FORMAT, STATE_FORMAT};
 use redb::{Database, DatabaseError, ReadableTable, Table, TableDefinition};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::upgrade::{Format, FormerMoves};
 use super::{damaged, decode, encode, open_private, sync_folder};
 use crate::lineup::Lineup;
 use crate::raft::{Entry, LogId, Vote, first_entry};
 
-/// The version of everything in the folder but the commands and the state.
-const FOLDER_FORMAT: u16 = 1;
 const CACHE_BYTES: usize = 1 << 20;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -27,8 +25,7 @@ pub struct Notes {
     pub cluster: u64,
     /// The floor of the last start, which vouching for the folder does not lift.
     pub floor: Option<LogId>,
-    /// Where an older release saw replaced coordinators go, by the address that was listed for them.
-    pub moved: BTreeMap<String, String>,
+    pub(super) moved: FormerMoves,
     /// It has a value of its own in the file, which the folders of older releases lack.
     #[serde(skip)]
     pub lineup: Lineup,
@@ -76,7 +73,7 @@ impl Disk {
         sync_folder(folder)?;
         let contents = disk.transact(|entries, values| {
             if values.get("format").map_err(from_redb)?.is_none() {
-                put(values, "format", &(FOLDER_FORMAT, STATE_FORMAT))?;
+                put(values, "format", &Format::LATEST)?;
                 put(values, "owner", &(id, voters))?;
                 apply(&Change::Append(vec![first_entry(voters)]), entries, values)?;
             }
@@ -88,7 +85,7 @@ impl Disk {
 
     /// Closes the folder to older releases, which could not read what this one is going to store.
     pub fn upgrade(&self) -> io::Result<()> {
-        self.transact(|_, values| put(values, "format", &(FOLDER_FORMAT, STATE_FORMAT)))
+        self.transact(|_, values| put(values, "format", &Format::LATEST))
     }
 
     /// Empties the log, and keeps only what it knows of its cluster and the other coordinators.
@@ -130,13 +127,7 @@ type Entries<'a> = Table<'a, u64, &'static [u8]>;
 type Values<'a> = Table<'a, &'static str, &'static [u8]>;
 
 fn check_header(values: &Values, id: u64, voters: u8) -> io::Result<()> {
-    let (folder, state): (u16, u16) = get(values, "format")?.unwrap_or_default();
-    if folder != FOLDER_FORMAT || !(OLDEST_STATE_FORMAT..=STATE_FORMAT).contains(&state) {
-        return Err(io::Error::other(format!(
-            "it has format {folder}.{state}, and this release reads \
-             {FOLDER_FORMAT}.{OLDEST_STATE_FORMAT} to {FOLDER_FORMAT}.{STATE_FORMAT}"
-        )));
-    }
+    get::<Format>(values, "format")?.unwrap_or_default().check()?;
     let (owner, of): (u64, u8) = get(values, "owner")?.unwrap_or_default();
     if (owner, of) != (id, voters) {
         return Err(io::Error::other(format!(

@@ -7,6 +7,7 @@ mod machine;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
