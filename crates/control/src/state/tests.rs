@@ -171,6 +171,17 @@ fn uses(map: &Map) -> Vec<Use> {
     all
 }
 
+/// Whether it is the table that a draft of one replica has kept as its other.
+fn stays(&(server, offset, ..): &Use, old: &Map, new: &Map) -> bool {
+    old.shards.iter().zip(&new.shards).any(|(was, row)| {
+        let is_adopted = |draft: &hotshard_map::Tables| {
+            draft.replicas.len() == 1 && draft.born == row.tables.born
+        };
+        let has_it = |it: &Shard| it.tables.replicas.contains(&Extent { server, offset });
+        was.draft.as_ref().is_some_and(is_adopted) && has_it(was) && has_it(row)
+    })
+}
+
 /// Checks the rule for reuse from the outside, by watching the maps alone.
 #[derive(Default)]
 struct Auditor {
@@ -185,7 +196,7 @@ impl Auditor {
         for pair in after.windows(2) {
             assert!(pair[0].0 != pair[1].0 || pair[0].1 + pair[0].2 <= pair[1].1, "an overlap");
         }
-        let gone = before.iter().filter(|each| !after.contains(each));
+        let gone = before.iter().filter(|each| !after.contains(each) && !stays(each, old, new));
         self.retired.extend(gone.map(|each| (*each, new.version)));
         for (id, row) in &new.servers {
             if row.up && old.servers.get(id).is_some_and(|was| !was.up) {
@@ -217,9 +228,11 @@ impl Auditor {
 fn check_shard(old: &Shard, new: &Shard, map: &Map) {
     assert!(new.epoch >= old.epoch && new.epoch >= Epoch(1));
     let barriers = |row: &Shard| [row.direct_until, row.retabled, row.handed_over];
-    assert!(
-        barriers(old).iter().zip(barriers(new)).all(|(o, n)| *o <= n && n <= map.globals.awaited)
-    );
+    assert!(barriers(old).into_iter().zip(barriers(new)).all(|pair| match pair {
+        (_, Shard::AWAITS_FENCE) => map.recoveries.values().any(|row| row.tail.is_none()),
+        (Shard::AWAITS_FENCE, n) => n == map.version,
+        (o, n) => o <= n && n <= map.globals.awaited,
+    }));
     if new.epoch == old.epoch {
         assert_eq!(
             (old.placement.steward, old.tables.born),
@@ -295,34 +308,57 @@ fn check_rows(old: &Map, state: &State) {
     }
 }
 
+type Script = Vec<(u8, [usize; 3])>;
+
+fn scripts() -> impl Strategy<Value = Script> {
+    prop::collection::vec((0..44u8, [0..64usize, 0..64, 0..64]), 0..600)
+}
+
+/// The cluster is of the first release until this one takes it over, before the step with that number.
+fn keeps_the_invariants(script: Script, takeover: Option<usize>) -> Result<(), TestCaseError> {
+    let mut state = formed();
+    let mut follower = state.map.clone();
+    let (mut auditor, mut past) = (Auditor::default(), Vec::new());
+    for (nth, (kind, numbers)) in script.into_iter().enumerate() {
+        if Some(nth) == takeover {
+            state.apply(command(state.steps_to_take_over()));
+            follower = state.map.clone();
+        }
+        let late = past.iter().rev().nth(numbers[0]).filter(|_| kind >= 40).cloned();
+        let Some(step) = late.or_else(|| step(&state, kind, numbers)) else { continue };
+        past.push(step.clone());
+        let old = state.map.clone();
+        if let Some(delta) = state.apply(command(vec![step.clone()])) {
+            delta.changes.into_iter().for_each(|change| follower.change(change));
+            follower.version = delta.version;
+        }
+        prop_assert_eq!(&follower, &state.map);
+        auditor.check(&old, &state.map);
+        check_rows(&old, &state);
+        if !matches!(step, Step::Settle(_)) {
+            prop_assert_eq!(
+                state.clone().apply(command(vec![step])),
+                None,
+                "a repeat had an effect"
+            );
+        }
+    }
+    let snapshot = state.encode();
+    prop_assert_eq!(State::decode(&snapshot).unwrap(), state);
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
     #[test]
-    fn any_order_of_steps_keeps_the_invariants(
-        script in prop::collection::vec((0..44u8, [0..64usize, 0..64, 0..64]), 0..600),
-    ) {
-        let mut state = formed();
-        let mut follower = state.map.clone();
-        let (mut auditor, mut past) = (Auditor::default(), Vec::new());
-        for (kind, numbers) in script {
-            let late = past.iter().rev().nth(numbers[0]).filter(|_| kind >= 40).cloned();
-            let Some(step) = late.or_else(|| step(&state, kind, numbers)) else { continue };
-            past.push(step.clone());
-            let old = state.map.clone();
-            if let Some(delta) = state.apply(command(vec![step.clone()])) {
-                delta.changes.into_iter().for_each(|change| follower.change(change));
-                follower.version = delta.version;
-            }
-            prop_assert_eq!(&follower, &state.map);
-            auditor.check(&old, &state.map);
-            check_rows(&old, &state);
-            if !matches!(step, Step::Settle(_)) {
-                prop_assert_eq!(state.clone().apply(command(vec![step])), None, "a repeat had an effect");
-            }
-        }
-        let snapshot = state.encode();
-        prop_assert_eq!(State::decode(&snapshot).unwrap(), state);
+    fn any_order_of_steps_keeps_the_invariants(script in scripts()) {
+        keeps_the_invariants(script, None)?;
+    }
+
+    #[test]
+    fn so_it_does_across_an_upgrade(script in scripts(), takeover in 0..100usize) {
+        keeps_the_invariants(script, Some(takeover))?;
     }
 }
 

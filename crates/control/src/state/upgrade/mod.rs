@@ -13,6 +13,8 @@
 //!   To say more, add a variant.
 
 mod released;
+#[cfg(test)]
+mod tests;
 
 use hotshard_format::POOL_FORMAT;
 use hotshard_format::ids::ShardId;
