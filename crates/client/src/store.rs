@@ -17,7 +17,7 @@ use crate::{Config, JoinError, Metrics, Phase, Pipeline, Status, UnixMillis};
 /// A handle to the node in this process. Clones are cheap and share that node.
 ///
 /// Dropping the last handle stops the node at once, which the cluster takes for a crash: it loses
-/// nothing, but the node's shards stall until they are recovered. Call [`leave`](Self::leave) first.
+/// nothing that the pool has, but the node's shards stall until they are recovered. Call [`leave`](Self::leave) first.
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
 
@@ -62,7 +62,8 @@ impl Store {
     }
 
     /// Hands this node's shards to others and leaves the cluster. Returns false if that is not
-    /// done within `timeout`; it goes on regardless.
+    /// done within `timeout`; it goes on regardless. While the status shows
+    /// [`Trouble::LastIndex`](crate::Trouble::LastIndex), dropping the store would lose keys.
     pub fn leave(&self, timeout: Duration) -> bool {
         self.shared().order(|orders| orders.leave = true);
         self.wait_left(timeout) && !self.has_failed()

@@ -196,8 +196,8 @@ pub enum Refusal {
     )]
     MayBeInUse(Vec<String>),
     #[error(
-        "its memory may hold the last index of {0} shards; bring memory servers back or add some, \
-         wait for repair, run `hotshard accept-loss` if data is lost, and drain it again"
+        "it holds the last index of {0} shards, and no other node has the memory for them; bring \
+         memory servers back, or add one or a node, and drain it again"
     )]
     LastIndexes(u64),
     #[error(
@@ -206,4 +206,9 @@ pub enum Refusal {
         .0.join(", ").escape_debug()
     )]
     MayBeElsewhere(Vec<String>),
+    #[error(
+        "it holds the last index of {0} shards whose writes wait for a second memory server; bring \
+         one back or add one, and drain it again"
+    )]
+    OpenWrites(u64),
 }

@@ -120,6 +120,10 @@ pub enum Message<'a> {
     Vouch(u64),
     /// With the version in which it last saw a shard's row change, or with none if it cannot vouch.
     Vouched(u64, Option<MapVersion>),
+    /// The steward of this epoch asks a former one for a page of the index.
+    Claim(ShardId, Epoch, u32),
+    /// All slots of that page by position, or none if it cannot be given now.
+    Supply(ShardId, Epoch, u32, Vec<Slot>),
 }
 
 /// Nine messages in ten are these two, so they have fixed layouts, under codes that postcard's

@@ -33,6 +33,18 @@ pub enum Rule {
     VoucherInOrder,
     /// A reshape is proposed only once the shard's writes are in all its tables.
     FlushBeforeReshape,
+    /// A former steward keeps a whole index until the heir has no more need of it.
+    KeepForHeir,
+    /// A steward drops a whole index only once a table's server has answered since it decided to.
+    ShedAfterAnswer,
+    /// A node does not leave while it holds the last index of a shard.
+    StayForLastIndex,
+    /// An heir that has dropped a bucket which it changed takes nothing from a giver.
+    InheritUnchanged,
+    /// A bequest that outlasts its heir allows no write.
+    SoleBequestUnchanged,
+    /// An evicted steward bequeaths no slot whose change is for its recovery to decide.
+    BequeathNoUndecided,
     /// The trim mark passes a batch only when all tables have it.
     TrimAfterWriteBack,
     /// The trim mark passes a batch only when its origins have their replies.

@@ -105,6 +105,8 @@ counters! {
     damaged_slots,
     /// Stale tables that this node brought up to date
     catch_ups,
+    /// Pages of indexes that this node took from their former stewards, since no table could be read
+    supplied_pages,
     /// Microseconds in which the node worked or was kept from its work, socket calls aside
     busy_micros,
     /// Times that the node was evicted and joined again

@@ -2,6 +2,7 @@
 //! and where each table and segment lies. Also the messages between nodes and coordinators.
 
 mod acceptance;
+mod bequest;
 mod counters;
 mod deltas;
 mod map;
@@ -12,14 +13,15 @@ mod proposal;
 mod rows;
 mod upgrade;
 
+pub use bequest::{Bequest, BequestKind};
 pub use bytes::Bytes;
 pub use counters::Counters;
 pub use deltas::{Deltas, Packed};
 pub use map::{Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};
 pub use marks::{Mark, Place};
 pub use message::{
-    Advice, Errand, Grant, HotKey, PING, Reach, Renewal, Report, SUSPECT, ShardLoad, StampWords,
-    Survey, ToCoordinator, ToNode,
+    Advice, Errand, Grant, HotKey, LastIndex, PING, Reach, Renewal, Report, SUSPECT, ShardLoad,
+    StampWords, Survey, ToCoordinator, ToNode,
 };
 pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};

@@ -3,7 +3,7 @@
 use hotshard_format::ids::{SegmentId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::Map;
+use crate::{Bequest, Map};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mark {
@@ -23,6 +23,8 @@ pub enum Mark {
     Unwritten(ShardId),
     /// A server that was needed for a slot is gone. Only the steward can tell whether the slot went with it.
     Unsettled(ShardId),
+    /// A former steward still has the whole index of the shard.
+    Bequeathed(ShardId, Bequest),
 }
 
 /// Where damage lies.

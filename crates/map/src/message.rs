@@ -147,6 +147,16 @@ pub struct Report {
     pub copy_bytes: u64,
     /// It has met ids that are yet to be forgotten, so the uptime has to be counted.
     pub has_young_ids: bool,
+    pub last_indexes: Vec<LastIndex>,
+}
+
+/// A shard that would lose its index with its steward. Either that has it all in memory and no table is on
+/// a server that is up, or a part of the steward's log is on none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastIndex {
+    pub shard: ShardId,
+    /// It has changes in the log, which have to be finished before it can move.
+    pub has_open_writes: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

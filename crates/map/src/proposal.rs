@@ -103,4 +103,12 @@ pub enum Proposal {
     /// Both replicas of these segments have a footer. They are [footed](crate::Map::is_footed), if they are
     /// open for this member and were born in the given versions. It `is_urgent` if the member has no spare.
     Footed { segments: Vec<(SegmentId, MapVersion)>, is_urgent: bool },
+    /// Like [`Self::Reshape`], from a steward that has the whole index in memory. If the shard moves, the map
+    /// shows a [`Bequest`](crate::Bequest). That is a sole one unless the map and the steward both see a table.
+    Bequeath { shard: ShardId, epoch: Epoch, placement: Placement, sees_table: bool },
+    /// The member has the index with which the steward of this epoch began. If the epoch matches and the
+    /// shard has no bequest, it gets a late one.
+    Offer { shard: ShardId, epoch: Epoch },
+    /// From the steward or the giver: ends the shard's bequest, if the epoch matches.
+    Waive { shard: ShardId, epoch: Epoch },
 }

@@ -3,22 +3,26 @@
 use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
-use hotshard_format::time::{Moment, REQUEST_LIMIT};
+use hotshard_format::time::{LEASE, Moment, REQUEST_LIMIT};
 use hotshard_map::{Member, MemberState, Proposal};
 
+use crate::Trouble;
 use crate::context::Context;
 use crate::pace::Every;
+use crate::steward::Steward;
 
 /// How long a node that has given its shards away waits for a moment with nothing under way.
 const LINGER: Duration = REQUEST_LIMIT;
+/// How often a node that cannot leave says why.
+const EXPLAIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     #[default]
     Staying,
-    /// It serves as before, while the planner moves its shards away.
+    /// It serves as before, while the planner moves its shards away and their heirs load them.
     Draining,
-    /// It takes no new jobs, and finishes the rest until this time.
+    /// It takes no new jobs, and finishes the rest. It began to at this time.
     Closing(Moment),
     /// It has given up its lease, and asks to be evicted once its pair leases have run out.
     Departing,
@@ -30,12 +34,20 @@ pub struct Departure {
     pub stage: Stage,
     /// The life that has given its lease up so that its log is recovered, if any has.
     given_up: Option<Incarnation>,
+    /// It is leaving, and has an index that is nowhere else.
+    pub holds_last_index: bool,
     repeat: Every,
+    explaining: Every,
 }
 
 impl Departure {
     pub fn takes_jobs(&self) -> bool {
         self.stage <= Stage::Draining
+    }
+
+    /// Whether it applies to be a member, if it is none.
+    pub fn joins(&self) -> bool {
+        self.stage == Stage::Staying || self.holds_last_index
     }
 
     /// Whether this life uses no lease any more.
@@ -51,19 +63,39 @@ impl Departure {
         }
     }
 
-    pub fn poll(&mut self, ctx: &mut Context, has_shards: bool, is_idle: bool) {
+    fn next_stage(&mut self, ctx: &Context, steward: &Steward, is_idle: bool) -> Stage {
         let state = ctx.map.members.get(&ctx.me).map(|member| member.state);
+        let is_leaving = matches!(self.stage, Stage::Draining | Stage::Closing(_));
+        let lately = Moment(ctx.now.0.saturating_sub(LEASE.as_nanos() as u64));
+        self.holds_last_index = is_leaving && steward.holds_last_index(ctx, lately);
         let has_heir = || ctx.map.members.values().any(Member::takes_shards);
-        self.stage = match (self.stage, state) {
+        match (self.stage, state) {
             (Stage::Staying, Some(MemberState::Draining)) => Stage::Draining,
             (Stage::Staying, _) => Stage::Staying,
+            _ if self.holds_last_index => Stage::Draining,
             (_, None) => Stage::Left,
-            (Stage::Draining, Some(MemberState::Draining)) if !has_shards || !has_heir() => {
-                Stage::Closing(ctx.now + LINGER)
+            (stage, _) if is_leaving && steward.is_needed_by_heirs(ctx) => stage,
+            (Stage::Draining, Some(MemberState::Draining))
+                if !steward.has_shards() || !has_heir() =>
+            {
+                Stage::Closing(ctx.now)
             }
-            (Stage::Closing(until), _) if is_idle || ctx.now >= until => Stage::Departing,
+            (Stage::Closing(since), _)
+                if (is_idle || ctx.now >= since + LINGER)
+                    && !steward.holds_last_index(ctx, since) =>
+            {
+                Stage::Departing
+            }
             (stage, _) => stage,
-        };
+        }
+    }
+
+    pub fn poll(&mut self, ctx: &mut Context, steward: &Steward, is_idle: bool) {
+        self.stage = self.next_stage(ctx, steward, is_idle);
+        if self.holds_last_index && self.explaining.due(ctx.now, EXPLAIN) {
+            tracing::warn!("{}", Trouble::LastIndex);
+        }
+        let state = ctx.map.members.get(&ctx.me).map(|member| member.state);
         // Its shards then need not wait until the coordinators are sure that its lease has run out.
         if state == Some(MemberState::Evicting) {
             self.given_up = Some(ctx.me);
@@ -85,7 +117,6 @@ impl Departure {
 
 #[cfg(test)]
 mod tests {
-    use hotshard_format::time::LEASE;
     use hotshard_map::Applicant;
 
     use super::*;
@@ -99,7 +130,7 @@ mod tests {
             (Applicant { nonce, address, index_budget }, MemberState::Evicting);
         (ctx.me, ctx.lease) = (Incarnation(1), ctx.now + LEASE);
         ctx.map.members.insert(ctx.me, Member { applicant, seat, state, trim, allocations });
-        departure.poll(ctx, true, false);
+        departure.poll(ctx, &Steward::default(), false);
         assert!(!ctx.holds_lease() && departure.takes_jobs());
         assert_eq!(ctx.proposals, [Proposal::Depart]);
     }

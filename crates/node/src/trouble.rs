@@ -37,6 +37,12 @@ pub enum Trouble {
     NoSteward,
     #[error("leaving")]
     Leaving,
+    /// It serves on, and leaves once the index is in the pool again or with another node.
+    #[error(
+        "it cannot leave yet, since it holds the last index of some shards; bring memory servers \
+         back or add one, or add a node"
+    )]
+    LastIndex,
     /// It has left or failed, and refuses every request.
     #[error("the node has stopped")]
     Stopped,

@@ -4,7 +4,7 @@ These bugs are about the hash tables in the pool, with their growth, repair and 
 
 | Entry | Date | Subject |
 |---|---|---|
-| [drain-drops-last-index](drain-drops-last-index.md) | 2027-01-08 | Moving a shard with no readable table threw its last index away (partly open). |
+| [drain-drops-last-index](drain-drops-last-index.md) | 2027-01-08 | Moving a shard with no readable table threw its last index away. |
 | [lone-old-table-serves-old-value](lone-old-table-serves-old-value.md) | 2027-01-08 | A lone table of an earlier release served an old value (partly open). |
 | [noise-beats-the-good-table](noise-beats-the-good-table.md) | 2027-01-07 | Noise in one table beat the good one (partly open). |
 | [slots-had-no-check](slots-had-no-check.md) | 2027-01-07 | A flipped bit in one table made a key absent. |

@@ -1,4 +1,6 @@
-# Moving a shard with no readable table threw its last index away (partly open)
+# Moving a shard with no readable table threw its last index away
+
+> Replaced by [bequests](../../design/tables/bequests.md): a last index is now handed over, which closes what this left open.
 
 Date: 2027-01-08
 

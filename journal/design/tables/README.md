@@ -9,3 +9,4 @@ These decisions are about the hash tables in the pool, with their growth, repair
 | [expiry-timers](expiry-timers.md) | 2027-01-06 | How keys are deleted on time, and how tables shrink under a scan. |
 | [stale-tables](stale-tables.md) | 2027-01-05 | What a memory server keeps while it is only away. |
 | [one-replica-repair](one-replica-repair.md) | 2027-01-06 | Why a repair writes only the missing replica of a table, and how that finds room. |
+| [bequests](bequests.md) | 2027-01-08 | Why a giver keeps an index until its heir has it, and what makes a supplied bucket right. |

@@ -55,7 +55,7 @@ fn verb_cue(verb: Verb) -> Cue {
 
 fn proposal_cue(proposal: &Proposal) -> Option<Cue> {
     match proposal {
-        Proposal::Reshape { .. } => Some(Cue::ProposeReshape),
+        Proposal::Reshape { .. } | Proposal::Bequeath { .. } => Some(Cue::ProposeReshape),
         Proposal::Draft { .. } => Some(Cue::ProposeDraft),
         Proposal::Seal { .. } | Proposal::SealPlain { .. } => Some(Cue::ProposeSeal),
         Proposal::Cleaned { .. } => Some(Cue::ProposeCleaned),

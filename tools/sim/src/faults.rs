@@ -25,6 +25,8 @@ pub struct Faults {
     pub damaged: Option<usize>,
     /// Whether new segments are filled with old bytes.
     pub litters: bool,
+    /// Whether tables have been lost whose index has to outlive them.
+    pub index_survives: bool,
     /// When the last fault that has begun, or is scheduled, ends.
     pub healed_at: Nanos,
     pub excuses: Excuses,
@@ -41,6 +43,7 @@ impl Faults {
             blocks: Vec::new(),
             damaged: None,
             litters: false,
+            index_survives: false,
             healed_at: 0,
             excuses: Excuses::default(),
         }
@@ -138,6 +141,10 @@ impl World {
             (Fault::Deserted, Host::Node(n)) => self.workload.deserted_nodes.push(n),
             (Fault::Litter, _) => self.faults.litters = true,
             (Fault::Upgrade { damaged }, _) => self.upgrade(damaged),
+            (Fault::LoseTables { down, silent, index_survives }, _) => {
+                self.lose_tables(down, silent, index_survives)
+            }
+            (Fault::LoseLog { down }, _) => self.lose_log(down),
             _ if !self.is_up(host) => {}
             (Fault::Rush { span, gap, batch, write_percent }, Host::Node(node)) => {
                 let until = self.trouble(Trouble::Overload, span);

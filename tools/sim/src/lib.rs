@@ -17,6 +17,7 @@ mod excuses;
 mod faults;
 mod host;
 mod keys;
+mod last_index;
 mod ledger;
 mod net;
 mod node;

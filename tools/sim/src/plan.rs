@@ -230,6 +230,17 @@ pub enum Fault {
         down: Nanos,
         silent: bool,
     },
+    /// The servers of the hot shard's tables crash. If the `index_survives`, every shard must get its
+    /// tables back.
+    LoseTables {
+        down: Nanos,
+        silent: bool,
+        index_survives: bool,
+    },
+    /// All servers crash but one with a table of the hot shard. Every shard must get its tables back.
+    LoseLog {
+        down: Nanos,
+    },
     /// A node stops before a turn, after reading its clock, or partway through sending its output.
     /// Its callers' threads go on.
     Pause(Nanos),

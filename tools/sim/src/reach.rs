@@ -2,7 +2,8 @@
 
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId};
 use hotshard_map::{
-    Advice, Change, Delta, Map, Mark, MemberState, Recovery, SegmentState, Shard, Space,
+    Advice, BequestKind, Change, Delta, Map, Mark, MemberState, Recovery, SegmentState, Shard,
+    Space,
 };
 
 use crate::world::World;
@@ -79,6 +80,11 @@ impl World {
                     Mark::Doubtful(_) => ("doubtful tables gone over", !is_set),
                     Mark::Needed(..) => ("servers needed for damage", *is_set),
                     Mark::Unsettled(_) => ("needed servers gone", *is_set),
+                    Mark::Bequeathed(_, bequest) => match bequest.kind {
+                        BequestKind::Spare => ("spare bequests", *is_set),
+                        BequestKind::Sole => ("sole bequests", *is_set),
+                        BequestKind::Late => ("late bequests", *is_set),
+                    },
                     Mark::LostSlots(_) => ("lost slots", *is_set),
                     Mark::LostRecords(_) => ("lost records", *is_set),
                 }),

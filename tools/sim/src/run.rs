@@ -23,7 +23,7 @@ const QUIET_RATE: u64 = 20;
 /// The checker's limit for one key. A key that it cannot decide fails the run.
 const EFFORT: u64 = 500_000_000;
 
-type Phase = Result<(), Failure>;
+pub(crate) type Phase = Result<(), Failure>;
 
 /// Runs a plan. With `trace`, it prints every step to standard output.
 pub fn run(plan: &Plan, trace: bool) -> Report {
@@ -55,6 +55,9 @@ impl World {
         for cuts in &plan.cuts {
             self.endure(cuts)?;
             self.heal()?;
+        }
+        if self.faults.index_survives {
+            self.find_indexes()?;
         }
         self.read_everything()?;
         if !self.faults.excuses.data_lost {
@@ -203,7 +206,7 @@ impl World {
         Err(Failure { check: Check::Invariant, at: self.now(), detail })
     }
 
-    fn call_any_node(&mut self, job: Job) {
+    pub(crate) fn call_any_node(&mut self, job: Job) {
         let running = (0..self.setup.nodes).filter(|&n| self.nodes[n].is_some());
         match self.dice.choose(running) {
             Some(n) => self.call(n, job, PATIENT, 0),
@@ -211,7 +214,7 @@ impl World {
         }
     }
 
-    fn finish_jobs(&mut self) -> Phase {
+    pub(crate) fn finish_jobs(&mut self) -> Phase {
         while self.ledger.open > 0 {
             self.run_for(5 * MILLI)?;
             self.check_deadlines();
@@ -235,7 +238,7 @@ impl World {
         }
     }
 
-    fn wait_until(&mut self, obstacle: impl Fn(&Self) -> Option<String>) -> Phase {
+    pub(crate) fn wait_until(&mut self, obstacle: impl Fn(&Self) -> Option<String>) -> Phase {
         let limit = self.now() + HEALING;
         while let Some(obstacle) = obstacle(self) {
             if self.now() > limit {

@@ -6,10 +6,10 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use clap::ArgAction;
 use hotshard_client::{
-    Config, LEAST_WRITE_TIME, Metrics, REMEMBER_IDS_FOR, REQUEST_LIMIT, Store, Tuning,
+    Config, LEAST_WRITE_TIME, Metrics, REMEMBER_IDS_FOR, REQUEST_LIMIT, Store, Trouble, Tuning,
 };
 use hotshard_coordinator::admin::Request;
 use hotshard_metrics::{Samples, Subject};
@@ -167,7 +167,16 @@ fn leave(process: &Process, store: &Store, coordinators: &[String]) -> Result<()
     }
     tracing::info!("handing over the shards; a second signal stops at once");
     let drain = |node| hand_over(&process.admin(coordinators), &Request::DrainNode(node));
-    store.status().incarnation.map_or(Ok(()), drain)?;
+    // The node itself logs why it stays.
+    while let Err(error) = store.status().incarnation.map_or(Err(anyhow!("it is no member")), drain)
+    {
+        if store.status().trouble != Some(Trouble::LastIndex) {
+            return Err(error);
+        }
+        if store.wait_left(QUICK_LEAVE) {
+            return Ok(());
+        }
+    }
     // The map can show the node as gone before the node has heard of it.
     store.wait_left(QUICK_LEAVE);
     Ok(())

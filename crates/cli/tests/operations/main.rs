@@ -5,6 +5,7 @@ mod bulk;
 mod collisions;
 mod crowding;
 mod damage;
+mod last_index;
 mod library;
 mod loss;
 mod maintenance;

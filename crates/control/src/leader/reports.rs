@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
-use hotshard_map::{Counters, Report};
+use hotshard_map::{Counters, LastIndex, Report};
 
 use super::View;
 use crate::clock::Awake;
@@ -40,6 +40,10 @@ impl Reports {
 
     pub fn last(&self, id: Incarnation) -> Option<&Report> {
         self.heard.get(&id).map(|heard| &heard.report)
+    }
+
+    pub fn last_indexes(&self, id: Incarnation) -> impl Iterator<Item = LastIndex> {
+        self.last(id).into_iter().flat_map(|report| &report.last_indexes).copied()
     }
 
     pub fn is_fresh(&self, id: Incarnation, now: Awake) -> bool {

@@ -3,10 +3,11 @@
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Incarnation, ServerId};
-use hotshard_map::{MemberState, Proposal};
+use hotshard_map::{LastIndex, Member, MemberState, Proposal};
 
 use super::{Leader, MAX_ADDRESS, View};
 use crate::command::Step;
+use crate::pool::usable;
 use crate::{Progress, Refusal, Request};
 
 type Answer = Result<Progress, Refusal>;
@@ -114,14 +115,12 @@ impl Leader {
         }
         let members = &view.map.members;
         let shards = view.state.holding(node).shards();
-        let own = view.map.shards.iter().filter(|row| row.placement.steward == node);
-        let stuck = own.filter(|row| !view.state.loadable(&row.tables)).count() as u64;
+        self.check_last_indexes(node, view)?;
         match members.get(&node).map(|member| member.state) {
             None if !view.state.drained.nodes.contains(&node) => {
                 return Err(Refusal::NodeEvicted);
             }
             None if shards == 0 => return Ok(Progress::Done),
-            Some(MemberState::Active) if stuck > 0 => return Err(Refusal::LastIndexes(stuck)),
             Some(MemberState::Active) => {
                 if shards > 0 && !members.iter().any(|(id, row)| *id != node && row.takes_shards())
                 {
@@ -131,7 +130,31 @@ impl Leader {
             }
             _ => {}
         }
-        Ok(Progress::Pending(shards.into()))
+        Ok(Progress::Pending(u64::from(shards) + view.map.bequests_of(node).count() as u64))
+    }
+
+    /// Says why a node cannot hand over the indexes that only it has, if it cannot.
+    fn check_last_indexes(&self, node: Incarnation, view: View) -> Result<(), Refusal> {
+        let others = view.map.members.iter().filter(|(id, row)| **id != node && row.takes_shards());
+        let room = |(id, row): (&Incarnation, &Member)| {
+            row.applicant.index_budget.saturating_sub(view.state.holding(*id).index_bytes)
+        };
+        let most_room = others.map(room).max().unwrap_or(0);
+        let has_pool = view.map.servers.values().filter(|row| usable(row)).count() >= 2;
+        let (mut too_large, mut unfinished) = (0, 0);
+        for LastIndex { shard, has_open_writes } in self.reports.last_indexes(node) {
+            let row = view.map.shards.get(shard.index());
+            let Some(row) = row.filter(|row| row.placement.steward == node) else { continue };
+            // With a draft, the index is about to be in the pool again.
+            let needs_memory = row.draft.is_none() && !view.map.can_load(&row.tables);
+            too_large += u64::from(needs_memory && row.tables.bytes() > most_room);
+            unfinished += u64::from(has_open_writes && !has_pool);
+        }
+        match (unfinished, too_large) {
+            (0, 0) => Ok(()),
+            (0, _) => Err(Refusal::LastIndexes(too_large)),
+            _ => Err(Refusal::OpenWrites(unfinished)),
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! The placement as it will be once all advice is followed. Each rule of the planner works on it
 //! in turn, and so sees what the earlier ones have planned.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, ShardId};
@@ -44,9 +44,11 @@ pub(super) struct Node {
     pub reported_load: f64,
     /// The part of its load that is known only from the reports of earlier stewards.
     pub hearsay: f64,
-    /// Its shards that have no advice outstanding. One whose index no other node could load is left out,
-    /// unless the node is leaving.
+    /// Its shards that have no advice outstanding. One with a bequest is left out. So is one with no table to
+    /// load, unless the node is leaving.
     pub shards: Vec<Piece>,
+    /// The shards whose index is only in its memory.
+    pub last_indexes: BTreeSet<ShardId>,
     intake: u64,
 }
 
@@ -125,6 +127,7 @@ impl<'a> Board<'a> {
                 serving: member.takes_shards() && reports.is_fresh(id, view.awake),
                 open: member.takes_shards() && view.group.has(id) && reports.last(id).is_some(),
                 budget: member.applicant.index_budget,
+                last_indexes: reports.last_indexes(id).map(|last| last.shard).collect(),
                 ..Node::default()
             })
             .collect();
@@ -145,7 +148,9 @@ impl<'a> Board<'a> {
             node.variance += f64::from(heat.quick.variance(owned));
             if advised.is_some() {
                 node.intake += if owned { bytes } else { 0 };
-            } else if node.draining || row.draft.is_none() && view.state.loadable(&row.tables) {
+            } else if view.map.bequest(id).is_none()
+                && (node.draining || row.draft.is_none() && view.map.can_load(&row.tables))
+            {
                 node.shards.push(piece);
             }
         }

@@ -19,10 +19,14 @@ pub(super) fn drain(board: &mut Board, offload: bool) {
             continue;
         }
         let mut pieces = std::mem::take(&mut board.nodes[from].shards);
+        let last = std::mem::take(&mut board.nodes[from].last_indexes);
         pieces.sort_by(|a, b| b.heat.total_cmp(&a.heat));
+        pieces.sort_by_key(|piece| !last.contains(&piece.id));
         for piece in pieces {
             let poolable = board.poolable(&piece);
-            let lost = board.view.map.shards[piece.id.index()].tables.replicas.is_empty();
+            // A shard with no index anywhere takes no memory.
+            let lost = board.view.map.shards[piece.id.index()].tables.replicas.is_empty()
+                && !last.contains(&piece.id);
             let owns =
                 |at: usize| lost || (offload || !poolable) && board.nodes[at].room() >= piece.bytes;
             let takers = board.open().filter(|at| poolable || owns(*at));

@@ -121,6 +121,7 @@ impl State {
             }
             row.placement = dealer.deal(row.tables.bytes(), load, poolable(&row.tables, &self.map));
             row.epoch = row.epoch.next();
+            self.heir_gone(id);
             self.replace_shard(id, row);
         }
     }

@@ -2,6 +2,7 @@
 //! coordinator runs it.
 
 mod ageing;
+mod bequests;
 mod census;
 mod crowd;
 mod deal;
@@ -227,6 +228,11 @@ impl State {
             Proposal::Reshape { shard, epoch, placement, adopt } => {
                 self.reshape(from, shard, epoch, placement, adopt);
             }
+            Proposal::Bequeath { shard, epoch, placement, sees_table } => {
+                self.bequeath(from, shard, epoch, placement, sees_table);
+            }
+            Proposal::Offer { shard, epoch } => self.offer(from, shard, epoch),
+            Proposal::Waive { shard, epoch } => self.waive(from, shard, epoch),
             Proposal::Cleaned { round, shards } => self.cleaned(from, round, &shards),
             Proposal::Swept { server, version } => self.swept(server, version),
             Proposal::Room { evicted, attempt, segments, avoid } => {

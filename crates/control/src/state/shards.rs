@@ -19,11 +19,6 @@ pub(crate) fn survivor(tables: &Tables, map: &Map) -> Option<Extent> {
 }
 
 impl State {
-    /// Whether a new steward could load the index. If not, the present one may hold its last instance.
-    pub(crate) fn loadable(&self, tables: &Tables) -> bool {
-        tables.replicas.iter().any(|replica| self.map.servers[&replica.server].up)
-    }
-
     /// A shard that is short of a replica gets a draft of only that replica, unless it can grow instead.
     pub(super) fn draft(&mut self, from: Incarnation, id: ShardId, epoch: Epoch, buckets: u32) {
         let Some(row) = self.stewarded(from, id, epoch) else { return };
@@ -156,9 +151,13 @@ impl State {
         let Some(member) = member.filter(|member| stays || member.takes_shards()) else {
             return false;
         };
+        // A bequest is true only for the steward that it was made to.
+        if !stays && self.map.bequest(id).is_some() {
+            return false;
+        }
         let giver = self.map.members.get(&old.placement.steward);
         let could_stay = giver.is_some_and(|giver| giver.takes_shards());
-        if !stays && could_stay && !self.loadable(tables) && !self.before_format(3) {
+        if !stays && could_stay && !self.map.can_load(tables) && !self.before_format(3) {
             return false;
         }
         if !placement.owned {

@@ -2,7 +2,7 @@
 
 use hotshard_control::{Config, LinkId, Progress, Refusal, Request};
 use hotshard_format::ids::{Incarnation, ServerId, ShardId};
-use hotshard_map::{Placement, Proposal, Shard, ToCoordinator};
+use hotshard_map::{Bequest, BequestKind, Placement, Proposal, Shard, ToCoordinator};
 
 use crate::model::{Cluster, Node, Server, Shape, ms};
 
@@ -199,16 +199,23 @@ fn assert_unmoved(cluster: &mut Cluster, shards: &[(usize, Incarnation)]) {
 }
 
 #[test]
-fn a_node_that_may_hold_a_last_index_is_not_drained() {
-    let mut cluster = Cluster::formed(&Shape::default());
+fn a_node_with_a_last_index_that_nobody_has_the_memory_for_is_not_drained() {
+    let mut cluster = Cluster::formed(&Shape { nodes: 1, ..Shape::default() });
+    cluster.nodes.push(Node::new(1, 1));
+    cluster.within(ms(2000), |c| c.map().members.len() == 2);
     let shards = stop_two_servers(&mut cluster);
+    cluster.run(ms(200));
     let drain = Request::DrainNode(shards[0].1);
     assert!(matches!(ask(&mut cluster, drain.clone()), Err(Refusal::LastIndexes(_))));
     for address in ["server-0", "server-1"].map(String::from) {
         complete(&mut cluster, Request::RemoveServer { address, lose_data: true }, 1000);
     }
     assert!(matches!(ask(&mut cluster, drain.clone()), Err(Refusal::LastIndexes(_))));
+    // Nor does a signal move them, and whoever asks is told why.
+    let (signal, now) = (ToCoordinator::Propose(shards[0].1, vec![Proposal::Drain]), cluster.now);
+    cluster.control().received(LinkId(0), signal, now);
     assert_unmoved(&mut cluster, &shards);
+    assert!(matches!(ask(&mut cluster, drain.clone()), Err(Refusal::LastIndexes(_))));
     cluster.world.servers[0].incarnation += 100;
     cluster.world.servers[0].answers = true;
     complete(&mut cluster, Request::AddServer("server-0".into()), 5000);
@@ -230,9 +237,7 @@ fn advice_from_before_a_loss_moves_no_last_index() {
     assert!(cluster.map().shards[shard.index()].epoch > epoch);
 }
 
-/// A known issue, which the README lists.
 #[test]
-#[should_panic(expected = "a shard with no table has moved")]
 fn a_drain_that_is_asked_for_as_two_servers_die_keeps_the_last_indexes() {
     let mut cluster = Cluster::formed(&Shape::default());
     let shards = stop_two_servers(&mut cluster);
@@ -241,7 +246,25 @@ fn a_drain_that_is_asked_for_as_two_servers_die_keeps_the_last_indexes() {
     // What a request that was granted just before the loss commits.
     let drain = ToCoordinator::Propose(id, vec![Proposal::Drain]);
     cluster.control().received(LinkId(nth as _), drain, now);
-    assert_unmoved(&mut cluster, &shards);
+    cluster.nodes.iter_mut().for_each(|node| node.loads_nothing = true);
+    cluster.run(ms(15_000));
+    let (own, others): (Vec<_>, Vec<_>) = shards.iter().partition(|(_, steward)| *steward == id);
+    assert_unmoved(&mut cluster, &others);
+    for &(at, _) in &own {
+        let sole = Bequest { giver: id, kind: BequestKind::Sole };
+        assert_eq!(cluster.map().bequest(ShardId(at as _)), Some(sole), "a last index was let go");
+    }
+    let left = ask(&mut cluster, Request::DrainNode(id));
+    assert!(matches!(left, Ok(Progress::Pending(left)) if left >= own.len() as u64), "{left:?}");
+
+    // An heir that leaves before it has the index keeps the shard.
+    let heirs = own.iter().map(|&(at, _)| (at, cluster.map().shards[at].placement.steward));
+    let heirs = Vec::from_iter(heirs);
+    assert!(ask(&mut cluster, Request::DrainNode(heirs[0].1)).is_ok());
+    assert_unmoved(&mut cluster, &heirs);
+
+    cluster.nodes.iter_mut().for_each(|node| node.loads_nothing = false);
+    cluster.within(ms(5000), |c| ask(c, Request::DrainNode(id)) == Ok(Progress::Done));
 }
 
 #[test]

@@ -93,6 +93,10 @@ impl Node {
             Message::Vouched(number, version) => self.origin.vouched(ctx, number, version),
             Message::Empty(request, shards) => self.origin.surveyed(request, &shards),
             Message::Released(shard, epoch) => steward.released(shard, epoch),
+            Message::Claim(shard, epoch, page) => steward.claimed(ctx, peer, shard, (epoch, page)),
+            Message::Supply(shard, epoch, page, slots) => {
+                steward.supplied(ctx, peer, shard, (epoch, page), &slots)
+            }
             Message::Used(of, lookups) => steward.copy_used(ctx, of, lookups),
             Message::Invalidate(of) => {
                 if let (lookups @ 1.., Some(session)) =

@@ -246,7 +246,7 @@ impl Node {
             && self.origin.is_idle()
             && ctx.proofs.is_empty()
             && self.life.untimed.is_empty();
-        self.departure.poll(ctx, steward.has_shards(), is_idle);
+        self.departure.poll(ctx, steward, is_idle);
         if self.departure.takes_jobs() {
             ctx.peers.renew(ctx.now);
         }
@@ -301,7 +301,8 @@ impl Node {
         ctx.sharer.clear();
         (ctx.proofs, ctx.large_replies) = Default::default();
         self.coordinators.restart_lease(Moment::NEVER);
-        (self.life, self.nonce) = (Life::default(), next_nonce(self.nonce));
+        let steward = std::mem::take(&mut self.life.steward).successor();
+        (self.life, self.nonce) = (Life { steward, ..Life::default() }, next_nonce(self.nonce));
     }
 
     /// Accounts for the time of turns, less that in socket calls. Those do not shrink when a
@@ -352,6 +353,7 @@ impl Node {
         match phase {
             Phase::Joining if self.met_other_cluster => Some(Trouble::OtherCluster),
             Phase::Joining => Some(Trouble::Joining),
+            Phase::Draining if self.departure.holds_last_index => Some(Trouble::LastIndex),
             Phase::Draining => Some(Trouble::Leaving),
             Phase::Left => Some(Trouble::Stopped),
             Phase::Serving if reached.count() < 2 => Some(Trouble::NoPool),

@@ -7,7 +7,6 @@ use hotshard_map::{Applicant, Reach, Renewal, Report, SUSPECT, ShardLoad, Survey
 
 use super::Node;
 use crate::context::Context;
-use crate::departure::Stage;
 use crate::pace::Every;
 
 #[derive(Default)]
@@ -77,7 +76,7 @@ impl Node {
             unanswered: Duration::ZERO,
         };
         if !ctx.is_member() {
-            if self.departure.stage == Stage::Staying && self.joining.proposal_due(ctx.now) {
+            if self.departure.joins() && self.joining.proposal_due(ctx.now) {
                 let (address, index_budget) =
                     (ctx.config.address.clone(), ctx.config.index_budget());
                 let applicant = Applicant { nonce: self.nonce, address, index_budget };
@@ -139,7 +138,7 @@ impl Node {
             copy_bytes: ctx.sharer.bytes(),
             ..Report::default()
         };
-        self.life.steward.report(&mut report);
+        self.life.steward.report(ctx, &mut report);
         report
     }
 }

@@ -21,6 +21,7 @@ use super::write::work::Fresh;
 use super::{Asker, FreshRun, QueueId, Steward, Swap, Waiter};
 use crate::advance::Advance;
 use crate::channel::pool::Unreadable;
+use crate::channel::session::Peer;
 use crate::context::Context;
 
 /// From peers.
@@ -70,6 +71,26 @@ impl Steward {
         self.writes.queues.retry_soon();
     }
 
+    /// Answers an heir that asks for a page of an index.
+    pub fn claimed(&self, ctx: &mut Context, heir: Peer, id: ShardId, page: (Epoch, u32)) {
+        self.bequests.supply(ctx, heir, id, page);
+    }
+
+    /// Takes in the giver's answer.
+    pub fn supplied(
+        &mut self,
+        ctx: &mut Context,
+        giver: Peer,
+        id: ShardId,
+        page: (Epoch, u32),
+        slots: &[Slot],
+    ) {
+        if let Some(shard) = self.shards.get_mut(id) {
+            shard.supplied(ctx, giver.incarnation, page, slots);
+            self.writes.queues.retry_soon();
+        }
+    }
+
     /// Credits a key with the lookups that an invalidated copy answered.
     pub fn copy_used(&mut self, ctx: &Context, of: Fingerprint, lookups: u32) {
         let cached =
@@ -93,7 +114,7 @@ impl Steward {
 
     /// Follows one shard's row in the map.
     pub fn follow_shard(&mut self, ctx: &mut Context, id: ShardId) {
-        if self.reshaper.follow(ctx, &mut self.shards, id) {
+        if self.reshaper.follow(ctx, &mut self.shards, &mut self.bequests, id) {
             self.writes.queues.forget(id);
         }
         if self.shards.get(id).is_some() || !self.has_shards() {
@@ -108,6 +129,7 @@ impl Steward {
 
     /// Follows what may have changed in any version of the map, after its shards and segments.
     pub fn follow_map(&mut self, ctx: &mut Context) {
+        self.bequests.follow_map(ctx);
         self.log.segments.follow_servers(ctx);
         self.write_back.follow_map(ctx);
         self.resume_write_back(ctx);

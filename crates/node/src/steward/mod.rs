@@ -6,6 +6,7 @@
 mod asker;
 mod budget;
 mod inputs;
+mod last_index;
 mod log;
 mod read;
 mod shard;
@@ -27,6 +28,8 @@ use self::log::write_back::WriteBack;
 use self::read::scan::Scans;
 use self::read::{Reads, Sources};
 use self::shard::Shards;
+use self::shard::bequests::Bequests;
+use self::shard::custody::review_bequests;
 pub use self::shard::fetch::Fetch;
 pub use self::shard::fresh::FreshRun;
 use self::shard::load::Loader;
@@ -61,6 +64,7 @@ pub struct Steward {
     rebuilder: Rebuilder,
     renewer: Renewer,
     reshaper: Reshaper,
+    bequests: Bequests,
     cleaner: Cleaner,
     reaper: Reaper,
     clearance: Clearance,
@@ -177,7 +181,7 @@ impl Steward {
             self.evict(ctx);
             self.measure_spare(ctx);
         }
-        if self.reshaper.free_some()
+        if self.bequests.retired.free_some()
             || self.reshaper.is_busy()
             || self.writes.queues.needs_recheck()
         {
@@ -200,16 +204,18 @@ impl Steward {
         let kept = self.loader.begin_review(ctx, &mut self.shards);
         self.rebuilder.begin_review();
         self.renewer.begin_review();
-        let (mut planned, mut used) =
-            (kept, Usage { timers: self.writes.timers.bytes(), ..Usage::default() });
+        let (index, timers) = (self.bequests.bytes(), self.writes.timers.bytes());
+        let (mut planned, mut used) = (kept + index, Usage { index, timers, ..Usage::default() });
         self.shards.for_each(|shard| {
             planned += self.rebuilder.review(ctx, shard, planned);
-            self.loader.review(shard, self.log.finished);
+            self.loader.review(ctx, shard, self.log.finished);
             self.renewer.review(ctx, shard, &mut self.writes.queues);
             used.add(shard);
         });
         self.rebuilder.end_review(ctx.now);
         self.loader.end_review(&self.shards);
+        review_bequests(ctx, &mut self.shards);
+        self.bequests.review(ctx);
         self.budget = Budget::divide(ctx.config.memory_budget, (kept, planned), used);
         self.writes.ids.set_limit(self.budget.ids, used.ids);
         self.reads.set_room(self.budget.cache_room());
@@ -241,7 +247,8 @@ impl Steward {
     }
 
     /// Adds its part to a report, and starts counting again.
-    pub fn report(&mut self, report: &mut Report) {
+    pub fn report(&mut self, ctx: &Context, report: &mut Report) {
+        report.last_indexes = self.last_indexes(ctx);
         (report.index_bytes, report.cache_bytes) = (self.index_bytes(), self.cache_bytes());
         self.shards.for_each(|shard| {
             if shard.load.lookups > 0 || shard.load.writes > 0 {

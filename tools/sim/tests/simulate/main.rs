@@ -6,6 +6,7 @@ mod damaged_logs;
 mod failover;
 mod frozen;
 mod ids;
+mod last_index;
 mod links;
 mod regressions;
 mod sabotage;

@@ -14,6 +14,7 @@ use crate::frozen::{
 use crate::ids::{
     busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
 };
+use crate::last_index;
 use crate::script::{SEGMENT, at, crash, cut, on, plan};
 
 /// Far more than any rule needs. The search ends at the first failure.
@@ -161,6 +162,12 @@ rules! {
     vouch_for_tables: VouchForTables, frozen_direct_reader;
     voucher_in_order: VoucherInOrder, lost_invalidation;
     flush_before_reshape: FlushBeforeReshape, themed(Theme::Calm);
+    keep_for_heir: KeepForHeir, last_index::moved;
+    shed_after_answer: ShedAfterAnswer, last_index::pooled;
+    stay_for_last_index: StayForLastIndex, last_index::last_node_leaves;
+    inherit_unchanged: InheritUnchanged, last_index::offered_too_late;
+    sole_bequest_unchanged: SoleBequestUnchanged, last_index::heir_dies_with_a_part;
+    bequeath_no_undecided: BequeathNoUndecided, last_index::evicted;
     trim_after_write_back: TrimAfterWriteBack, themed(Theme::LateVerbs);
     trim_after_replies: TrimAfterReplies, themed(Theme::LateVerbs);
     once_only: OnceOnly, themed(Theme::Recoverers);

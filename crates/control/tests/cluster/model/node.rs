@@ -8,7 +8,7 @@ use std::time::Duration;
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::time::{LEASE, Moment, RENEWAL, less_drift};
 use hotshard_map::{
-    Advice, Applicant, Map, MemberState, Proposal, Reach, Renewal, Report, Server, Tail,
+    Advice, Applicant, LastIndex, Map, MemberState, Proposal, Reach, Renewal, Report, Server, Tail,
     ToCoordinator, ToNode,
 };
 
@@ -34,6 +34,8 @@ pub struct Node {
     /// It renews its lease, but confirms no barrier and does no work.
     pub wedged: bool,
     pub is_guest: bool,
+    /// It never ends the load of an index.
+    pub loads_nothing: bool,
     /// How many times as long as a usual node it takes for any work.
     pub slowness: f64,
     /// The logarithm of how much slower than that its host makes it just now.
@@ -225,18 +227,29 @@ impl Node {
         let lookups: u64 = report.shards.iter().map(|load| u64::from(load.lookups)).sum();
         self.steward.counters.lookups_owner += lookups;
         self.steward.counters.cache_hits += (lookups as f64 * world.traffic.cached) as u64;
-        Report { counters: self.steward.counters, ..report }
+        let rows =
+            self.steward.shards.iter().map(|&shard| (shard, &self.map.shards[shard.index()]));
+        let last = rows.filter(|(_, row)| row.placement.owned && !self.map.can_load(&row.tables));
+        let last_indexes =
+            last.map(|(shard, _)| LastIndex { shard, has_open_writes: false }).collect();
+        Report { counters: self.steward.counters, last_indexes, ..report }
     }
 
     /// Follows advice, sweeps, recovers, and leaves once drained.
     fn chores(&mut self, id: Incarnation, now: Moment, world: &World) -> Vec<Proposal> {
-        let follow = |Advice { shard, epoch, placement }| Proposal::Reshape {
-            shard,
-            epoch,
-            placement,
-            adopt: None,
+        let rows = &self.map.shards;
+        let follow = |Advice { shard, epoch, placement }| match rows[shard.index()].placement.owned
+        {
+            true => Proposal::Bequeath { shard, epoch, placement, sees_table: true },
+            false => Proposal::Reshape { shard, epoch, placement, adopt: None },
         };
         let mut proposals: Vec<Proposal> = self.advice.drain(..).map(follow).collect();
+        for (shard, _) in self.map.bequests().filter(|_| !self.loads_nothing) {
+            let is_own = self.steward.shards.contains(&shard);
+            proposals.extend(
+                is_own.then(|| Proposal::Waive { shard, epoch: rows[shard.index()].epoch }),
+            );
+        }
         let unwritten = self.map.unwritten_shards().map(|it| (it, &self.map.shards[it.index()]));
         let own = unwritten.filter(|(_, row)| row.placement.steward == id);
         let shards = Vec::from_iter(own.map(|(shard, row)| (shard, row.epoch, true)));
@@ -261,7 +274,10 @@ impl Node {
                 None => Some(Proposal::Decide { evicted, attempt, tail: Tail::default() }),
             });
         }
-        if self.map.members[&id].state == MemberState::Draining && self.steward.shards.is_empty() {
+        if self.map.members[&id].state == MemberState::Draining
+            && self.steward.shards.is_empty()
+            && self.map.bequests_of(id).next().is_none()
+        {
             proposals.push(Proposal::Depart);
             (self.applicant, self.id, self.grants) = Default::default();
         }

@@ -109,6 +109,12 @@ impl<T: Token> Pool<T> {
         self.position(id).is_some_and(|at| self.servers[at].ready)
     }
 
+    /// Whether the server is ready, and has answered a frame that was sent after that moment.
+    pub fn has_answered(&self, id: ServerId, since: Moment) -> bool {
+        let server = self.position(id).map(|at| &self.servers[at]);
+        server.is_some_and(|server| server.ready && server.alive_at > since)
+    }
+
     pub fn is_ready_at(&self, at: usize) -> bool {
         self.servers[at].ready
     }

@@ -56,6 +56,8 @@ pub struct Server<T> {
     /// When it last answered, or entered the map.
     pub heard: Moment,
     pub last_sent: Moment,
+    /// When the newest frame that it has answered was sent.
+    pub alive_at: Moment,
     pub sent: VecDeque<Sent<T>>,
     /// The tokens that have not come back.
     pub outstanding: usize,
@@ -151,7 +153,7 @@ impl<T: Token> Server<T> {
         self.abandoned_from = None;
         self.outstanding -= sent.tokens.len();
         self.replies.answered(sent.reply_bytes, sent.at, now);
-        self.heard = now;
+        (self.heard, self.alive_at) = (now, sent.at);
         (self.slow, self.silent) = (false, false);
         self.dial.works();
         Some(sent.tokens)

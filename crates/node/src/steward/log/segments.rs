@@ -207,7 +207,12 @@ impl Segments {
 
     /// Whether each has a replica on a server that answers.
     pub fn are_readable(&self, ctx: &Context) -> bool {
-        self.open.iter().all(|open| open.replicas.iter().any(|it| ctx.pool.is_healthy(it.server)))
+        self.are_on(|server| ctx.pool.is_healthy(server))
+    }
+
+    /// Whether each has a replica on such a server.
+    pub fn are_on(&self, is_such: impl Fn(ServerId) -> bool) -> bool {
+        self.open.iter().all(|open| open.replicas.iter().any(|it| is_such(it.server)))
     }
 
     pub fn are_too_many(&self) -> bool {

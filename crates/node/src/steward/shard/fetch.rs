@@ -105,7 +105,7 @@ impl ShardState {
 
     fn fetch(&self, ctx: &mut Context, fetch: Fetch) -> Result<(), Unreadable> {
         let tables = &ctx.shard(self.id).tables;
-        let missing = if tables.are_lost() { Unreadable::Lost } else { Unreadable::ForNow };
+        let missing = if self.has_no_source(ctx) { Unreadable::Lost } else { Unreadable::ForNow };
         let primary = *tables.replicas.first().ok_or(missing)?;
         self.read(ctx, primary, fetch).then_some(()).ok_or(Unreadable::ForNow)
     }

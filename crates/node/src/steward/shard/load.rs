@@ -43,10 +43,8 @@ impl Loader {
                 let row = ctx.shard(shard.id);
                 let fits = planned + row.tables.bytes() <= ctx.config.index_budget();
                 // With no table left, a whole index can still be saved, and a part of one cannot.
-                shard.loading.keep = match row.tables.replicas.is_empty() {
-                    true => shard.index.keys().is_some(),
-                    false => row.placement.owned && fits,
-                };
+                shard.loading.keep = row.placement.owned && fits && !row.tables.replicas.is_empty()
+                    || !ctx.map.can_load(&row.tables) && shard.has_custody(ctx);
                 planned += if shard.loading.keep { row.tables.bytes() } else { 0 };
             });
         }
@@ -54,11 +52,12 @@ impl Loader {
     }
 
     /// Queues the shard's load if its whole index is wanted, and else drops what is not needed.
-    pub fn review(&mut self, shard: &mut ShardState, finished: BatchNumber) {
+    pub fn review(&mut self, ctx: &Context, shard: &mut ShardState, finished: BatchNumber) {
         if !shard.loading.keep && shard.rebuild.is_none() && shard.loading.slotless.is_none() {
-            shard.index.shed(finished);
-            shard.loading.cursor = 0;
-        } else if shard.index.keys().is_none() {
+            return shard.shed_index(ctx, finished);
+        }
+        shard.keep_index();
+        if shard.index.keys().is_none() {
             self.queue.push(shard.id);
         }
     }

@@ -1,5 +1,7 @@
 //! What a steward keeps for one of its shards.
 
+pub mod bequests;
+pub mod custody;
 pub mod fetch;
 pub mod fresh;
 mod growth;
@@ -26,6 +28,7 @@ use hotshard_format::slot::Slot;
 use hotshard_map::{Mark, Shard, ShardLoad};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::custody::Custody;
 use self::index::Index;
 use self::judge::Witnesses;
 #[cfg(test)]
@@ -71,6 +74,7 @@ pub struct ShardState {
     /// The birth of the tables that `index` mirrors.
     born: MapVersion,
     loading: Loading,
+    custody: Custody,
     fill: Fill,
     pub cleaning: Cleaning,
     pub witnesses: Witnesses,
@@ -131,6 +135,7 @@ impl ShardState {
             born: row.tables.born,
             index: Index::new(row.tables.buckets),
             loading: Loading::default(),
+            custody: Custody::default(),
             fill: Fill::default(),
             rebuild: None,
             unpublished: Unpublished::default(),
@@ -163,7 +168,9 @@ impl ShardState {
     /// A slot that is wiped in unwritten tables would pass for an unused one, so those must have no key.
     #[inline]
     pub fn takes_writes(&self, ctx: &Context) -> bool {
-        self.may_change(ctx) && !ctx.map.is_marked(Mark::Unwritten(self.id))
+        self.may_change(ctx)
+            && !ctx.map.is_marked(Mark::Unwritten(self.id))
+            && !self.must_stay_as_bequeathed(ctx)
     }
 
     /// Whether nothing keeps this steward from changing the shard's keys or its row.
@@ -199,7 +206,7 @@ impl ShardState {
 
     /// Takes what is not in memory for empty, if the tables of this epoch are lost. Lost slots are deleted.
     pub fn forfeit(&mut self, ctx: &Context, epoch: Epoch) {
-        self.loading.forfeit |= self.epoch == epoch && ctx.shard(self.id).tables.are_lost();
+        self.loading.forfeit |= self.epoch == epoch && self.has_no_source(ctx);
         self.renewal.forfeits |= self.epoch == epoch && ctx.map.is_marked(Mark::LostSlots(self.id));
     }
 

@@ -10,6 +10,7 @@ use hotshard_format::time::Moment;
 use hotshard_map::{Advice, Placement, Proposal, Shard};
 use rustc_hash::FxHashMap;
 
+use super::bequests::Bequests;
 use super::index::{Index, Retired};
 use super::stage::Stage;
 use super::{ShardState, Shards};
@@ -23,7 +24,6 @@ pub struct Reshaper {
     reshaping: Vec<ShardId>,
     /// Releases for epochs that this node's map has not reached.
     early_releases: FxHashMap<ShardId, Epoch>,
-    retired: Retired,
 }
 
 impl Reshaper {
@@ -31,15 +31,10 @@ impl Reshaper {
         !self.reshaping.is_empty()
     }
 
-    /// Frees a part of the indexes that reshapes have left, and says whether any remain.
-    pub fn free_some(&mut self) -> bool {
-        self.retired.free_some()
-    }
-
     /// Takes the planner's advice, if the shard is free to be reshaped.
     pub fn advised(&mut self, ctx: &Context, shards: &mut Shards, advice: Advice) {
         if let Some(shard) = shards.get_mut(advice.shard).filter(|it| it.epoch == advice.epoch)
-            && (shard.rebuild.is_none() && shard.stage.is_serving())
+            && (rebuild_allows_advice(ctx, shard) && shard.stage.is_serving())
             && ctx.shard(shard.id).placement != advice.placement
         {
             shard.stage.advise(advice.placement, ctx.now);
@@ -76,7 +71,16 @@ impl Reshaper {
                 && repeat.proposal_due(ctx.now)
             {
                 let (epoch, placement) = (shard.epoch, goal.placement);
-                ctx.proposals.push(Proposal::Reshape { shard: id, epoch, placement, adopt });
+                let bequeaths = placement.steward != ctx.me && shard.index.keys().is_some();
+                ctx.proposals.push(match bequeaths {
+                    true => Proposal::Bequeath {
+                        shard: id,
+                        epoch,
+                        placement,
+                        sees_table: sees_table(ctx, id),
+                    },
+                    false => Proposal::Reshape { shard: id, epoch, placement, adopt },
+                });
             }
             !shard.stage.is_serving()
         });
@@ -91,7 +95,13 @@ impl Reshaper {
     }
 
     /// Follows one shard's row in the map, and says whether this node has let go of the shard.
-    pub fn follow(&mut self, ctx: &mut Context, shards: &mut Shards, id: ShardId) -> bool {
+    pub fn follow(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        bequests: &mut Bequests,
+        id: ShardId,
+    ) -> bool {
         let row = ctx.shard(id).clone();
         let (own, mut let_go) = (row.placement.steward == ctx.me, false);
         if let Some(shard) = shards.get_mut(id).filter(|shard| shard.epoch != row.epoch) {
@@ -99,37 +109,24 @@ impl Reshaper {
             thaw(ctx, shard);
             let_go = !(own && direct_successor);
             if let_go {
-                shards.remove(id).into_iter().for_each(|shard| self.retired.add(shard.index));
+                shards.remove(id).into_iter().for_each(|shard| bequests.add(*shard, []));
                 if let Some(heir) =
                     ctx.peers.named(row.placement.steward).filter(|_| direct_successor)
                 {
                     ctx.peers.send(heir, &Message::Released(id, row.epoch));
                 }
             } else {
-                self.begin_epoch(shard, &row);
+                begin_epoch(shard, &row, &mut bequests.retired);
             }
         }
         let released = self.early_releases.get(&id).is_some_and(|epoch| *epoch == row.epoch);
         self.early_releases.retain(|shard, epoch| *shard != id || *epoch > row.epoch);
         if own && shards.get(id).is_none() {
-            shards.insert(ShardState::new(id, &row, released));
+            let mut shard = ShardState::new(id, &row, released);
+            shard.custody.came = ctx.now;
+            shards.insert(shard);
         }
         let_go
-    }
-
-    /// Goes on with a shard that has stayed on this node, perhaps with new tables.
-    fn begin_epoch(&mut self, shard: &mut ShardState, row: &Shard) {
-        shard.epoch = row.epoch;
-        let image = shard.rebuild.take().and_then(|rebuild| rebuild.into_image(row.tables.born));
-        if shard.born != row.tables.born {
-            let index = image.unwrap_or_else(|| Index::new(row.tables.buckets));
-            self.retired.add(std::mem::replace(&mut shard.index, index));
-            (shard.born, shard.loading.cursor, shard.loading.forfeit) = (row.tables.born, 0, false);
-            shard.loading.slotless = None;
-            (shard.fill.crowded, shard.fill.full, shard.fill.sparse) = Default::default();
-            shard.renewal.begin_again();
-            shard.latest = Default::default();
-        }
     }
 
     /// No reshape is left without a poll.
@@ -138,11 +135,42 @@ impl Reshaper {
     }
 }
 
+/// Goes on with a shard that has stayed on this node, perhaps with new tables.
+fn begin_epoch(shard: &mut ShardState, row: &Shard, retired: &mut Retired) {
+    shard.epoch = row.epoch;
+    let image = shard.rebuild.take().and_then(|rebuild| rebuild.into_image(row.tables.born));
+    if shard.born != row.tables.born {
+        let index = image.unwrap_or_else(|| Index::new(row.tables.buckets));
+        retired.add(std::mem::replace(&mut shard.index, index));
+        (shard.born, shard.loading.cursor, shard.loading.forfeit) = (row.tables.born, 0, false);
+        shard.loading.slotless = None;
+        (shard.fill.crowded, shard.fill.full, shard.fill.sparse) = Default::default();
+        shard.renewal.begin_again();
+        shard.custody.tables_replaced();
+        shard.latest = Default::default();
+    }
+}
+
+/// A node sees the loss of its tables up to a second before the map does.
+fn sees_table(ctx: &Context, id: ShardId) -> bool {
+    let silent = ctx.pool.silent(ctx.now);
+    ctx.shard(id).tables.replicas.iter().any(|replica| !silent.contains(&replica.server))
+}
+
+/// A rebuild comes first. But the pool may never have room for a draft, and a last index must be able to move.
+fn rebuild_allows_advice(ctx: &Context, shard: &ShardState) -> bool {
+    let row = ctx.shard(shard.id);
+    shard.rebuild.is_none()
+        || row.draft.is_none() && !ctx.map.can_load(&row.tables) && !shard.loading.forfeit
+}
+
 fn follow_advice(ctx: &mut Context, shard: &mut ShardState) {
     if let Stage::Advised(goal) = shard.stage {
-        match shard.rebuild.is_none() && shard.may_change(ctx) {
-            true => shard.stage.freeze(goal.placement, ctx.now),
-            false => shard.stage.drop_advice(),
+        if rebuild_allows_advice(ctx, shard) && shard.may_change(ctx) {
+            shard.rebuild = None;
+            shard.stage.freeze(goal.placement, ctx.now);
+        } else {
+            shard.stage.drop_advice();
         }
     }
 }

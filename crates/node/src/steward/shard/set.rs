@@ -91,6 +91,10 @@ impl Shards {
         self.ids.iter().filter_map(|&id| self.get(id))
     }
 
+    pub fn into_all(self) -> impl Iterator<Item = Box<ShardState>> {
+        self.by_id.into_iter().flatten()
+    }
+
     pub fn for_each(&mut self, mut visit: impl FnMut(&mut ShardState)) {
         for (at, id) in self.ids.iter().enumerate() {
             self.ids.get(at + 2 * AHEAD).into_iter().for_each(|&it| self.prefetch_address(it));

@@ -160,8 +160,7 @@ impl Cleaner {
                 shard.cleaning.awaited.insert(page);
             }
             Next::Blocked | Next::End => {
-                if ctx.shard(id).tables.are_lost() && shard.index.bytes() == 0 {
-                    // The whole index is lost, so nothing points anywhere.
+                if shard.is_index_gone(ctx) {
                     shard.cleaning.stage = Stage::Relocating;
                 }
                 self.queue.pop();

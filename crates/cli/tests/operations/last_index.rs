@@ -1,0 +1,60 @@
+//! After two memory servers are lost, no drain or signal costs a key that could still be read.
+
+use std::fs;
+
+use hotshard_client::{Error, Store};
+use hotshard_cluster::{Role, Signal};
+
+use crate::support::{Content, Local, PATIENCE, eventually, fails, succeeds};
+
+/// The keys that are not lost. Each must have its value.
+fn readable(store: &Store, content: &Content) -> Content {
+    let is_readable = |(key, value): &(Vec<u8>, Vec<u8>)| {
+        let mut found = Err(Error::TryAgain);
+        eventually("the key is answered", || {
+            found = store.get(key).wait();
+            found != Err(Error::TryAgain)
+        });
+        assert!(found == Err(Error::DataLoss) || found == Ok(Some(value.clone())), "{found:?}");
+        found.is_ok()
+    };
+    content.clone().into_iter().filter(is_readable).collect()
+}
+
+#[track_caller]
+fn assert_ends(local: &mut Local, node: usize) {
+    assert!(local.cluster.wait_exit(Role::Node, node, PATIENCE).is_some_and(|it| it.success()));
+}
+
+#[test]
+fn last_indexes_pass_from_node_to_node_and_the_last_node_waits() {
+    let mut local = Local::start();
+    let content = local.fill(3000);
+    let bidder = local.embed();
+    (0..2).for_each(|nth| local.cluster.kill(Role::MemoryServer, nth).unwrap());
+    // Or else repair would begin, and its writes would wait for a second server.
+    eventually("the map shows both", || local.json("status")["memory_servers"] == 1);
+    for nth in 0..2 {
+        succeeds(&mut local.command(&format!("remove memory-server-{nth} --lose-data")));
+    }
+    let left = readable(&bidder, &content);
+    assert!(!left.is_empty());
+
+    succeeds(&mut local.command("drain node-0"));
+    assert_ends(&mut local, 0);
+    local.cluster.signal(Role::Node, 1, Signal::TERM).unwrap();
+    assert_ends(&mut local, 1);
+    assert_eq!(readable(&bidder, &left).len(), left.len());
+
+    fails(&mut local.command("drain node-2"), "holds the last index");
+    local.cluster.signal(Role::Node, 2, Signal::TERM).unwrap();
+    let log = local.cluster.process(Role::Node, 2).log.clone();
+    let says = |text| fs::read_to_string(&log).unwrap().contains(text);
+    eventually("it says why it stays", || says("holds the last index") && says("a second signal"));
+    assert_eq!(readable(&bidder, &left).len(), left.len());
+
+    local.cluster.restart(Role::Node, 0).unwrap();
+    assert_ends(&mut local, 2);
+    assert!(!says("without a hand-over"));
+    assert_eq!(readable(&bidder, &left).len(), left.len());
+}

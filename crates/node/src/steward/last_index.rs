@@ -1,0 +1,68 @@
+//! Whether this node holds an index that nothing else does, and what outlives its eviction.
+
+use hotshard_format::ids::ShardId;
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::Moment;
+use hotshard_map::LastIndex;
+
+use super::Steward;
+use super::shard::custody::pool_has_held;
+use crate::context::Context;
+
+impl Steward {
+    /// Whether an index could be lost if the node stopped now, by what has been within reach after that
+    /// moment. A recovery gives up the tables of all its shards if it cannot read a part of the log.
+    pub fn holds_last_index(&self, ctx: &Context, since: Moment) -> bool {
+        let own = self.shards.all().filter(|shard| shard.has_custody(ctx)).map(|shard| shard.id);
+        let mut unheld =
+            own.chain(self.bequests.shards()).filter(|&id| !pool_has_held(ctx, id, since));
+        let log_is_held = self.log.segments.are_on(|server| ctx.pool.has_answered(server, since));
+        (unheld.any(|id| may_have_records(ctx, lacks_table(ctx, id)))
+            || self.has_shards() && !log_is_held && may_have_records(ctx, self.lacks_log(ctx)))
+            && upheld(Rule::StayForLastIndex)
+    }
+
+    /// Whether the heir of a shard may yet need this node.
+    pub fn is_needed_by_heirs(&self, ctx: &Context) -> bool {
+        ctx.map.bequests_of(ctx.me).any(|id| may_have_records(ctx, lacks_table(ctx, id)))
+    }
+
+    fn lacks_log(&self, ctx: &Context) -> bool {
+        !self.log.segments.are_on(|id| ctx.map.servers.get(&id).is_some_and(|row| row.up))
+    }
+
+    /// The shards whose index, as the map shows, would be lost with this node.
+    pub(super) fn last_indexes(&self, ctx: &Context) -> Vec<LastIndex> {
+        let lacks_log = self.lacks_log(ctx);
+        let last = self.shards.all().filter(|shard| match lacks_table(ctx, shard.id) {
+            true => shard.index.keys().is_some(),
+            false => lacks_log,
+        });
+        Vec::from_iter(last.map(|shard| LastIndex {
+            shard: shard.id,
+            has_open_writes: shard.needed() > self.log.finished,
+        }))
+    }
+
+    /// The steward of the node's next life.
+    pub fn successor(mut self) -> Self {
+        let logged = self.writes.queues.unpublished().map(|(of, it, _)| (of.shard(), it.position));
+        let logged = std::collections::BTreeSet::from_iter(logged);
+        for shard in self.shards.into_all() {
+            let undecided = logged.range((shard.id, 0)..(shard.id.next(), 0));
+            self.bequests.add(*shard, undecided.map(|&(_, position)| position));
+        }
+        self.bequests.life_ended();
+        Self { bequests: self.bequests, ..Self::default() }
+    }
+}
+
+fn lacks_table(ctx: &Context, id: ShardId) -> bool {
+    !ctx.map.can_load(&ctx.shard(id).tables)
+}
+
+/// Whether an index may be worth saving. With the whole pool out of reach, either its tables are still there
+/// or its records are gone too. That is so when a cluster is stopped for good, and must not keep its nodes running.
+fn may_have_records(ctx: &Context, map_shows_loss: bool) -> bool {
+    ctx.map.servers.iter().any(|(&id, row)| row.up && (map_shows_loss || ctx.pool.is_ready(id)))
+}

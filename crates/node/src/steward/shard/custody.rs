@@ -1,0 +1,163 @@
+//! When a steward may let go of an index, and how an heir takes one from its giver.
+//!
+//! An index goes from memory only once something else has been seen to hold it: a table whose server has
+//! answered since, or the heir of its shard. The map alone does not show that, since it is late with a loss.
+//!
+//! An heir loads from the tables, and claims from the [giver](super::bequests) what they can no longer give.
+//! It keeps each bucket that it changes until then. So a bucket that it lacks is still as the giver left it.
+
+use std::time::Duration;
+
+use hotshard_format::ids::{BatchNumber, Epoch, Incarnation, ShardId};
+use hotshard_format::peer::Message;
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::slot::{BUCKET_SLOTS, Slot};
+use hotshard_format::time::Moment;
+use hotshard_map::{BequestKind, Proposal};
+
+use super::{ShardState, Shards};
+use crate::context::Context;
+use crate::pace::Every;
+
+/// The most shards that have a claim under way. Each claims one page at a time.
+const CLAIMS_AT_ONCE: usize = 8;
+/// For how long the records of an evicted steward's lost index are kept, in case it joins again. No cleaning
+/// round ends meanwhile, so this cannot be long.
+const REJOINING: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Custody {
+    /// When the shard came to this node.
+    pub(super) came: Moment,
+    /// Since when the index has been in memory only for want of word from the pool.
+    unwanted_since: Option<Moment>,
+    /// No bequest is taken any more, since a bucket that is not in memory may have changed.
+    takes_none: bool,
+    /// The giver that has yet to answer a claim.
+    claimed_of: Option<Incarnation>,
+    waiving: Every,
+}
+
+impl Custody {
+    /// In new tables, slots have other places.
+    pub fn tables_replaced(&mut self) {
+        self.takes_none = true;
+    }
+}
+
+/// Whether a current table of the shard has been within reach after that moment.
+pub fn pool_has_held(ctx: &Context, id: ShardId, since: Moment) -> bool {
+    let (tables, pool) = (&ctx.shard(id).tables, &ctx.pool);
+    ctx.map.can_load(tables) && tables.replicas.iter().any(|it| pool.has_answered(it.server, since))
+}
+
+impl ShardState {
+    /// Whether a giver has the buckets that are not in memory.
+    pub fn awaits_bequest(&self, ctx: &Context) -> bool {
+        ctx.map.bequest(self.id).is_some()
+            && !(self.custody.takes_none || self.loading.forfeit || self.index.keys().is_some())
+    }
+
+    /// Whether what is not in memory is lost.
+    pub fn has_no_source(&self, ctx: &Context) -> bool {
+        ctx.shard(self.id).tables.are_lost() && !self.awaits_bequest(ctx)
+    }
+
+    /// Whether the whole index is lost, so that nothing points at any record.
+    pub fn is_index_gone(&self, ctx: &Context) -> bool {
+        let may_be_offered =
+            !ctx.map.recoveries.is_empty() && ctx.now < self.custody.came + REJOINING;
+        self.has_no_source(ctx) && self.index.bytes() == 0 && !may_be_offered
+    }
+
+    /// Whether the whole index is in memory, or can be had with no table.
+    pub fn has_custody(&self, ctx: &Context) -> bool {
+        self.index.keys().is_some() || self.awaits_bequest(ctx)
+    }
+
+    /// Whether a change would void a bequest that has to outlast this steward.
+    #[inline]
+    pub(super) fn must_stay_as_bequeathed(&self, ctx: &Context) -> bool {
+        ctx.map.bequest(self.id).is_some_and(|bequest| bequest.kind == BequestKind::Sole)
+            && upheld(Rule::SoleBequestUnchanged)
+    }
+
+    pub(super) fn keep_index(&mut self) {
+        self.custody.unwanted_since = None;
+    }
+
+    /// Drops what the tables have too, given that the log has finished the batches before `finished`.
+    pub(super) fn shed_index(&mut self, ctx: &Context, finished: BatchNumber) {
+        if self.has_custody(ctx) {
+            let since = *self.custody.unwanted_since.get_or_insert(ctx.now);
+            if !pool_has_held(ctx, self.id, since) && upheld(Rule::ShedAfterAnswer) {
+                return;
+            }
+        }
+        self.custody.unwanted_since = None;
+        self.custody.takes_none |= ctx.map.bequest(self.id).is_some()
+            || self.needed() > BatchNumber(0) && upheld(Rule::InheritUnchanged);
+        self.index.shed(finished);
+        self.loading.cursor = 0;
+    }
+
+    fn supplier(&self, ctx: &Context) -> Option<Incarnation> {
+        ctx.map.supplier(self.id).filter(|_| self.awaits_bequest(ctx))
+    }
+
+    /// Claims the first page from `from` on that is not in memory.
+    fn claim(&mut self, ctx: &mut Context, from: u32) {
+        let giver = self.supplier(ctx).and_then(|giver| ctx.peers.named(giver));
+        let page = (from..self.index.pages()).find(|&page| !self.index.has_page(page));
+        if let Some((giver, page)) = giver.zip(page) {
+            ctx.peers.send(giver, &Message::Claim(self.id, self.epoch, page));
+            self.custody.claimed_of = Some(giver.incarnation);
+        }
+    }
+
+    /// Takes in a giver's answer to a claim.
+    pub fn supplied(
+        &mut self,
+        ctx: &mut Context,
+        giver: Incarnation,
+        (epoch, page): (Epoch, u32),
+        slots: &[Slot],
+    ) {
+        self.custody.claimed_of.take_if(|asked| *asked == giver);
+        if slots.is_empty() || epoch != self.epoch || self.supplier(ctx) != Some(giver) {
+            return;
+        }
+        let buckets = self.index.page_range(page);
+        assert_eq!(slots.len(), buckets.len() * BUCKET_SLOTS, "a giver supplies whole pages");
+        let mut absent = Vec::from_iter(buckets.zip(slots.chunks(BUCKET_SLOTS)));
+        absent.retain(|&(bucket, _)| !self.index.has_bucket(bucket));
+        self.index.install_page(page, &[]);
+        for (bucket, slots) in absent {
+            let positions = bucket * BUCKET_SLOTS as u32..;
+            positions.zip(slots).for_each(|(position, &slot)| self.index.set(position, slot));
+        }
+        // What they have read may be older than a change that is now made in memory.
+        self.unproven.clear();
+        ctx.counters.supplied_pages += 1;
+        self.claim(ctx, page + 1);
+    }
+}
+
+/// Begins the claims that are due, and waives the bequests that are no longer needed.
+pub fn review_bequests(ctx: &mut Context, shards: &mut Shards) {
+    let (mut idle, mut under_way) = (Vec::new(), 0);
+    for id in Vec::from_iter(ctx.map.bequests().map(|(id, _)| id)) {
+        let Some(shard) = shards.get_mut(id) else { continue };
+        if let Some(giver) = shard.supplier(ctx) {
+            match shard.custody.claimed_of == Some(giver) {
+                true => under_way += 1,
+                false => idle.push(id),
+            }
+        } else if !shard.awaits_bequest(ctx) && shard.custody.waiving.proposal_due(ctx.now) {
+            ctx.proposals.push(Proposal::Waive { shard: id, epoch: shard.epoch });
+        }
+    }
+    for id in idle.into_iter().take(CLAIMS_AT_ONCE.saturating_sub(under_way)) {
+        shards.get_mut(id).into_iter().for_each(|shard| shard.claim(ctx, 0));
+    }
+}

@@ -1,0 +1,218 @@
+//! Both servers of a shard's tables are lost at each step of a move, a drain, a shutdown or an eviction.
+//! The index must outlive them, so that each key whose record survives stays readable.
+
+use hotshard_sim::*;
+
+use crate::script::{assert_passes, at, crash, cut, on, plan};
+
+const MOVE: Fault = Fault::Reshape { moved: Some(true), owned: Some(true) };
+
+/// One owned shard of four pages, which an heir takes 400 ms to load.
+fn slow_loads(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.reckless, plan.setup.servers) = (true, 3 + seed as usize % 3);
+    (plan.setup.first_buckets, plan.setup.tuning.bulk_bytes_per_second) = (256, Some(160 << 10));
+    (plan.load.keys, plan.load.span, plan.load.delete_percent) = (300, 3 * SECOND, 20);
+    plan
+}
+
+fn lose_tables(seed: u64, down_millis: u64) -> Fault {
+    let (down, silent) = (down_millis * MILLI, seed.is_multiple_of(2));
+    Fault::LoseTables { down, silent, index_survives: true }
+}
+
+/// The loss comes at 1 s. The `step` comes from long after it, when the map shows it, to so long before it
+/// that the heir has loaded all.
+fn around_the_loss(seed: u64, step: Fault) -> Plan {
+    const STARTS: [u64; 13] = [300, 650, 750, 850, 900, 950, 990, 997, 999, 1000, 1010, 1100, 1500];
+    let start = STARTS[seed as usize % STARTS.len()];
+    let scenes = vec![
+        at(1000, Who::Owner, &[(0, Who::Subject, lose_tables(seed, 1500))]),
+        at(start, Who::Owner, &[(0, Who::Subject, step)]),
+    ];
+    Plan { scenes, ..slow_loads(seed) }
+}
+
+#[track_caller]
+fn assert_survives(paths: &[&str], script: impl Fn(u64) -> Plan + Sync) -> Tally {
+    let tally = assert_passes(78, script);
+    for path in [&["runs that lost data", "keys read after their tables were lost"], paths].concat()
+    {
+        assert!(tally.counts.contains_key(path), "no run reached {path:?}: {:#?}", tally.counts);
+    }
+    assert_eq!(tally.counts.get("keys refused after their tables were lost"), None);
+    tally
+}
+
+#[track_caller]
+fn assert_survives_whole(paths: &[&str], script: impl Fn(u64) -> Plan + Sync) {
+    assert_eq!(assert_survives(paths, script).counts.get("lost slots"), None);
+}
+
+pub fn moved(seed: u64) -> Plan {
+    around_the_loss(seed, MOVE)
+}
+
+#[test]
+fn an_index_outlives_its_tables_in_a_move() {
+    assert_survives_whole(&["spare bequests", "supplied_pages"], moved);
+}
+
+#[test]
+fn an_index_outlives_its_tables_in_a_drain() {
+    let paths = ["spare bequests", "sole bequests", "supplied_pages", "departures"];
+    assert_survives_whole(&paths, |seed| around_the_loss(seed, Fault::Drain));
+}
+
+#[test]
+fn an_index_outlives_its_tables_in_a_shutdown() {
+    let paths = ["spare bequests", "sole bequests", "supplied_pages", "departures"];
+    assert_survives_whole(&paths, |seed| around_the_loss(seed, Fault::Leave));
+}
+
+#[test]
+fn an_index_outlives_its_tables_when_its_heir_moves_it_on_or_leaves() {
+    assert_survives_whole(&["supplied_pages"], |seed| {
+        let mut plan = moved(seed);
+        let again = [(0, Who::Subject, [MOVE, Fault::Leave][seed as usize / 6 % 2])];
+        plan.scenes.extend([995, 1005, 1050].map(|millis| at(millis, Who::Owner, &again)));
+        plan
+    });
+}
+
+/// The tables are lost as their shard is pooled, on its steward or on another.
+pub fn pooled(seed: u64) -> Plan {
+    let pool = Fault::Reshape { moved: Some(seed / 6 % 2 == 1), owned: Some(false) };
+    let scenes = vec![
+        on(990, Cue::ProposeReshape, &[(0, Who::Subject, lose_tables(seed, 1500))]),
+        at(1000, Who::Owner, &[(0, Who::Subject, pool)]),
+    ];
+    let mut plan = Plan { scenes, ..slow_loads(seed) };
+    // A write that is under way would hold the reshape up until the map shows the loss.
+    plan.load.write_percent = seed % 5;
+    plan
+}
+
+#[test]
+fn an_index_outlives_its_tables_as_it_is_pooled() {
+    assert_survives_whole(&["spare bequests", "supplied_pages"], pooled);
+}
+
+/// The only node that is left is told to leave, and another comes only later.
+pub fn last_node_leaves(seed: u64) -> Plan {
+    let mut plan = slow_loads(seed);
+    (plan.setup.nodes, plan.setup.servers, plan.load.span) = (2, 3, 4 * SECOND);
+    let leave = [0, 1, 400][seed as usize % 3] * MILLI;
+    let acts = [(0, Who::Subject, lose_tables(seed, 3000)), (leave, Who::Subject, Fault::Leave)];
+    plan.scenes =
+        vec![at(100, Who::Owner, &[(0, Who::Subject, crash(3000))]), at(1800, Who::Owner, &acts)];
+    plan
+}
+
+#[test]
+fn a_node_with_a_last_index_and_no_heir_stays() {
+    assert_survives_whole(&["sole bequests", "departures"], last_node_leaves);
+}
+
+#[test]
+fn a_node_whose_log_has_lost_a_segment_stays_until_no_recovery_needs_that() {
+    assert_survives_whole(&["departures"], |seed| {
+        let mut plan = last_node_leaves(seed);
+        plan.scenes[1].acts[0].2 = Fault::LoseLog { down: 3 * SECOND };
+        plan
+    });
+}
+
+/// No client writes, and the first heir is dead before the move.
+#[test]
+fn a_last_index_outlives_its_first_heir() {
+    assert_survives_whole(&["sole bequests", "recoveries", "supplied_pages"], |seed| {
+        let mut plan = slow_loads(seed);
+        (plan.setup.servers, plan.load.write_percent, plan.load.span) = (3, 0, 4 * SECOND);
+        let (down, silent) = (1500 * MILLI, true);
+        let others = Hosts::NODES;
+        plan.scenes = vec![
+            at(500, Who::Owner, &[(0, Who::Subject, lose_tables(seed, 3000))]),
+            at(1500, Who::Owner, &[(0, Who::Subject, Fault::Leave)]),
+            on(1500, Cue::ProposeReshape, &[(0, Who::Subject, cut(others, Way::Both, 150))]),
+            at(1650, Who::Owner, &[(0, Who::Subject, Fault::Crash { down, silent })]),
+        ];
+        plan
+    });
+}
+
+/// The steward is paused until it is evicted, while its changes are on their way to the log.
+pub fn evicted(seed: u64) -> Plan {
+    let acts = [
+        (0, Who::Subject, Fault::Pause(1500 * MILLI)),
+        (MILLI, Who::Subject, lose_tables(seed, 50)),
+    ];
+    let mut plan = Plan { scenes: vec![on(1000, Cue::Write, &acts)], ..slow_loads(seed) };
+    plan.setup.servers = 5;
+    plan
+}
+
+#[test]
+fn an_index_outlives_its_tables_and_the_eviction_of_its_steward() {
+    assert_survives(&["late bequests", "supplied_pages", "tails with records"], evicted);
+}
+
+#[test]
+fn an_eviction_with_no_write_under_way_loses_no_slot() {
+    assert_survives_whole(&["late bequests", "supplied_pages"], |seed| {
+        let mut plan = slow_loads(seed);
+        (plan.setup.servers, plan.load.write_percent) = (3, 0);
+        let pause = (500 * MILLI, Who::Subject, Fault::Pause(1000 * MILLI));
+        plan.scenes =
+            vec![at(500, Who::Owner, &[(0, Who::Subject, lose_tables(seed, 3000)), pause])];
+        plan
+    });
+}
+
+/// The heir of an evicted steward writes, loses the tables before it has loaded them, and is offered the old index.
+pub fn offered_too_late(seed: u64) -> Plan {
+    let mut plan = slow_loads(seed);
+    (plan.setup.first_buckets, plan.setup.region_bytes) = (4096, 16 << 20);
+    (plan.setup.latency, plan.setup.tuning.bulk_bytes_per_second) = (MILLI, Some(2 << 20));
+    let loss = Fault::LoseTables { down: 50 * MILLI, silent: false, index_survives: false };
+    let heir = [
+        (0, Who::Subject, Fault::Flood(30 * MILLI)),
+        ((20 + seed % 10 * 5) * MILLI, Who::Subject, loss),
+    ];
+    plan.scenes = vec![
+        at(1000, Who::Owner, &[(0, Who::Subject, Fault::Pause(1500 * MILLI))]),
+        on(1000, Cue::ProposeRecovered, &heir),
+    ];
+    plan
+}
+
+#[test]
+fn an_index_that_its_heir_has_outdated_is_not_used() {
+    let tally = assert_passes(30, offered_too_late);
+    assert!(tally.counts.contains_key("late bequests"));
+}
+
+/// A giver that has just lost sight of the tables moves their shard. The heir loads a part from them, is asked
+/// to write, and dies with them.
+pub fn heir_dies_with_a_part(seed: u64) -> Plan {
+    let mut plan = slow_loads(seed);
+    (plan.setup.servers, plan.setup.first_buckets, plan.setup.latency) = (5, 4096, MILLI);
+    (plan.setup.region_bytes, plan.setup.tuning.bulk_bytes_per_second) = (16 << 20, Some(2 << 20));
+    plan.load.write_percent = 0;
+    let loss = Fault::LoseTables { down: 50 * MILLI, silent: false, index_survives: false };
+    let blind =
+        [(0, Who::Subject, cut(Hosts::SERVERS, Way::Both, 330)), (300 * MILLI, Who::Subject, MOVE)];
+    let death = [(0, Who::Subject, crash(100)), (0, Who::Subject, loss)];
+    plan.scenes = vec![
+        at(1000, Who::Owner, &blind),
+        at(1310, Who::Owner, &[(0, Who::Subject, Fault::Flood(20 * MILLI))]),
+        at(1330 + seed % 10 * 5, Who::Owner, &death),
+    ];
+    plan
+}
+
+#[test]
+fn a_last_index_is_not_outdated_by_an_heir_that_dies() {
+    let tally = assert_passes(40, heir_dies_with_a_part);
+    assert!(tally.counts.contains_key("sole bequests"));
+}
