@@ -70,7 +70,7 @@ That leaves these cases:
 ## Tests
 
 `tools/sim/tests/simulate/last_index.rs` loses both table servers at 13 moments around a move, a drain and a shutdown, and in a pooling and an eviction. Nobody accepts the loss, so the tables come back only from a whole index.
-Six named rules each make a run fail. `crates/cli/tests/operations/last_index.rs` passes the indexes through three real nodes.
+Ten of those scripts run 78 seeds each, and passed 500 each once. Six named rules each make a run fail. `crates/cli/tests/operations/last_index.rs` passes the indexes through three real nodes.
 
 Two tests in `crates/control/tests/cluster/operators.rs` changed, since a last index may now move. One expected every drain to be refused, and now has no node with the memory.
 The one that was expected to fail asked that no such shard moves. It now asks that each is bequeathed, and that the giver stays until the heirs have them.

@@ -223,6 +223,17 @@ fn a_node_with_a_last_index_that_nobody_has_the_memory_for_is_not_drained() {
 }
 
 #[test]
+fn a_drain_says_that_writes_hold_a_last_index_up() {
+    let mut cluster = Cluster::formed(&Shape::default());
+    cluster.nodes.iter_mut().for_each(|node| node.has_open_writes = true);
+    let drain = Request::DrainNode(stop_two_servers(&mut cluster)[0].1);
+    cluster.run(ms(200));
+    assert!(matches!(ask(&mut cluster, drain.clone()), Err(Refusal::OpenWrites(_))));
+    cluster.world.servers[0].answers = true;
+    cluster.within(ms(20_000), |c| ask(c, drain.clone()) == Ok(Progress::Done));
+}
+
+#[test]
 fn advice_from_before_a_loss_moves_no_last_index() {
     let mut cluster = Cluster::formed(&Shape::default());
     let shards = stop_two_servers(&mut cluster);

@@ -36,6 +36,8 @@ pub struct Node {
     pub is_guest: bool,
     /// It never ends the load of an index.
     pub loads_nothing: bool,
+    /// Its log has changes of each shard that are not committed.
+    pub has_open_writes: bool,
     /// How many times as long as a usual node it takes for any work.
     pub slowness: f64,
     /// The logarithm of how much slower than that its host makes it just now.
@@ -230,8 +232,9 @@ impl Node {
         let rows =
             self.steward.shards.iter().map(|&shard| (shard, &self.map.shards[shard.index()]));
         let last = rows.filter(|(_, row)| row.placement.owned && !self.map.can_load(&row.tables));
-        let last_indexes =
-            last.map(|(shard, _)| LastIndex { shard, has_open_writes: false }).collect();
+        let last_indexes = last
+            .map(|(shard, _)| LastIndex { shard, has_open_writes: self.has_open_writes })
+            .collect();
         Report { counters: self.steward.counters, last_indexes, ..report }
     }
 
