@@ -20,6 +20,20 @@ pub struct Command {
     pub(crate) hints: Hints,
 }
 
+impl Command {
+    /// As a release with that pool format would have had it. The simulator gets its former tables so.
+    pub fn with_pool_format(mut self, format: u16) -> Self {
+        for step in &mut self.steps {
+            if let Step::Create { settings: Settings { pool_format, .. }, .. }
+            | Step::Upgrade { pool_format } = step
+            {
+                *pool_format = format;
+            }
+        }
+        self
+    }
+}
+
 /// What only the leader knows, for the steps that give work to members. It guides choices among
 /// members and nothing else, so it may be empty or stale.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

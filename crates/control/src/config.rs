@@ -1,12 +1,10 @@
 //! What an operator chooses when a cluster is created.
 
 use hotshard_format::peer::Cursor;
+use hotshard_format::table::KEYS_PER_BUCKET;
 use hotshard_format::{MAX_SEGMENT_BYTES, MIN_SEGMENT_BYTES};
 use hotshard_wire::region::FENCE_WORDS;
 use serde::{Deserialize, Serialize};
-
-/// A bucket has 16 slots. First tables are sized to be 75% full.
-const KEYS_PER_BUCKET: u64 = 12;
 
 /// The first leader commits its own, and from then on that one counts. Only `servers` is read
 /// again: a leader adds the addresses that the cluster has never known.
@@ -66,7 +64,7 @@ impl Config {
     pub fn buckets_for(keys: u64, shards: u32) -> u32 {
         let mean = keys.div_ceil(shards.max(1).into());
         let fullest = mean + 4 * mean.isqrt();
-        fullest.div_ceil(KEYS_PER_BUCKET).clamp(2, Cursor::BUCKETS.into()) as u32
+        fullest.div_ceil(KEYS_PER_BUCKET.into()).clamp(2, Cursor::BUCKETS.into()) as u32
     }
 
     /// How many of `members` are stewards, unless memory or load calls for more. Each node's frames

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::time::LEASE;
-use hotshard_map::{Map, MemberState, Report, Space};
+use hotshard_map::{Map, MemberState, Report, Space, Tables};
 
 use crate::leader::{Leader, View};
 use crate::state::{Homes, Kind};
@@ -196,6 +196,9 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
         let address = view.map.servers[&id].address.escape_debug();
         format!("memory server {address} may hold the only good replica of damaged data; start it, or run `hotshard accept-loss --give-up-down-servers`")
     }));
+    let shards_whose = |holds: fn(&Tables) -> bool| {
+        view.map.shards.iter().filter(|row| holds(&row.tables)).count() as u64
+    };
     let counts = [
         (status.shards_recovering.into(), "shards are being recovered"),
         (
@@ -203,8 +206,12 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
             "shards take no writes until their first tables are set up",
         ),
         (
-            view.map.unchecked_shards().count() as u64,
-            "shards have tables that are still being upgraded; those need both their memory servers, so start or `hotshard remove` any that is down",
+            shards_whose(Tables::is_former),
+            "shards have tables that are still being upgraded; those need both their memory servers, so start any that is down, and add one if the pool is crowded",
+        ),
+        (
+            shards_whose(Tables::await_acceptance),
+            "shards have only one table of an earlier release left, which nothing can check; `hotshard accept-loss` serves their keys from it as it is",
         ),
         (status.under_replicated, "segments and tables are short of a replica"),
         (status.unreadable, "segments and tables have no replica that can be read"),

@@ -10,8 +10,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::{Address, Checksums};
 use crate::encoding::append;
+use crate::former::FormerUpdate;
 use crate::ids::{BatchNumber, Epoch, Incarnation, RequestId, ShardId};
-use crate::record::Record;
+use crate::record::{Record, Role};
 use crate::slot::Slot;
 use crate::write::{Error, Outcome};
 
@@ -40,16 +41,17 @@ const MOST_KEPT: usize = 256 << 10;
 /// The most that a reply takes in a batch, apart from an old value.
 pub const MOST_REPLY: usize = 48;
 /// The most that a change takes in a batch, apart from its key, a value that it puts, and replies.
-pub const MOST_FRAMING: usize = 112;
-/// About what a reply usually takes in a batch. An update, with its record's padding, takes twice that.
+pub const MOST_FRAMING: usize = 120;
+/// About what a reply usually takes in a batch, and an update with its record's padding.
 pub const USUAL_REPLY: usize = 14;
+pub const USUAL_UPDATE: usize = 36;
 
 /// The new content of one slot. Its offset counts from the start of the batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {
     pub shard: ShardId,
     pub epoch: Epoch,
-    /// The slot's place in the table: 16 times its bucket, plus its place in that.
+    /// The slot's place in the table, which is the number of cells before it.
     pub position: u32,
     pub slot: Slot,
 }
@@ -60,17 +62,32 @@ type FormerOutcome = (bool, bool, i64, Option<Vec<u8>>);
 /// An entry of the trailer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry<'a> {
-    Update(Update),
+    /// An update of pool formats 1 to 3. It is read as an [`Self::Update`].
+    FormerUpdate(FormerUpdate),
     /// A reply as pool format 1 wrote it. Its origin ran that format too, so nobody waits for it.
     FormerReply(Incarnation, RequestId, Result<FormerOutcome, Error>),
-    /// A committed change that a stale table did not get. Its slot is placed already, and it is true
-    /// whether or not this batch commits.
-    Missed(Update),
+    /// The same for a [`Self::Missed`].
+    FormerMissed(FormerUpdate),
     Reply {
         origin: Incarnation,
         request: RequestId,
         result: Cow<'a, Result<Outcome, Error>>,
     },
+    Update(Update),
+    /// A committed change that a stale table did not get. Its slot is placed already, and it is true
+    /// whether or not this batch commits.
+    Missed(Update),
+}
+
+impl Entry<'_> {
+    /// The same with a slot of this pool format.
+    pub fn modern(self) -> Self {
+        match self {
+            Self::FormerUpdate(update) => Self::Update(update.into()),
+            Self::FormerMissed(update) => Self::Missed(update.into()),
+            entry => entry,
+        }
+    }
 }
 
 /// The number of every batch in the copy of a recovered tail. No batch of a log has it.
@@ -111,14 +128,17 @@ impl Builder {
         let start = self.bytes.len() as u32;
         self.starts.push(start);
         record.encode(&mut self.bytes, checksums);
-        record.slot(tag, start)
+        let slot = record.slot(tag, start);
+        let is_plain = record.role == Role::Value && record.ids.is_empty() && record.loss.is_none();
+        if is_plain { slot.with_proof(checksums.of_key(record.key)) } else { slot }
     }
 
     /// Adds bytes that fail their checksum, in place of the record of `slot`, which is damaged in
     /// every replica. Returns a slot for them with no version yet.
     pub fn damaged_record(&mut self, slot: Slot, checksums: &Checksums) -> Slot {
-        let damaged = self.record(slot.tag(), Record::default(), checksums);
-        self.starts.pop();
+        self.record(slot.tag(), Record::default(), checksums);
+        let damaged =
+            Record::default().slot(slot.tag(), self.starts.pop().expect("it was just added"));
         if slot.is_hidden() { damaged.hidden() } else { damaged }
     }
 
@@ -257,7 +277,7 @@ impl Stored {
         let mut entries = Vec::new();
         while !trailer.is_empty() {
             let (entry, rest) = postcard::take_from_bytes(trailer).or(Err(Unreadable::Invalid))?;
-            entries.push(entry);
+            entries.push(Entry::modern(entry));
             trailer = rest;
         }
         Ok(Self { number: BatchNumber(head.number.get()), marks, length: length as u32, entries })
@@ -309,6 +329,26 @@ mod tests {
     use crate::ids::{MapVersion, SegmentId};
 
     const FIRST: Address = Address { segment: SegmentId(1), born: MapVersion(5), offset: 64 };
+
+    #[test]
+    fn only_a_plain_value_has_a_proof_of_its_key() {
+        let (checksums, mut builder) = (Checksums::new(1), Builder::default());
+        let plain = Record { key: b"budget", ..Record::default() };
+        let slot = builder.record(7, plain, &checksums);
+        assert_eq!(slot.proof(), Some(checksums.of_key(b"budget")));
+        assert_ne!(slot.proof(), Some(checksums.of_key(b"budgets")));
+        assert_ne!(slot.proof(), Some(Checksums::new(2).of_key(b"budget")));
+        assert_eq!(builder.damaged_record(slot, &checksums).proof(), None);
+        let loss = Some(crate::seen::LossMark(std::num::NonZeroU16::MIN));
+        for record in [
+            Record { ids: &[1], ..plain },
+            Record { loss, ..plain },
+            Record { role: Role::Tombstone, ..plain },
+            Record { role: Role::Chunk, ..plain },
+        ] {
+            assert_eq!(builder.record(7, record, &checksums).proof(), None);
+        }
+    }
 
     proptest! {
         #[test]

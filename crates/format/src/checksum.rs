@@ -1,9 +1,11 @@
 //! Checksums that depend on the cluster's seed and on where the bytes lie, so that neither an older
 //! segment's bytes nor a user's value can pass for a record or a batch.
 
+use siphasher::sip::SipHasher13;
 use xxhash_rust::xxh3::{xxh3_64_with_secret, xxh3_64_with_seed};
 
 use crate::ids::{MapVersion, SegmentId};
+use crate::slot::KeyProof;
 
 /// An offset in one generation of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -36,6 +38,13 @@ impl Checksums {
             *word = xxh3_64_with_seed(&[count], seed).to_le_bytes();
         }
         Self { seed, secret }
+    }
+
+    /// It is SipHash, because some inputs collide in XXH3 under every seed, and the tag is that already.
+    #[inline]
+    pub fn of_key(&self, key: &[u8]) -> KeyProof {
+        let purpose = u64::from_le_bytes(*b"keyproof");
+        KeyProof::from_hash(SipHasher13::new_with_keys(self.seed, purpose).hash(key))
     }
 
     #[inline]

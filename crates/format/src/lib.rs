@@ -2,18 +2,20 @@
 //! between peers, with the ids and times that they are made of.
 
 pub mod batch;
-pub mod cell;
 pub mod checksum;
 pub mod cursor;
 pub mod encoding;
 pub mod fields;
 pub mod footer;
+pub mod former;
 pub mod ids;
+pub mod layout;
 pub mod peer;
 pub mod record;
 pub mod rules;
 pub mod seen;
 pub mod slot;
+pub mod table;
 pub mod time;
 pub mod write;
 
@@ -21,8 +23,8 @@ pub use slot::Fingerprint;
 
 /// The version of the slot, record and batch formats. The map records it.
 ///
-/// Each format reads those before it unchanged.
-pub const POOL_FORMAT: u16 = 3;
+/// Each format reads those before it. Their tables are converted shard by shard.
+pub const POOL_FORMAT: u16 = 4;
 
 /// The longest key.
 pub const MAX_KEY: usize = 4 << 10;
@@ -36,7 +38,7 @@ pub const MAX_ID: usize = 64;
 pub const MAX_STEPS: usize = 10_000;
 /// The most that the steps of an atomic list carry, and the most that they return.
 pub const MAX_LIST_BYTES: usize = MAX_VALUE + MAX_VALUE / 4;
-/// The size of a bucket: 16 slots of 16 bytes.
+/// The size of a bucket, in every pool format.
 pub const BUCKET_BYTES: u64 = 256;
 /// The most segments that a slot can address.
 pub const MAX_SEGMENTS: u32 = 1 << 22;

@@ -170,9 +170,7 @@ impl<'a> Message<'a> {
             LOOKUP => {
                 Fixed::take(bytes, |id, of| Self::Lookup(id, Fingerprint(u64::from_le_bytes(of))))
             }
-            FOUND => Fixed::take(bytes, |id, slot| {
-                Self::Found(id, Slot::from_bits(u128::from_le_bytes(slot)))
-            }),
+            FOUND => Fixed::take(bytes, |id, slot| Self::Found(id, Slot::from_bytes(slot))),
             _ => postcard::take_from_bytes(bytes).ok(),
         }
     }

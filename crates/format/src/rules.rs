@@ -15,6 +15,8 @@ pub enum Rule {
     ForwardOnly,
     /// A steward answers from its memory only while its lease holds.
     StewardLease,
+    /// A cell's check is bound to its table and its position.
+    BoundChecks,
     /// A direct read counts only if lease and table still hold when the bucket is back.
     DirectReadCheck,
     /// A write to a shard with direct readers is visible only once the primary table has it.

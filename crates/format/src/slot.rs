@@ -1,13 +1,13 @@
-//! Where a key lives in the index, and the 16 bytes that point at its record.
+//! Where a key lives in the index, and the 24 bytes that point at its record.
+
+use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{SegmentId, ShardId};
 
-/// The number of slots in a bucket.
-pub const BUCKET_SLOTS: usize = 16;
 /// The size of a slot.
-pub const SLOT_BYTES: usize = 16;
+pub const SLOT_BYTES: usize = 24;
 
 /// A key's shard and its 32-bit tag within that shard. Never zero.
 ///
@@ -41,64 +41,68 @@ impl Fingerprint {
     }
 }
 
-/// The two buckets that a tag may sit in. They differ unless the table has only one.
-///
-/// They depend on the tag alone, so a table can be rebuilt without reading any key.
 #[inline]
-pub fn buckets_of(tag: u32, buckets: u32) -> [u32; 2] {
-    let first = scale(tag, buckets);
-    let second = first + 1 + scale(tag.wrapping_mul(0x9E37_79B1), buckets - 1);
-    [first, if second >= buckets { second - buckets } else { second }]
-}
-
-#[inline]
-fn scale(hash: u32, range: u32) -> u32 {
+pub(crate) fn scale(hash: u32, range: u32) -> u32 {
     ((u64::from(hash) * u64::from(range)) >> 32) as u32
 }
 
-/// From the lowest bit: tag (32), size class (8), expiring (1), offset in 8-byte units (21),
-/// segment (22), version (35), room for a table's [check](crate::cell) (8), hidden (1). An empty slot
-/// has tag zero and keeps a version.
+/// 60 bits of a key's hash, by a keyed function that has nothing to do with the [`Fingerprint`]'s. Never zero.
 ///
-/// The version counts the changes of this one slot and wraps around, so no content recurs at an
-/// address for as long as any verb can be under way.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A slot that has one says without its record whose it is, and that the key has no ids to keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyProof(NonZeroU64);
+
+impl KeyProof {
+    pub(crate) fn from_hash(hash: u64) -> Self {
+        Self(NonZeroU64::new(hash >> PROOF_AT).unwrap_or(NonZeroU64::MIN))
+    }
+}
+
+/// From the lowest bit: tag (32), size class (8), expiring (1), offset in 8-byte units (21), segment (22),
+/// the version's lower bits (43), hidden (1), its upper bits (4), and the [`KeyProof`] or zero (60). An
+/// empty slot has tag zero and keeps a version.
+///
+/// The version rises with each change of this one slot, so no content recurs at an address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Slot {
     #[serde(with = "postcard::fixint::le")]
     low: u64,
     #[serde(with = "postcard::fixint::le")]
     high: u64,
+    #[serde(with = "postcard::fixint::le")]
+    top: u64,
 }
 
 const SIZE: (u32, u32) = (32, 8);
 const EXPIRING: (u32, u32) = (40, 1);
 const OFFSET: (u32, u32) = (41, 21);
 const SEGMENT: (u32, u32) = (62, 22);
-const VERSION: (u32, u32) = (84, VERSION_BITS);
-pub(crate) const VERSION_BITS: u32 = 35;
-const VERSIONS: u64 = 1 << VERSION.1;
+const LOW_VERSION: (u32, u32) = (84, 43);
 const HIDDEN: (u32, u32) = (127, 1);
+/// In the top word. The bits below it are the version's.
+const PROOF_AT: u32 = 4;
+const TOP_VERSION: u64 = (1 << PROOF_AT) - 1;
 
 impl Slot {
+    /// Versions have this many bits, and never wrap. At 100,000 changes a second they last 44 years.
+    pub const VERSION_BITS: u32 = LOW_VERSION.1 + PROOF_AT;
+
     /// A slot that was never used.
-    pub const UNUSED: Self = Self { low: 0, high: 0 };
+    pub const UNUSED: Self = Self { low: 0, high: 0, top: 0 };
 
-    /// Stands for a slot or a record that cannot be read any more. No record has its size of zero, and
-    /// its location of all ones keeps it dozens of flipped bits from an empty slot.
-    pub const LOST: Self =
-        Self { low: !0 << OFFSET.0 | 1, high: 1 << 63 | ((1 << (VERSION.0 - 64)) - 1) };
+    /// Stands for a slot or a record that cannot be read any more. It is hidden, has a location of all
+    /// ones, and no record has its size of zero.
+    pub const LOST: Self = Self::lost_with(1);
 
-    /// What takes the place of a slot in this bucket that is damaged beyond repair. Any key that may
-    /// sit in the bucket may have been its key.
-    pub fn lost_in(bucket: u32, buckets: u32) -> Self {
-        let tag = (u64::from(bucket) << 32).div_ceil(buckets.into());
-        Self { low: Self::LOST.low & !1 | tag.max(1), ..Self::LOST }
+    pub(crate) const fn lost_with(tag: u32) -> Self {
+        let high = 1 << 63 | ((1 << (LOW_VERSION.0 - 64)) - 1);
+        Self { low: !0 << OFFSET.0 | tag as u64, high, top: 0 }
     }
 
     /// A slot for a record of `length` bytes at `offset` in a batch that has no place yet.
     #[inline]
     pub fn in_batch(tag: u32, offset: u32, length: u32, expiring: bool) -> Self {
-        Self::from_bits(tag.into())
+        Self::from_low_bits(tag.into())
             .with(SIZE, size_class(length).into())
             .with(EXPIRING, expiring.into())
             .with(OFFSET, (offset / 8).into())
@@ -116,28 +120,38 @@ impl Slot {
     /// This slot, with the version that follows that of `previous`. Only an unused slot has version zero.
     #[inline]
     pub fn after(self, previous: Self) -> Self {
-        self.with(VERSION, ((previous.version() + 1) % VERSIONS).max(1))
+        self.with_version(previous.version() + 1)
+    }
+
+    /// This slot with another version, which must fit in [`Self::VERSION_BITS`].
+    #[inline]
+    pub fn with_version(self, version: u64) -> Self {
+        assert!(version < 1 << Self::VERSION_BITS, "a slot's version overflowed");
+        let top = self.top & !TOP_VERSION | version >> LOW_VERSION.1;
+        Self { top, ..self.with(LOW_VERSION, version % (1 << LOW_VERSION.1)) }
     }
 
     /// Whether its version is later than that of `other`, which is for the same position.
     #[inline]
     pub fn is_after(self, other: Self) -> bool {
-        (1..VERSIONS / 2).contains(&(self.version().wrapping_sub(other.version()) % VERSIONS))
+        self.version() > other.version()
     }
 
-    /// Whether they differ in nothing but their versions.
+    /// Whether they differ in nothing but their versions and proofs.
     pub fn says_the_same(self, other: Self) -> bool {
-        self.with(VERSION, 0) == other.with(VERSION, 0)
+        self.with(LOW_VERSION, 0).low_bits() == other.with(LOW_VERSION, 0).low_bits()
     }
 
-    /// Whether a steward could have put it in this bucket.
     #[inline]
-    pub fn fits(self, bucket: u32, buckets: u32) -> bool {
-        match self.tag() {
-            0 => self.with(VERSION, 0) == Self::UNUSED,
-            _ if self.is_lost() => self.says_the_same(Self::lost_in(bucket, buckets)),
-            tag => buckets_of(tag, buckets).contains(&bucket),
-        }
+    pub(crate) fn with_proof(self, proof: KeyProof) -> Self {
+        Self { top: self.top & TOP_VERSION | proof.0.get() << PROOF_AT, ..self }
+    }
+
+    /// Only a visible value with no ids and no mark of their loss may have one, and an older release's has
+    /// none. Without it, only the record says whose the slot is.
+    #[inline]
+    pub fn proof(self) -> Option<KeyProof> {
+        NonZeroU64::new(self.top >> PROOF_AT).map(KeyProof)
     }
 
     #[inline]
@@ -204,33 +218,41 @@ impl Slot {
 
     #[inline]
     pub fn version(self) -> u64 {
-        self.field(VERSION)
+        self.field(LOW_VERSION) | (self.top & TOP_VERSION) << LOW_VERSION.1
     }
 
     #[inline]
-    pub fn bits(self) -> u128 {
+    pub(crate) fn low_bits(self) -> u128 {
         u128::from(self.high) << 64 | u128::from(self.low)
     }
 
     #[inline]
-    pub fn from_bits(bits: u128) -> Self {
-        Self { low: bits as u64, high: (bits >> 64) as u64 }
+    pub(crate) fn from_low_bits(bits: u128) -> Self {
+        Self { low: bits as u64, high: (bits >> 64) as u64, top: 0 }
     }
 
     #[inline]
     pub fn to_bytes(self) -> [u8; SLOT_BYTES] {
-        self.bits().to_le_bytes()
+        zerocopy::transmute!([self.low, self.high, self.top].map(u64::to_le))
+    }
+
+    #[inline]
+    pub fn from_bytes(bytes: [u8; SLOT_BYTES]) -> Self {
+        let words: [u64; 3] = zerocopy::transmute!(bytes);
+        let [low, high, top] = words.map(u64::from_le);
+        Self { low, high, top }
     }
 
     #[inline]
     fn field(self, (shift, width): (u32, u32)) -> u64 {
-        (self.bits() >> shift) as u64 & ((1 << width) - 1)
+        (self.low_bits() >> shift) as u64 & ((1 << width) - 1)
     }
 
     #[inline]
     fn with(self, (shift, width): (u32, u32), value: u64) -> Self {
         assert!(value < 1 << width, "a slot's field overflowed");
-        Self::from_bits(self.bits() & !(((1 << width) - 1) << shift) | u128::from(value) << shift)
+        let bits = self.low_bits() & !(((1 << width) - 1) << shift) | u128::from(value) << shift;
+        Self { top: self.top, ..Self::from_low_bits(bits) }
     }
 }
 
@@ -252,37 +274,19 @@ mod tests {
         #[test]
         fn fields_survive(
             tag in 1u32.., at in 0u32..1 << 20, base in 0u32..1 << 20, length in 24u32..2 << 20,
-            expiring: bool, segment in 0..crate::MAX_SEGMENTS, version in 0..VERSIONS - 1,
+            expiring: bool, segment in 0..crate::MAX_SEGMENTS, version in 0..(1u64 << Slot::VERSION_BITS) - 1, hash: u64,
         ) {
             let slot = Slot::in_batch(tag, at * 8, length, expiring)
-                .after(Slot::UNUSED.with(VERSION, version))
+                .with_proof(KeyProof::from_hash(hash))
+                .after(Slot::UNUSED.with_version(version))
                 .placed(SegmentId(segment), base * 8);
-            let slot = crate::cell::Cell::of(slot).sound().unwrap();
+            let slot = Slot::from_bytes(slot.to_bytes());
+            prop_assert!(slot.is_visible() && slot.proof() == Some(KeyProof::from_hash(hash)));
             prop_assert_eq!(
                 (slot.tag(), slot.offset(), slot.is_expiring(), slot.segment().0, slot.version()),
                 (tag, (at + base) * 8, expiring, segment, version + 1)
             );
             prop_assert!((length..=length + length / 16 + 8).contains(&slot.size()));
-        }
-
-        #[test]
-        fn versions_keep_their_order_where_they_wrap(before in 1u64..4, steps in 1..8) {
-            let first = Slot::UNUSED.with(VERSION, VERSIONS - before);
-            let last = (0..steps).fold(first, |slot, _| Slot::UNUSED.after(slot));
-            prop_assert!(last.is_after(first) && !first.is_after(last) && !last.is_after(last));
-        }
-
-        #[test]
-        fn a_lost_slot_fits_its_bucket(place: u32, buckets in 1u32..=1 << 22) {
-            let slot = Slot::lost_in(place % buckets, buckets);
-            prop_assert!(slot.is_lost() && !slot.is_visible() && slot.fits(place % buckets, buckets));
-        }
-
-        #[test]
-        fn buckets_are_distinct_and_in_range(tag: u32, buckets in 1u32..1 << 22) {
-            let [first, second] = buckets_of(tag, buckets);
-            prop_assert!(first < buckets && second < buckets);
-            prop_assert_eq!(first == second, buckets == 1);
         }
     }
 }

@@ -4,17 +4,17 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::batch::{Entry, Stored};
-use hotshard_format::cell::Cell;
 use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::fields::FieldsBuf;
 use hotshard_format::footer::{FOOTER, Footer};
 use hotshard_format::ids::{MapVersion, SegmentId};
+use hotshard_format::layout::Layout;
 use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::{Chunks, IdUse, Seen};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::WriteId;
-use hotshard_format::{Fingerprint, MIN_SEGMENT_BYTES};
+use hotshard_format::{BUCKET_BYTES, Fingerprint, MIN_SEGMENT_BYTES};
 
 const TABLE: &[u8] = include_bytes!("fixtures/format-3.table");
 const SEGMENT: &[u8] = include_bytes!("fixtures/format-3.segment");
@@ -23,7 +23,9 @@ const START: Address = Address { segment: SegmentId(0), born: MapVersion(5), off
 
 /// The used slots, by position.
 fn slots() -> BTreeMap<u32, Slot> {
-    let all = (0..).zip(Cell::all_in(TABLE).map(|cell| cell.sound().unwrap()));
+    let layout = Layout { buckets: (TABLE.len() as u64 / BUCKET_BYTES) as u32, checks: None };
+    let all =
+        (0..).zip(layout.cells(TABLE)).map(|(at, cell)| (at, layout.sound(at, &cell).unwrap()));
     all.filter(|(_, slot)| !slot.is_empty()).collect()
 }
 

@@ -1,5 +1,6 @@
 //! An index that a shard's former steward keeps in its memory, until the heir has no more need of it.
 
+use hotshard_format::former::FIRST_WITH_CHECKS;
 use hotshard_format::ids::{Incarnation, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -46,9 +47,10 @@ impl Map {
         self.bequests().filter_map(move |(id, bequest)| (bequest.giver == giver).then_some(id))
     }
 
-    /// Whether a steward could load the index from these tables.
+    /// Whether a steward could load the index from these tables. Earlier releases believed any one.
     pub fn can_load(&self, tables: &Tables) -> bool {
         tables.replicas.iter().any(|it| self.servers.get(&it.server).is_some_and(|row| row.up))
+            && (tables.suffice() || self.settings.pool_format < FIRST_WITH_CHECKS)
     }
 
     /// The giver from which the shard's steward is to load its index, if it has to.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId};
+use hotshard_format::layout::Layout;
 use hotshard_format::time::{UnixMillis, Uptime};
 use serde::{Deserialize, Serialize};
 
@@ -240,6 +241,12 @@ impl Map {
     /// Every segment, with its id.
     pub fn all_segments(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
         (0..).map(SegmentId).zip(&self.segments).filter_map(|(id, row)| Some((id, row.as_ref()?)))
+    }
+
+    /// How the shard's tables store their slots.
+    #[inline]
+    pub fn layout(&self, id: ShardId) -> Layout {
+        self.shards[id.index()].tables.layout(self.settings.seed, id)
     }
 
     /// Every shard, with its id.

@@ -7,8 +7,7 @@ use crate::{Bequest, Map};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Mark {
-    /// The shard's tables may have slots of an older pool format, which have no check. Only its
-    /// steward reads them, and it compares both.
+    /// Pool format 3 set it on the tables that it took over. The upgrade to format 4 clears it.
     Unchecked(ShardId),
     /// A slot is damaged beyond repair in all of the shard's tables.
     LostSlots(ShardId),
@@ -40,21 +39,10 @@ impl Map {
         self.marks.contains(&mark)
     }
 
-    /// Whether each slot in the shard's tables was written with its check.
-    #[inline]
-    pub fn has_checks(&self, shard: ShardId) -> bool {
-        !self.is_marked(Mark::Unchecked(shard))
-    }
-
     /// Whether every slot in the shard's tables has been written, so that zeros there are damage.
     #[inline]
     pub fn is_written(&self, shard: ShardId) -> bool {
-        self.has_checks(shard) && !self.is_marked(Mark::Unwritten(shard))
-    }
-
-    pub fn unchecked_shards(&self) -> impl Iterator<Item = ShardId> {
-        let all = self.marks.iter();
-        all.map_while(|mark| if let Mark::Unchecked(id) = *mark { Some(id) } else { None })
+        !self.is_marked(Mark::Unwritten(shard))
     }
 
     #[inline]

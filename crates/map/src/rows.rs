@@ -5,9 +5,15 @@ use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{
     BatchNumber, Epoch, Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId,
 };
+use hotshard_format::layout::{Layout, Shape};
+use hotshard_format::table::Checks;
 use serde::{Deserialize, Serialize};
 
 use crate::Applicant;
+
+/// A steward takes 24 bytes for a used slot, 8 for one that was emptied and about 6 more for each bucket. A
+/// table grows when it has about five keys for each bucket of eight.
+pub const INDEX_BYTES_PER_BUCKET: u64 = 144;
 
 /// A node that has joined and is not yet evicted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +79,11 @@ pub struct Tables {
     pub replicas: Extents,
     /// The replicas that fell behind. With `replicas` they are at most two, on different servers.
     pub stale: Vec<Stale>,
+    /// What their checks are bound to. It is `born`, unless a repair has kept one of the tables before.
+    /// Tables of a [former](hotshard_format::former) pool format have none.
+    pub generation: Option<MapVersion>,
+    /// An operator has accepted that the last table of a former format is believed alone.
+    pub is_accepted: bool,
 }
 
 /// A table whose server went down. Nobody reads it, and what it misses goes to the log instead.
@@ -113,7 +124,34 @@ impl Writers {
 
 impl Tables {
     pub fn new(born: MapVersion, buckets: u32, replicas: impl IntoIterator<Item = Extent>) -> Self {
-        Self { born, buckets, replicas: replicas.into_iter().collect(), stale: Vec::new() }
+        let (replicas, generation) = (replicas.into_iter().collect(), Some(born));
+        Self { born, buckets, replicas, stale: Vec::new(), generation, is_accepted: false }
+    }
+
+    #[inline]
+    pub fn shape(&self) -> Shape {
+        Shape { buckets: self.buckets, is_former: self.is_former() }
+    }
+
+    #[inline]
+    pub fn layout(&self, seed: u64, shard: ShardId) -> Layout {
+        let checks = self.generation.map(|generation| Checks::new(seed, shard, generation));
+        Layout { buckets: self.buckets, checks }
+    }
+
+    #[inline]
+    pub fn is_former(&self) -> bool {
+        self.generation.is_none()
+    }
+
+    /// Whether the current replicas are enough to load the index from. It takes two of a former format.
+    pub fn suffice(&self) -> bool {
+        self.replicas.len() > usize::from(self.is_former() && !self.is_accepted)
+    }
+
+    /// Whether all that is left is one table of a former format, which nothing can check.
+    pub fn await_acceptance(&self) -> bool {
+        self.is_former() && !self.is_accepted && self.all_replicas().count() == 1
     }
 
     /// The current replicas, and then the stale ones.
@@ -133,6 +171,12 @@ impl Tables {
     /// The size of each replica.
     pub fn bytes(&self) -> u64 {
         u64::from(self.buckets) * BUCKET_BYTES
+    }
+
+    /// About the most memory that a steward takes for their index.
+    pub fn index_bytes(&self) -> u64 {
+        u64::from(self.buckets)
+            * if self.is_former() { BUCKET_BYTES } else { INDEX_BYTES_PER_BUCKET }
     }
 }
 

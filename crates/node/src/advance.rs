@@ -1,19 +1,21 @@
 //! Raising slots of tables whose present content is not known. A slot only moves to a higher
 //! version, so changes may come in any order, any number of times, and among late swaps.
 
-use hotshard_format::cell::Cell;
 use hotshard_format::ids::{ServerId, ShardId};
+use hotshard_format::layout::{Layout, padded};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::slot::{BUCKET_SLOTS, SLOT_BYTES, Slot};
+use hotshard_format::slot::Slot;
+use hotshard_format::table::{CELL_BYTES, Cell};
 use hotshard_map::{Extent, Tables};
 use hotshard_wire::verb::Verb;
 
 use crate::context::Context;
-use crate::damage::Bounds;
 use crate::purpose::Purpose;
 
 /// The most swaps that may be unanswered.
 const IN_FLIGHT: usize = 4096;
+/// No correction makes a slot of it, and it cannot pass for unwritten memory.
+const RUINED: Cell = [0xFF; CELL_BYTES];
 
 /// One slot of one table that must reach `new`.
 #[derive(Clone, Copy, Debug)]
@@ -21,14 +23,12 @@ pub struct Advance {
     pub shard: ShardId,
     pub server: ServerId,
     position: u32,
-    /// What the slot was last seen to hold.
+    /// What the cell was last seen to hold. At first it is taken to be unused.
     seen: Cell,
+    is_seen: bool,
     new: Slot,
-    /// When the swap left, the table had no slots of an older pool format.
-    has_checks: bool,
-    /// Nor had it unwritten ones.
-    is_written: bool,
-    bounds: Bounds,
+    /// How the table stored its slots when the swap left.
+    layout: Layout,
     /// It was not stale, so this is a replay.
     is_current: bool,
     /// It only makes sure that no correction brings back what `seen` was.
@@ -45,18 +45,18 @@ pub struct Advancing {
 
 impl Advancing {
     pub fn push(&mut self, shard: ShardId, server: ServerId, position: u32, new: Slot) {
-        let seen = Cell::of(Slot::UNUSED);
+        let layout = Layout { buckets: 0, checks: None };
+        let (seen, is_seen, is_current, ruins) = Default::default();
         self.todo.push(Advance {
             shard,
             server,
             position,
             seen,
+            is_seen,
             new,
-            has_checks: false,
-            is_written: false,
-            bounds: Bounds::default(),
-            ruins: false,
-            is_current: false,
+            layout,
+            is_current,
+            ruins,
         });
     }
 
@@ -84,16 +84,14 @@ impl Advancing {
                 return false;
             };
             let is_current = ctx.shard(advance.shard).tables.stale_on(advance.server).is_none();
-            let has_checks = ctx.map.has_checks(advance.shard);
-            let is_written = ctx.map.is_written(advance.shard);
-            let bounds = Bounds::new(&ctx.map, ctx.shard(advance.shard).tables.buckets);
-            let advance = Advance { has_checks, is_written, bounds, is_current, ..advance };
-            let new = if advance.ruins { Cell::ruined() } else { Cell::of(advance.new) };
-            let swap = Verb::Swap {
-                offset: table.offset + u64::from(advance.position) * SLOT_BYTES as u64,
-                expected: advance.seen.as_bytes(),
-                new: new.as_bytes(),
-            };
+            let Advance { position, new, seen, is_seen, ruins, .. } = advance;
+            let layout = ctx.map.layout(advance.shard);
+            let seen = if is_seen { seen } else { layout.cell(position, Slot::UNUSED) };
+            let advance = Advance { layout, is_current, seen, ..advance };
+            let new = if ruins { RUINED } else { layout.cell(position, new) };
+            let offset = table.offset + layout.shape().offset(position);
+            let swap =
+                Verb::Swap { offset, expected: layout.bytes(&seen), new: layout.bytes(&new) };
             let sent = ctx.pool.send(advance.server, &[swap], purpose(advance));
             self.unanswered += usize::from(sent);
             !sent
@@ -103,81 +101,74 @@ impl Advancing {
     /// Takes in what a swap found, or nothing if its link broke.
     pub fn swapped(&mut self, advance: Advance, found: Option<&[u8]>) {
         self.unanswered -= 1;
-        let Some(found) = found.and_then(|bytes| Cell::all_in(bytes).next()) else {
+        let Some(found) = found.map(padded) else {
             return self.todo.push(advance);
         };
         if found == advance.seen {
             return;
         }
-        let is_damaged = advance.has_checks && found.sound().is_none() && !advance.is_unused(found);
+        let Advance { layout, position, .. } = advance;
+        let sound = layout.sound(position, &found);
+        let slot = sound.or_else(|| layout.legible(position, &found));
+        let is_damaged = slot.is_none() || sound.is_none() && layout.checks.is_some();
         self.damaged.extend(is_damaged.then_some(advance.shard));
-        let replaces = advance.replaces(found);
-        if replaces || advance.has_checks && found.readings().next().is_some() {
-            self.todo.push(Advance { seen: found, ruins: !replaces, ..advance });
+        // A cell whose version cannot be told may be the newer one, so it is not replaced. It goes on
+        // failing its check until the steward mends it from the other table.
+        let ruins = slot.is_none()
+            && found != Cell::default()
+            && layout.bytes(&found) != layout.bytes(&RUINED);
+        if ruins || slot.is_some_and(|slot| advance.replaces(slot, sound.is_some())) {
+            self.todo.push(Advance { seen: found, is_seen: true, ruins, ..advance });
         }
     }
 }
 
 impl Advance {
-    fn is_unused(&self, found: Cell) -> bool {
-        !self.is_written && found.is_blank()
-    }
-
-    /// A cell whose version cannot be told may be the newer one, so it is not replaced. It goes on
-    /// failing its check until the steward mends it from the other table.
-    fn replaces(&self, found: Cell) -> bool {
-        if self.is_unused(found) {
-            return true;
-        }
-        // Only a successor's change can be newer than a tail, and that is of this format.
-        if self.is_current && !self.has_checks && !found.has_a_check() && found.sound().is_none() {
-            return true;
-        }
-        let may_be = |slot: &Slot| self.bounds.admit(*slot, self.position / BUCKET_SLOTS as u32);
-        let slot = if self.has_checks {
-            found.corrected().filter(may_be)
-        } else {
-            Some(found.unchecked())
-        };
-        let is_outdone = |slot| self.new.is_after(slot) || slot == self.new;
-        found != Cell::of(self.new)
-            && slot.is_some_and(|slot| is_outdone(slot) || !upheld(Rule::ForwardOnly))
+    fn replaces(&self, found: Slot, is_sound: bool) -> bool {
+        let shape = self.layout.shape();
+        let has_it =
+            is_sound && !shape.is_after(self.new, found) && !shape.is_after(found, self.new);
+        // Only a successor's change can be newer than a tail, and that has a check.
+        let is_outdone =
+            !shape.is_after(found, self.new) || shape.is_former && self.is_current && !is_sound;
+        !has_it && (is_outdone || !upheld(Rule::ForwardOnly))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::steward::with_tables;
 
     #[test]
-    fn no_flipped_bit_keeps_an_older_slot_or_costs_a_newer_one() {
+    fn damage_neither_keeps_an_older_slot_nor_costs_a_newer_one() {
         let first = Slot::in_batch(7, 0, 24, false).after(Slot::UNUSED);
         let (new, later) = (first.after(first), first.after(first.after(first)));
-        let (shard, server, position, seen) = Default::default();
-        let (has_checks, is_written, is_current, ruins) = (true, true, true, false);
-        let mut map = hotshard_map::Map::default();
-        map.segments.push(None);
-        let advance = Advance {
-            bounds: Bounds::new(&map, 1),
-            shard,
-            server,
-            position,
-            seen,
-            new,
-            has_checks,
-            is_written,
-            is_current,
-            ruins,
+        let layout = with_tables([]).map.layout(ShardId(0));
+        // Whether the next swap ruins the cell, if there is one.
+        let follows = |found: Cell| {
+            let mut slots = Advancing { unanswered: 1, ..Advancing::default() };
+            slots.push(ShardId(0), ServerId(0), 0, new);
+            let advance =
+                Advance { layout, seen: layout.cell(0, Slot::UNUSED), ..slots.todo.remove(0) };
+            slots.swapped(advance, Some(&found));
+            slots.todo.first().map(|next| next.ruins)
         };
-        assert!(!advance.replaces(Cell::default()), "zeros may have been a newer slot");
-        let flipped = |slot, bit: usize| {
-            let mut bytes = *Cell::of(slot).as_bytes();
-            bytes[bit / 8] ^= 1 << (bit % 8);
-            Cell::all_in(&bytes).next().unwrap()
+        let flipped = |slot, bits: &[usize]| {
+            let mut cell = layout.cell(0, slot);
+            bits.iter().for_each(|bit| cell[bit / 8] ^= 1 << (bit % 8));
+            follows(cell)
         };
-        for bit in 0..128 {
-            let replaced = [first, new, later].map(|slot| advance.replaces(flipped(slot, bit)));
-            assert_eq!(replaced, [true, true, false], "bit {bit}");
+        assert_eq!(
+            [Cell::default(), RUINED].map(follows),
+            [None; 2],
+            "either may have been a newer slot"
+        );
+        assert_eq!([first, new, later].map(|slot| flipped(slot, &[])), [Some(false), None, None]);
+        for bit in 1..8 * CELL_BYTES {
+            let once = [first, new, later].map(|slot| flipped(slot, &[bit]));
+            assert_eq!(once, [Some(false), Some(false), None], "bit {bit}");
+            assert_eq!(flipped(first, &[0, bit]), Some(true), "bits 0 and {bit}");
         }
     }
 }

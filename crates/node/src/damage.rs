@@ -4,13 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hotshard_format::BUCKET_BYTES;
-use hotshard_format::cell::Cell;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
-use hotshard_map::{Extent, Map, Mark, Place, Proposal};
+use hotshard_map::{Extent, Mark, Place, Proposal};
 use rustc_hash::FxHashMap;
 
 use crate::channel::pool::Unreadable;
@@ -39,39 +37,6 @@ pub struct Damage {
     reporting: Every,
     needing: Every,
     warning: Every,
-}
-
-/// What a slot of one table can hold. Noise passes a cell's check once in 256 times, and hardly ever this too.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Bounds {
-    pub buckets: u32,
-    /// How many ids of segments have ever been in use.
-    segments: usize,
-}
-
-impl Bounds {
-    #[inline]
-    pub fn new(map: &Map, buckets: u32) -> Self {
-        Self { buckets, segments: map.segments.len() }
-    }
-
-    /// Whether a steward could have put the slot in this bucket.
-    #[inline]
-    pub fn admit(self, slot: Slot, bucket: u32) -> bool {
-        slot.fits(bucket, self.buckets)
-            && (slot.is_empty() || slot.is_lost() || slot.segment().index() < self.segments)
-    }
-
-    /// Whether these buckets can be taken as they are: each cell passes its check, and holds a slot
-    /// that may be there and is not lost.
-    #[inline]
-    pub fn are_plain(self, bytes: &[u8], numbers: impl IntoIterator<Item = u32>) -> bool {
-        let unused = Cell::of(Slot::UNUSED);
-        bytes.chunks(BUCKET_BYTES as usize).zip(numbers).all(|(bytes, number)| {
-            let is_plain = |slot: Slot| self.admit(slot, number) && !slot.is_lost();
-            Cell::all_in(bytes).all(|cell| cell == unused || cell.sound().is_some_and(is_plain))
-        })
-    }
 }
 
 impl Context {
@@ -146,8 +111,7 @@ impl Context {
 
     /// Takes note of damaged replicas of slots, and has the shard's steward go over its tables.
     ///
-    /// A swap may have had to pass over such a slot. It must be mended while the other table is there,
-    /// or else a correction might one day bring its old content back.
+    /// A swap may have had to pass over such a slot. It must be mended while the other table is there.
     pub fn note_damaged_slots(&mut self, shard: ShardId, slots: u64) {
         if slots == 0 {
             return;

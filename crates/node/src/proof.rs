@@ -12,10 +12,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
-use hotshard_format::cell::Cell;
 use hotshard_format::ids::ServerId;
 use hotshard_format::peer::Cursor;
 use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::table::Cell;
 use hotshard_format::time::{LEASE, Moment, less_drift};
 use hotshard_format::write::Write;
 use smallvec::SmallVec;
@@ -39,7 +39,7 @@ pub enum Held {
     Survey(Asker, Range<u32>),
     Vouch(Peer, u64),
     Write(Asker, Box<HeldWrite>),
-    /// Buckets that look damaged, as a successor's slots would too.
+    /// Buckets that look damaged, and that a successor may have changed.
     Fetch(Box<Fetch>),
     /// A write-back, and the damage that it found where a successor's slot may have been.
     Swap(Box<(Swap, Cell)>),

@@ -25,16 +25,14 @@ pub enum Purpose {
     Clock(Moment),
     /// Bytes of a segment, which either replica can give.
     Segment(Address, Reader),
-    /// A part of one replica of a log.
+    /// A part of one replica of a log, or other bytes that their reader polls for.
     Log(Reply),
-    /// A lookup's two buckets, straight from a pooled shard's primary table.
+    /// A lookup's buckets, straight from a pooled shard's primary table.
     Direct(RequestId, Epoch),
     /// Buckets for the steward's index.
     Buckets(Fetch),
     /// Unused slots for one of a new cluster's tables.
     FreshRun(FreshRun),
-    /// One replica of the record that a doubtful slot points at.
-    Witness(ShardId, Slot, Address),
     /// One replica of a batch. The result is the fence word, read after the write.
     Append {
         batch: BatchNumber,

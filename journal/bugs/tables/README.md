@@ -7,6 +7,9 @@ These bugs are about the hash tables in the pool, with their growth, repair and 
 | [drain-drops-last-index](drain-drops-last-index.md) | 2027-01-08 | Moving a shard with no readable table threw its last index away. |
 | [lone-old-table-serves-old-value](lone-old-table-serves-old-value.md) | 2027-01-08 | A lone table of an earlier release served an old value (partly open). |
 | [noise-beats-the-good-table](noise-beats-the-good-table.md) | 2027-01-07 | Noise in one table beat the good one (partly open). |
+| [drain-drops-last-index](drain-drops-last-index.md) | 2027-01-08 | Moving a shard with no readable table threw its last index away (partly open). |
+| [lone-old-table-serves-old-value](lone-old-table-serves-old-value.md) | 2027-01-08 | A lone table of an earlier release served an old value. |
+| [noise-beats-the-good-table](noise-beats-the-good-table.md) | 2027-01-07 | Noise in one table beat the good one. |
 | [slots-had-no-check](slots-had-no-check.md) | 2027-01-07 | A flipped bit in one table made a key absent. |
 | [thawed-steward-ruins-slots](thawed-steward-ruins-slots.md) | 2027-01-07 | A thawed steward called its heir's slots lost. |
 | [thawed-write-back-replaces-damage](thawed-write-back-replaces-damage.md) | 2027-01-07 | A thawed steward could put an old slot over its heir's damaged one. |

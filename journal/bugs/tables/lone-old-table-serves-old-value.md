@@ -1,4 +1,6 @@
-# A lone table of an earlier release served an old value (partly open)
+# A lone table of an earlier release served an old value
+
+> Replaced by [converting-tables](../../design/tables/converting-tables.md): a former table is no longer believed alone.
 
 Date: 2027-01-08
 

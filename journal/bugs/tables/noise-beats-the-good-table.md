@@ -1,4 +1,6 @@
-# Noise in one table beat the good one (partly open)
+# Noise in one table beat the good one
+
+> Replaced by [checked-cells](../../design/tables/checked-cells.md): no noise passes a check of 64 bits.
 
 Date: 2027-01-07
 

@@ -1,5 +1,7 @@
 # Two flipped bits and a dead server stopped all puts
 
+> Replaced by [checked-cells](../../design/tables/checked-cells.md): only one flipped bit is put right now, and a cell with more is awaited.
+
 Date: 2027-01-07
 
 Found by a tester of the fix for damaged slots.

@@ -10,3 +10,5 @@ These decisions are about the hash tables in the pool, with their growth, repair
 | [stale-tables](stale-tables.md) | 2027-01-05 | What a memory server keeps while it is only away. |
 | [one-replica-repair](one-replica-repair.md) | 2027-01-06 | Why a repair writes only the missing replica of a table, and how that finds room. |
 | [bequests](bequests.md) | 2027-01-08 | Why a giver keeps an index until its heir has it, and what makes a supplied bucket right. |
+| [checked-cells](checked-cells.md) | 2027-01-08 | Pool format 4: a 64-bit check in each cell, one home bucket, and a dense index. |
+| [converting-tables](converting-tables.md) | 2027-01-08 | How a running pool gets from the former tables to those of format 4. |

@@ -32,6 +32,6 @@ pub fn batch(bytes: &[u8]) {
     written[usize::from(place) * length / 256] ^= flip;
     let stored = Stored::decode(&written, AT, &checksums).ok().map(|stored| stored.entries);
     let read = Record::decode(&written[offset as usize..], AT.plus(offset), &checksums);
-    assert!(stored.map_or(flip != 0, |entries| entries == [entry]));
+    assert!(stored.map_or(flip != 0, |entries| entries == [entry.modern()]));
     assert!(read.map_or(flip != 0, |read| read == record));
 }

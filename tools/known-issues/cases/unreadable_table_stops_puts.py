@@ -17,7 +17,7 @@ def case(control):
         pool.put(node, {b"first": b"1"})
         rig.sleep(1)
         tables = {server: pool.Region(server).read(pool.TABLES, TABLE_BYTES) for server in c.servers}
-        holders = [server for server, table in tables.items() if any(any(table[at : at + 4]) for at in range(0, TABLE_BYTES, 16))]
+        holders = [server for server, table in tables.items() if any(any(table[at : at + 4]) for at in range(0, TABLE_BYTES, pool.CELL))]
         rig.need(len(holders) == 2, "the tables are not where they were expected")
         pool.put(node, {b"large:%d" % nth: VALUE for nth in range(80)}, 4)
         node.kill()

@@ -18,6 +18,7 @@ import rig
 
 MIB = 1 << 20
 TABLES = 16384  # where tables begin, and the grid on which segments are placed from the top
+CELL = 32  # a slot, which begins with its tag, and its check
 BATCH_HEAD, RECORD_HEAD = struct.Struct("<QQQQII"), struct.Struct("<QQHHI")
 
 

@@ -23,6 +23,8 @@ pub struct Faults {
     pub blocks: Vec<(Hosts, Hosts, Nanos)>,
     /// The one memory server in which bits may have flipped.
     pub damaged: Option<usize>,
+    /// That of the release that runs.
+    pub pool_format: u16,
     /// Whether new segments are filled with old bytes.
     pub litters: bool,
     /// Whether tables have been lost whose index has to outlive them.
@@ -34,7 +36,10 @@ pub struct Faults {
 
 impl Faults {
     pub fn new(scenes: Vec<Scene>) -> Self {
+        let mut acts = scenes.iter().flat_map(|scene| &scene.acts);
+        let upgrades = acts.any(|(.., fault)| matches!(fault, Fault::Upgrade { .. }));
         Self {
+            pool_format: if upgrades { 3 } else { hotshard_format::POOL_FORMAT },
             scenes,
             waiting: Vec::new(),
             paused_until: [0; HOSTS],

@@ -2,7 +2,7 @@
 
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::time::LEASE;
-use hotshard_map::{Change, Delta, Extents, MemberState};
+use hotshard_map::{Change, Delta, Extents, MemberState, Space};
 use hotshard_node::{Node, Phase};
 
 use crate::dice::Nanos;
@@ -53,6 +53,7 @@ impl World {
         self.faults.excuses.ids_are_rationed(self.map().rationed.is_some(), now);
         self.tally.add("maps with no room", (!space.has_room()).into());
         self.judge_losses();
+        self.judge_former_tables();
         self.follow_drains();
     }
 
@@ -156,8 +157,12 @@ impl World {
             && !self.faults.excuses.data_lost
         {
             Some("a table is stale".into())
-        } else if map.all_shards().any(|(id, _)| !map.is_written(id))
-            && !self.faults.excuses.data_lost
+        } else if map.all_shards().any(|(id, row)| {
+            !map.is_written(id)
+                || row.tables.is_former()
+                    && map.globals.space == Space::Ample
+                    && self.faults.pool_format == hotshard_format::POOL_FORMAT
+        }) && !self.faults.excuses.data_lost
         {
             Some("a table lacks its checks or its unused slots".into())
         } else {

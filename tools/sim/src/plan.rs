@@ -215,8 +215,11 @@ pub enum Flips {
     /// A run of zeros on that server, from part of a slot to many pages. Tables that are still being
     /// written are spared.
     Zeros,
-    /// A run of slots turns to noise there.
+    /// A run of bytes turns to noise there.
     Noise,
+    /// A run of bytes there turns to those of a neighbour, of other buckets or of another table. In a former
+    /// table that excuses every error but no wrong answer.
+    Misplace,
     /// One bit, two bits or zeros in every replica, which excuses every error but no wrong answer.
     Ruin,
 }
@@ -289,8 +292,8 @@ pub enum Fault {
         flips: Flips,
         one_in: u32,
     },
-    /// All nodes and coordinators are restarted over the pool and the state of an older release. If
-    /// that is `damaged`, no memory server may fail until its tables have their checks.
+    /// Until this, the pool has a former format. All nodes and coordinators are then restarted, and convert its
+    /// tables. If one of those is left alone, that excuses every error but no wrong answer.
     Upgrade {
         damaged: bool,
     },

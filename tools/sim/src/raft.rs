@@ -36,13 +36,6 @@ impl Raft {
     pub fn committed(&self) -> usize {
         self.log.len()
     }
-
-    /// Has all coordinators, which are stopped, start from this state.
-    pub fn restore(&mut self, state: State) {
-        self.oldest = (self.committed(), state.clone());
-        self.stored.fill(self.oldest.clone());
-        (self.state, self.pending, self.strays) = (state, Vec::new(), Vec::new());
-    }
 }
 
 impl World {
@@ -60,6 +53,7 @@ impl World {
     }
 
     pub(crate) fn propose(&mut self, c: usize, command: Command) {
+        let command = command.with_pool_format(self.faults.pool_format);
         self.trace(format_args!("coordinator{c} proposes {command:?}"));
         if self.raft.leader == Some(c) && self.raft.loses_proposals_until[c] <= self.now() {
             self.raft.pending.push(command);

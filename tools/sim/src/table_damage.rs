@@ -1,12 +1,13 @@
-//! Damage to the tables in the pool, and tables of an older pool format.
+//! Damage to the tables in the pool, and tables of a former pool format.
 
-use hotshard_control::State;
-use hotshard_format::cell::Cell;
 use hotshard_format::checksum::{Address, Checksums};
-use hotshard_format::ids::MapVersion;
+use hotshard_format::former::FormerCell;
+use hotshard_format::layout::{Layout, padded};
 use hotshard_format::record::Record;
-use hotshard_format::slot::{SLOT_BYTES, Slot};
-use hotshard_map::{Extent, Settings};
+use hotshard_format::slot::Slot;
+use hotshard_format::table::{CELL_BYTES, Cell};
+use hotshard_format::{BUCKET_BYTES, POOL_FORMAT};
+use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
 
 use crate::dice::{Dice, MILLI, SECOND};
@@ -26,6 +27,8 @@ impl Plan {
         // While links stay cut, the group must serve every key, also with the good replica out of reach.
         let all = [Flips::One, Flips::One, Flips::Several, Flips::Zeros, Flips::Noise, Flips::Ruin];
         let flips = if self.cuts.is_empty() { dice.pick(&all) } else { Flips::One };
+        let flips =
+            if flips == Flips::Noise && self.seed % 2 == 1 { Flips::Misplace } else { flips };
         let (longest_gap, mut at) =
             (dice.spread(20 * MILLI, SECOND), dice.between(0, self.load.span));
         if flips == Flips::One && dice.percent(50) {
@@ -48,7 +51,8 @@ impl Plan {
 /// the cell's offset there.
 struct Position {
     places: Vec<(usize, u64)>,
-    has_checks: bool,
+    layout: Layout,
+    number: u32,
     is_written: bool,
 }
 
@@ -58,24 +62,47 @@ impl World {
         let all = map.all_shards().flat_map(|(id, row)| {
             let tables =
                 Vec::from_iter(row.tables.all_replicas().filter_map(|it| self.place_of(&it)));
-            (0..row.tables.bytes()).step_by(SLOT_BYTES).map(move |within| Position {
-                places: Vec::from_iter(tables.iter().map(|&(s, base)| (s, base + within))),
-                has_checks: map.has_checks(id)
-                    && map.settings.pool_format == hotshard_format::POOL_FORMAT,
+            let (layout, shape) = (map.layout(id), row.tables.shape());
+            shape.positions(0..shape.buckets).map(move |number| Position {
+                places: Vec::from_iter(
+                    tables.iter().map(|&(s, base)| (s, base + shape.offset(number))),
+                ),
+                layout,
+                number,
                 is_written: map.is_written(id),
             })
         });
         all.collect()
     }
 
-    fn cell(&self, (s, offset): (usize, u64)) -> Cell {
+    fn cell(&self, layout: Layout, (s, offset): (usize, u64)) -> Cell {
         let region = self.servers[s].as_ref().expect("it has the table").region.bytes();
-        Cell::all_in(&region[offset as usize..]).next().expect("a table lies in its region")
+        padded(&region[offset as usize..][..layout.shape().cell_bytes()])
     }
 
-    fn change_cell(&mut self, place @ (s, offset): (usize, u64), flipped: u128) {
-        let bytes = (u128::from_le_bytes(*self.cell(place).as_bytes()) ^ flipped).to_le_bytes();
-        self.servers[s].iter_mut().for_each(|it| it.run(Verb::Write { offset, bytes: &bytes }));
+    fn put_cell(&mut self, layout: Layout, (s, offset): (usize, u64), cell: Cell) {
+        let bytes = layout.bytes(&cell);
+        self.servers[s].iter_mut().for_each(|it| it.run(Verb::Write { offset, bytes }));
+    }
+
+    /// The bytes of all tables end to end, as far as they are sound. Damage that is copied on could come
+    /// back to where it once belonged, and no check can tell a cell from its own earlier content.
+    fn sound_bytes(&self, positions: &[Position]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for Position { places, layout, number, .. } in positions {
+            let mut cells = places.iter().map(|&place| self.cell(*layout, place));
+            let cell = cells.find(|cell| layout.sound(*number, cell).is_some());
+            bytes.extend_from_slice(layout.bytes(&cell.unwrap_or_default()));
+        }
+        bytes
+    }
+
+    /// A former table is refused while it is alone.
+    pub(crate) fn judge_former_tables(&mut self) {
+        if self.map().shards.iter().any(|row| row.tables.is_former() && !row.tables.suffice()) {
+            self.faults.excuses.data_lost = true;
+            self.tally.add("maps with a former table left alone", 1);
+        }
     }
 
     /// Whether the bytes on the servers that are up make some key unreadable: its shard's tables were lost
@@ -97,108 +124,139 @@ impl World {
                 !replicas.is_empty() && !replicas.into_iter().any(decodes)
             })
         };
-        map.shards.iter().any(|row| {
-            let table = row.tables.replicas.iter().find_map(within_reach);
-            let cells = Cell::all_in(table.map_or(&[], |it| &it[..row.tables.bytes() as usize]));
-            row.tables.are_lost()
-                || cells.filter_map(Cell::corrected).filter(|it| !it.is_empty()).any(is_damaged)
+        map.all_shards().any(|(id, row)| {
+            let (table, layout) =
+                (row.tables.replicas.iter().find_map(within_reach), map.layout(id));
+            let cells = layout.cells(table.map_or(&[], |it| &it[..row.tables.bytes() as usize]));
+            let slots =
+                (0..).zip(cells).filter_map(|(position, cell)| layout.legible(position, &cell));
+            row.tables.are_lost() || slots.filter(|it| !it.is_empty()).any(is_damaged)
         })
     }
 
     pub(crate) fn damage_tables(&mut self, s: usize, flips: Flips, one_in: u32) {
-        let is_one_server = matches!(flips, Flips::Several | Flips::Zeros | Flips::Noise);
+        let is_one_server = !matches!(flips, Flips::One | Flips::Ruin);
         let s = if is_one_server { *self.faults.damaged.get_or_insert(s) } else { s };
         let excuses = &mut self.faults.excuses;
         if flips == Flips::Ruin {
             (excuses.data_lost, excuses.double_loss) = (true, true);
         }
-        // How many more halves of cells the present run takes.
-        let mut run = 0;
-        for Position { places, has_checks, is_written } in self.positions() {
-            if !has_checks || run == 0 && self.dice.below(one_in as usize) > 0 {
+        let positions = self.positions();
+        let source =
+            if flips == Flips::Misplace { self.sound_bytes(&positions) } else { Vec::new() };
+        // The present run, in the bytes of all tables end to end, and how far off a misplaced one comes from.
+        let (mut run, mut shift, mut start) = (0..0, 0, 0);
+        for Position { places, layout, number, is_written } in positions {
+            let size = layout.shape().cell_bytes();
+            let own = start..start + size;
+            start = own.end;
+            let is_spared = layout.checks.is_none() && flips != Flips::Misplace;
+            if is_spared || run.end <= own.start && self.dice.below(one_in as usize) > 0 {
                 continue;
             }
-            let mut zeroed = 0;
-            if flips == Flips::Zeros {
-                let begins_halfway = run == 0 && self.dice.percent(20);
-                run = if run == 0 { self.dice.spread(1, 4096) } else { run };
-                for half in u32::from(begins_halfway)..2 {
-                    zeroed |= u128::from(if run > 0 { u64::MAX } else { 0 }) << (64 * half);
-                    run = run.saturating_sub(1);
-                }
-            } else if flips == Flips::Noise {
-                run = if run == 0 { 2 * self.dice.spread(1, 2048) } else { run } - 2;
-            } else if flips == Flips::Ruin && self.dice.percent(20) {
-                zeroed = u128::MAX;
+            if run.end <= own.start
+                && matches!(flips, Flips::Zeros | Flips::Noise | Flips::Misplace)
+            {
+                let first =
+                    own.start + if self.dice.percent(20) { self.dice.below(size) } else { 0 };
+                let length = self.dice.spread(1, 64 << 10) as usize;
+                run = first
+                    ..first
+                        + if self.dice.percent(50) {
+                            length.next_multiple_of(size)
+                        } else {
+                            length
+                        };
+                let unit = self.dice.pick(&[1, size, size, BUCKET_BYTES as usize]);
+                let (length, near) = (source.len().max(unit), self.dice.percent(50));
+                let distance = unit * if near { 1 } else { 1 + self.dice.below(length / unit) };
+                shift = if self.dice.percent(50) { distance } else { length - distance };
             }
+            let is_wiped = flips == Flips::Ruin && self.dice.percent(20);
             let is_hit = |place: &&(usize, u64)| match flips {
                 Flips::One => place.0 == s,
-                Flips::Several | Flips::Zeros | Flips::Noise => place.0 == s && places.len() == 2,
                 Flips::Ruin => true,
+                _ => place.0 == s && places.len() == 2,
             };
-            for &place in places.iter().filter(is_hit).filter(|_| is_written || zeroed == 0) {
-                let cell = self.cell(place);
-                if cell.sound().is_some() || !is_written && cell == Cell::default() {
-                    let flipped = match zeroed {
-                        0 => flips.draw(&mut self.dice),
-                        _ => u128::from_le_bytes(*cell.as_bytes()) & zeroed,
-                    };
-                    self.change_cell(place, flipped);
+            for &place in places.iter().filter(is_hit) {
+                let before = self.cell(layout, place);
+                if layout.sound(number, &before).is_none()
+                    && (is_written || before != Cell::default())
+                {
+                    continue;
+                }
+                let mut cell = before;
+                let in_run = own.clone().zip(&mut cell).filter(|(at, _)| run.contains(at));
+                match flips {
+                    _ if is_wiped => cell = Cell::default(),
+                    Flips::Zeros => in_run.for_each(|(_, byte)| *byte = 0),
+                    Flips::Noise => in_run.for_each(|(_, byte)| *byte = self.dice.any() as u8),
+                    Flips::Misplace => {
+                        in_run.for_each(|(at, byte)| *byte = source[(at + shift) % source.len()])
+                    }
+                    Flips::One | Flips::Several | Flips::Ruin => {
+                        flips.flip(&mut cell, &mut self.dice)
+                    }
+                }
+                // A shift by the whole length would give a table the other's cell for the same position.
+                if cell != before && (flips != Flips::Misplace || shift % source.len() != 0) {
+                    self.put_cell(layout, place, cell);
                     self.tally.add("slots damaged", 1);
+                    self.faults.excuses.data_lost |= layout.checks.is_none();
                 }
             }
         }
     }
 
-    /// Stops all nodes and coordinators, and leaves the pool and the state as an older release would
-    /// have. If `damaged`, some slots on which both tables agree get a flipped bit in one.
+    /// Stops all nodes and coordinators, and lets them start as this release. Half the time the cells lose
+    /// their checks, as before pool format 3. If `damaged`, some on which both tables agree are changed in one.
     pub(crate) fn upgrade(&mut self, damaged: bool) {
         let nodes = (0..self.setup.nodes).map(Host::Node);
         for host in nodes.chain((0..COORDINATORS).map(Host::Coordinator)) {
             self.inflict(host, Fault::Crash { down: 10 * MILLI, silent: false });
         }
-        for Position { places, .. } in self.positions() {
-            for &place in &places {
-                let cell = self.cell(place);
-                let slot = cell.corrected().or(cell.is_blank().then_some(Slot::UNUSED));
-                let bare = slot.expect("at most one bit has flipped").bits();
-                self.change_cell(place, u128::from_le_bytes(*cell.as_bytes()) ^ bare);
+        let are_bare = self.dice.percent(50);
+        for Position { places, layout, .. } in self.positions() {
+            let former = |world: &Self, place| FormerCell::at_start(&world.cell(layout, place));
+            for &place in places.iter().filter(|_| are_bare) {
+                let slot = former(self, place).unchecked();
+                self.put_cell(layout, place, padded(&slot.to_bytes()[..size_of::<u128>()]));
             }
             let bit = self.dice.below(128 * 8);
             if let [one, other] = places[..]
-                && (damaged && self.cell(one) == self.cell(other))
-                && (bit < 128 && !NEAR.contains(&bit))
+                && (damaged && former(self, one) == former(self, other))
+                && (bit < 160 && !(are_bare && NEAR.contains(&bit)))
             {
+                let bits = match bit {
+                    ..128 => former(self, one).0 ^ 1 << bit,
+                    128..140 => 0,
+                    140..150 => FormerCell::of(Slot::UNUSED).0,
+                    _ => u128::from(self.dice.any()) << 64 | u128::from(self.dice.any()),
+                };
                 let place = self.dice.pick(&[one, other]);
-                self.change_cell(place, 1 << bit);
+                self.put_cell(layout, place, padded(&bits.to_le_bytes()));
                 self.tally.add("slots damaged", 1);
                 self.tally.add("unchecked slots damaged", 1);
             }
         }
-        let state = self.raft.state.encode();
-        let ((start, settings), rest): ((([u8; 2], MapVersion), Settings), _) =
-            postcard::take_from_bytes(&state).expect("the map follows the header");
-        let older = postcard::to_stdvec(&(start, Settings { pool_format: 2, ..settings }));
-        let state = [&older.expect("it was just read")[..], rest].concat();
-        self.raft.restore(State::decode(&state).expect("only a number has changed"));
+        self.faults.pool_format = POOL_FORMAT;
         self.tally.add("upgrades", 1);
     }
 }
 
 impl Flips {
-    fn draw(self, dice: &mut Dice) -> u128 {
-        let (first, gap) = (dice.below(128) as u32, 1 + dice.below(127) as u32);
-        let two = (1u128 | 1 << gap).rotate_left(first);
-        match self {
-            Self::One => 1 << first,
-            Self::Noise => u128::from(dice.any()) << 64 | u128::from(dice.any()),
-            Self::Zeros => unreachable!("what zeros flip depends on the cell"),
-            Self::Ruin => dice.pick(&[1 << first, two]),
-            Self::Several => {
-                let byte = u128::from(dice.between(1, 255)) << (first / 8 * 8);
-                let three = two ^ 1 << dice.below(128);
-                dice.pick(&[1 << first, two, three, byte])
-            }
+    fn flip(self, cell: &mut Cell, dice: &mut Dice) {
+        const BITS: usize = 8 * CELL_BYTES;
+        let first = dice.below(BITS);
+        let bits = [first, (first + 1 + dice.below(BITS - 1)) % BITS, dice.below(BITS)];
+        let count = match self {
+            Self::Several => dice.below(4),
+            Self::Ruin => 1 + dice.below(2),
+            _ => 1,
+        };
+        bits[..count].iter().for_each(|bit| cell[bit / 8] ^= 1 << (bit % 8));
+        if count == 0 {
+            cell[first / 8] ^= dice.between(1, 255) as u8;
         }
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anstream::println;
-use hotshard_format::cell::Cell;
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::slot::Slot;
 use hotshard_map::{ToCoordinator, ToNode};
@@ -153,9 +152,8 @@ fn describe(verb: Verb) -> String {
 
 /// A swap is of a slot or of a word.
 fn operand(bytes: &[u8]) -> String {
-    Cell::all_in(bytes)
-        .next()
-        .map_or_else(|| format!("{bytes:?}"), |it| describe_slot(it.unchecked()))
+    let slot = bytes.first_chunk().map(|&slot| Slot::from_bytes(slot));
+    slot.map_or_else(|| format!("{bytes:?}"), describe_slot)
 }
 
 fn describe_slot(slot: Slot) -> String {

@@ -2,9 +2,8 @@
 
 use hotshard_cluster::{Role, Signal, Spec};
 use hotshard_format::BUCKET_BYTES;
-use hotshard_format::cell::Cell;
 use hotshard_format::footer::FOOTER;
-use hotshard_format::slot::{SLOT_BYTES, Slot};
+use hotshard_format::table::BUCKET_CELLS;
 use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
@@ -13,6 +12,25 @@ use crate::damage::{outlast_the_leader, problems, read_region, run};
 use crate::support::{Content, Local, PATIENCE, eventually};
 
 const EXPECTED_KEYS: u64 = 2000;
+/// The buckets that earlier releases made for those.
+const FORMER_BUCKETS: u32 = 182;
+
+/// Of two words, or of one in an earlier release's table.
+pub type Cell<const WORDS: usize = 2> = [u128; WORDS];
+
+pub fn is_used<const WORDS: usize>(cell: &Cell<WORDS>) -> bool {
+    cell[0] as u32 != 0
+}
+
+fn bits<const WORDS: usize>(numbers: &[usize]) -> Cell<WORDS> {
+    let mut cell = [0; WORDS];
+    numbers.iter().for_each(|bit| cell[bit / 128] ^= 1 << (bit % 128));
+    cell
+}
+
+pub fn xor<const WORDS: usize>(one: Cell<WORDS>, other: Cell<WORDS>) -> Cell<WORDS> {
+    std::array::from_fn(|word| one[word] ^ other[word])
+}
 
 /// One shard, whose tables lie at the start of both servers.
 pub fn one_shard(spec: &mut Spec) {
@@ -27,47 +45,72 @@ fn cluster(policy: &str) -> Local {
     })
 }
 
-pub fn table(local: &Local, server: usize) -> Vec<u128> {
-    let length = hotshard_control::Config::buckets_for(EXPECTED_KEYS, 1) * BUCKET_BYTES as u32;
-    let read = Verb::Read { offset: FIRST_EXTENT, length };
-    run(local, server, &[read]).as_chunks().0.iter().copied().map(u128::from_le_bytes).collect()
+pub fn cells_of<const WORDS: usize>(local: &Local, server: usize) -> Vec<Cell<WORDS>> {
+    let buckets =
+        [FORMER_BUCKETS, hotshard_control::Config::buckets_for(EXPECTED_KEYS, 1)][WORDS - 1];
+    let read = Verb::Read { offset: FIRST_EXTENT, length: buckets * BUCKET_BYTES as u32 };
+    let bytes = run(local, server, &[read]);
+    Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u128::from_le_bytes))
+        .as_chunks()
+        .0
+        .to_vec()
+}
+
+fn table(local: &Local, server: usize) -> Vec<Cell> {
+    cells_of(local, server)
 }
 
 /// The table and the positions of its keys, once both servers have them all.
-pub fn tables_alike(local: &Local, keys: usize) -> (Vec<u128>, Vec<usize>) {
-    let (mut cells, mut used) = Default::default();
+pub fn tables_alike<const WORDS: usize>(
+    local: &Local,
+    keys: usize,
+) -> (Vec<Cell<WORDS>>, Vec<usize>) {
+    let (mut cells, mut used): (Vec<_>, _) = Default::default();
     eventually("the tables are alike", || {
-        cells = table(local, 0);
-        used = Vec::from_iter((0..cells.len()).filter(|&at| cells[at] as u32 != 0));
-        used.len() == keys && cells == table(local, 1)
+        cells = cells_of(local, 0);
+        used = Vec::from_iter((0..cells.len()).filter(|&at| is_used(&cells[at])));
+        used.len() == keys && cells == cells_of(local, 1)
     });
     (cells, used)
 }
 
 /// The same, once the unused slots are written too.
-fn table_at_rest(local: &Local, keys: usize) -> (Vec<u128>, Vec<usize>) {
-    eventually("no slot is zero", || (0..2).all(|server| !table(local, server).contains(&0)));
+fn table_at_rest(local: &Local, keys: usize) -> (Vec<Cell>, Vec<usize>) {
+    eventually("no slot is zero", || (0..2).all(|server| !table(local, server).contains(&[0; 2])));
     tables_alike(local, keys)
 }
 
 /// Flips the given bits at each position.
-pub fn flip(local: &Local, server: usize, flips: impl IntoIterator<Item = (usize, u128)>) {
-    let cells = table(local, server);
+pub fn flip<const WORDS: usize>(
+    local: &Local,
+    server: usize,
+    flips: impl IntoIterator<Item = (usize, Cell<WORDS>)>,
+) {
+    let cells = cells_of(local, server);
     let flipped =
-        Vec::from_iter(flips.into_iter().map(|(at, bits)| (at, (cells[at] ^ bits).to_le_bytes())));
-    let writes = flipped
-        .iter()
-        .map(|(at, bytes)| Verb::Write { offset: FIRST_EXTENT + (at * SLOT_BYTES) as u64, bytes });
+        flips.into_iter().map(|(at, bits)| (at, xor(cells[at], bits).map(u128::to_le_bytes)));
+    let flipped = Vec::from_iter(flipped);
+    let writes = flipped.iter().map(|(at, words)| Verb::Write {
+        offset: FIRST_EXTENT + (at * size_of_val(words)) as u64,
+        bytes: words.as_flattened(),
+    });
     run(local, server, &Vec::from_iter(writes));
 }
 
 /// Flips each bit in one used slot, and in one unused slot of a bucket that a key has.
-pub fn flip_every_bit(local: &Local, server: usize, cells: &[u128], used: &[usize]) {
+pub fn flip_every_bit<const WORDS: usize>(
+    local: &Local,
+    server: usize,
+    cells: &[Cell<WORDS>],
+    used: &[usize],
+) {
+    let last = BUCKET_BYTES as usize / size_of::<Cell<WORDS>>() - 1;
     let mut unused =
-        Vec::from_iter(used.iter().map(|at| at | 15).filter(|&at| cells[at] as u32 == 0));
+        Vec::from_iter(used.iter().map(|at| at | last).filter(|&at| !is_used(&cells[at])));
     unused.dedup();
     for positions in [used, &unused] {
-        flip(local, server, positions.iter().copied().zip((0..128).map(|bit| 1 << bit)));
+        let each = (0..128 * WORDS).map(|bit| bits::<WORDS>(&[bit]));
+        flip(local, server, positions.iter().copied().zip(each));
     }
 }
 
@@ -120,11 +163,9 @@ fn no_flipped_bit_in_either_table_changes_an_answer_or_stops_a_put() {
         assert_serves(&local, &content);
 
         // The steward has the buckets in memory now, so it is the swaps that meet these.
-        let flips = used
-            .iter()
-            .copied()
-            .skip(128)
-            .zip((0..256).map(|nth| (1 + nth / 128 * 2) << (nth % 127)));
+        let pairs =
+            (0..).map(|nth| bits::<2>(&[nth * 2 % 255, nth * 2 % 255 + 1][..1 + nth / 128 % 2]));
+        let flips = used.iter().copied().skip(128).zip(pairs);
         flip(&local, server, flips);
         content.values_mut().for_each(|value| value.push(b'+'));
         let () = local.redis(0).mset(&Vec::from_iter(&content)).unwrap();
@@ -144,13 +185,17 @@ fn zeros_in_either_table_change_no_answer_and_are_mended() {
         let content = local.fill(500);
         let (cells, used) = table_at_rest(&local, content.len());
         // A page, and beyond it the whole slot of each key or one half of it.
-        let page = (0..1024).map(|at| (at, !0));
-        let masks = [!0, !0 << 64, !0 >> 64].into_iter().cycle();
-        let zeroed = page.chain(used.iter().copied().filter(|&at| at >= 1024).zip(masks));
-        flip(&local, server, zeroed.map(|(at, mask)| (at, cells[at] & mask)));
+        let page = (0..512).map(|at| (at, [!0; 2]));
+        let masks = [[!0; 2], [0, !0], [!0, 0]].into_iter().cycle();
+        let zeroed = page.chain(used.iter().copied().filter(|&at| at >= 512).zip(masks));
+        flip(
+            &local,
+            server,
+            zeroed.map(|(at, mask)| (at, [0, 1].map(|word| cells[at][word] & mask[word]))),
+        );
         assert_serves(&local, &content);
         let now = table(&local, server);
-        flip(&local, server, (0..now.len()).map(|at| (at, now[at])).filter(|it| it.1 != 0));
+        flip(&local, server, (0..now.len()).map(|at| (at, now[at])).filter(|it| it.1 != [0; 2]));
         restart_nodes(&mut local);
         assert_serves(&local, &content);
         assert_eq!(redis::cmd("DBSIZE").query(&mut local.redis(1)), Ok(content.len()));
@@ -166,7 +211,7 @@ fn zeros_in_a_new_clusters_table_make_no_key_absent_while_the_other_is_away() {
     for steward_dies in [false, true] {
         let mut local = Local::with(|spec| {
             one_shard(spec);
-            (spec.expected_keys, spec.memory) = (Some(10_000_000), 1 << 30);
+            (spec.expected_keys, spec.memory) = (Some(3_333_333), 1 << 30);
             spec.add_flags(Role::Coordinator, ["--policy", "pooled"]);
         });
         let (content, steward) = (local.fill(50), steward(&local));
@@ -176,7 +221,7 @@ fn zeros_in_a_new_clusters_table_make_no_key_absent_while_the_other_is_away() {
             local.cluster.kill(Role::Node, steward).unwrap();
             await_heir(&local, 1);
         }
-        let bytes = u64::from(hotshard_control::Config::buckets_for(10_000_000, 1)) * BUCKET_BYTES;
+        let bytes = u64::from(hotshard_control::Config::buckets_for(3_333_333, 1)) * BUCKET_BYTES;
         for at in (0..bytes).step_by(PIECE as usize) {
             let zeros = vec![0; PIECE.min(bytes - at) as usize];
             run(&local, 0, &[Verb::Write { offset: FIRST_EXTENT + at, bytes: &zeros }]);
@@ -193,63 +238,70 @@ fn zeros_in_a_new_clusters_table_make_no_key_absent_while_the_other_is_away() {
     }
 }
 
-/// Noise passes a check once in 256 times. Here each wrong slot does, fits, and looks the newer one.
+/// Each key's cell is overwritten by one that is sound in its own place: an unused neighbour's, another key's,
+/// or that of the next bucket. Nothing is paused or killed, and the tables are read directly.
 #[test]
-fn noise_that_passes_its_check_loses_to_the_other_table() {
-    for (policy, server) in [("static", 0), ("static", 1), ("pooled", 0), ("pooled", 1)] {
-        let mut local = cluster(policy);
+fn misplaced_cells_in_either_table_change_no_answer_and_are_mended() {
+    for server in 0..2 {
+        let mut local = cluster("pooled");
         let content = local.fill(500);
         let (cells, used) = table_at_rest(&local, content.len());
-        let ghost = |at: usize| {
-            let slot = Slot::from_bits(cells[at] ^ 1 << 60 | 1 << 110);
-            u128::from_le_bytes(*Cell::of(slot).as_bytes())
+        let sources: [&dyn Fn(usize) -> usize; 3] =
+            [&|nth| used[nth] | (BUCKET_CELLS - 1), &|nth| used[(nth + 1) % used.len()], &|nth| {
+                (used[nth] + BUCKET_CELLS) % cells.len()
+            }];
+        let misplace = |local: &Local, source: &dyn Fn(usize) -> usize| {
+            let cells = table(local, server);
+            let copy = |nth: usize| (used[nth], xor(cells[used[nth]], cells[source(nth)]));
+            flip(local, server, (0..used.len()).map(copy));
         };
-        flip(&local, server, used.iter().map(|&at| (at, cells[at] ^ ghost(at))));
-        // The last slot of each bucket is unused, and shows the damage.
-        let last = (15..cells.len()).step_by(16).filter(|at| !used.contains(at));
-        flip(&local, server, last.map(|at| (at, 0xF0F0)));
+        for source in sources {
+            misplace(&local, source);
+            assert_serves(&local, &content);
+            // Damage in the second table is found only by those who write there.
+            let () = local.redis(0).mset(&Vec::from_iter(&content)).unwrap();
+            eventually("the table is mended", || table(&local, 0) == table(&local, 1));
+        }
+        misplace(&local, sources[0]);
         restart_nodes(&mut local);
         assert_serves(&local, &content);
     }
 }
 
-/// The server with the other table stays down, so a slot that could not be read would stop all cleaning.
 #[test]
-fn two_flipped_bits_are_put_right_in_the_only_table_within_reach() {
-    let mut local = cluster("pooled");
-    let content = local.fill(500);
-    let (cells, used) = table_at_rest(&local, content.len());
-    // One bit of the tag, and one of the tag, the size or the location.
-    let pairs = (0..64).map(|nth| 1 << (nth % 16) | 1 << (20 + nth));
-    flip(&local, 0, used.iter().copied().zip(pairs));
-    // Nobody reads the tables before this. After it, the steward may load them at once.
-    local.cluster.kill(Role::MemoryServer, 1).unwrap();
-    eventually("it is down", || local.cluster.status().unwrap()["memory_servers"] == 1);
-    let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
-    for (key, value) in &content {
-        eventually("the key is read", || {
-            let read = client.get_connection().and_then(|mut it| it.get::<_, Option<Vec<u8>>>(key));
-            read.inspect(|read| assert_eq!(read.as_ref(), Some(value))).is_ok()
+fn a_misplaced_cell_in_the_only_table_within_reach_is_refused_until_the_other_is_back() {
+    for (damaged, away) in [(0, 1), (1, 0)] {
+        let mut local = cluster("pooled");
+        let () = local.redis(0).set("budget", 1000).unwrap();
+        let (cells, used) = table_at_rest(&local, 1);
+        local.cluster.signal(Role::MemoryServer, away, Signal::STOP).unwrap();
+        (0..2).for_each(|node| local.cluster.kill(Role::Node, node).unwrap());
+        local.cluster.restart(Role::Node, 0).unwrap();
+        flip(&local, damaged, [(used[0], xor(cells[used[0]], cells[used[0] + 1]))]);
+        await_heir(&local, 2);
+        let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
+        let read = || client.get_connection()?.get::<_, Option<u32>>("budget");
+        eventually("the server is needed", || {
+            assert_ne!(read(), Ok(None));
+            problems(&local).contains("may hold the only good replica")
+        });
+        local.cluster.signal(Role::MemoryServer, away, Signal::CONT).unwrap();
+        eventually("the key is served", || {
+            read().inspect(|it| assert_eq!(*it, Some(1000))).is_ok()
         });
     }
-    eventually("the table is mended", || table(&local, 0) == cells);
 }
 
-/// Three flipped bits in the version can make a slot look newer than a change, which then passes over it.
+/// Flipped bits in the version make a slot look newer than a change.
 #[test]
 fn a_slot_that_looks_newer_than_a_change_is_mended_unasked() {
     let local = cluster("static");
     let () = local.redis(0).set("budget", 1000).unwrap();
-    let (cells, used) = table_at_rest(&local, 1);
-    let old = Cell::of(Slot::from_bits(cells[used[0]])).unchecked();
-    let looks_newer = |bits: &u128| {
-        let slot = Cell::all_in(&(cells[used[0]] ^ bits).to_le_bytes()).find_map(Cell::corrected);
-        slot.is_some_and(|slot| slot.says_the_same(old) && slot.is_after(old.after(old)))
-    };
-    let bits = (90..118).flat_map(|high| (86..high).map(move |low| 1 << high | 1 << low | 1 << 85));
-    let bits = bits.into_iter().find(looks_newer).unwrap();
-    for server in 0..2 {
-        flip(&local, server, [(used[0], bits)]);
+    let used = table_at_rest(&local, 1).1;
+    for (server, flipped) in
+        [(0, &[110][..]), (1, &[110]), (0, &[85, 100, 110]), (1, &[85, 100, 110])]
+    {
+        flip(&local, server, [(used[0], bits::<2>(flipped))]);
         let () = local.redis(0).set("budget", server).unwrap();
         table_at_rest(&local, 1);
     }
@@ -281,7 +333,7 @@ fn a_slot_that_is_ruined_in_both_tables_is_lost_until_that_is_accepted() {
         let position = table_at_rest(&local, 1).1[0];
         let content = local.fill(500);
         table_at_rest(&local, 1 + content.len());
-        (0..2).for_each(|server| flip(&local, server, [(position, 0xFF_FFFF)]));
+        (0..2).for_each(|server| flip(&local, server, [(position, [0xFF_FFFF, 0])]));
         restart_nodes(&mut local);
 
         let is_lost = |local: &Local, line: &[&str]| {
@@ -317,11 +369,10 @@ fn a_slot_that_only_an_absent_server_has_costs_no_other_key_and_no_put() {
         let mut holders = Vec::new();
         let key_at = |server| {
             let cells = table(&local, server);
-            let is_key = |cell: &u128| *cell as u32 != 0;
             cells
                 .iter()
-                .position(is_key)
-                .filter(|_| !cells.contains(&0))
+                .position(is_used)
+                .filter(|_| !cells.contains(&[0; 2]))
                 .map(|at| (server, at, cells[at]))
         };
         eventually("two tables have the key", || {
@@ -431,7 +482,7 @@ fn a_wiped_server_does_not_get_the_records_on_an_absent_one_freed() {
     let mut holders = Vec::new();
     eventually("two tables are written", || {
         let is_table = |&server: &usize| {
-            table(&local, server).iter().filter(|&&cell| cell as u32 != 0).count() == 1
+            table(&local, server).iter().filter(|cell| is_used(cell)).count() == 1
         };
         holders = Vec::from_iter((0..3).filter(is_table));
         holders.len() == 2

@@ -19,6 +19,7 @@ impl Cleaner {
     pub fn losses(view: View) -> u64 {
         let damaged = view.map.segments_with_lost_records().count()
             + view.map.shards_with_lost_slots().count()
+            + view.map.shards.iter().filter(|row| row.tables.await_acceptance()).count()
             + view.map.unsettled_shards().count()
             + view.map.needed_replicas().count();
         view.state.census.lost() + damaged as u64

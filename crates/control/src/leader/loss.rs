@@ -91,7 +91,9 @@ impl Leader {
         if view.awake >= self.acceptance.next_turn {
             self.acceptance = Acceptance { next_turn: view.awake + TURN, is_due: true };
             let gone = away.into_iter().map(|id| Step::ServerGone(*id));
-            let slots = map.shards_with_lost_slots().next().map(|_| Step::AcceptDamage);
+            let is_damaged = map.shards_with_lost_slots().next().is_some()
+                || map.shards.iter().any(|row| row.tables.await_acceptance());
+            let slots = is_damaged.then_some(Step::AcceptDamage);
             gone.chain(slots)
                 .chain(Cleaner::forfeit(view))
                 .for_each(|step| self.batcher.push(step));

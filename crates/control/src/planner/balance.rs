@@ -101,7 +101,7 @@ pub(super) fn is_hot(node: &Node, gauge: &Gauge) -> bool {
 /// relief comes at once, however long the table takes to load, and must repay that before the shard
 /// may move again.
 fn pays(piece: &Piece, relief: f64) -> bool {
-    let bytes = if piece.owned { piece.bytes as f64 } else { 0.0 };
+    let bytes = if piece.owned { piece.table_bytes as f64 } else { 0.0 };
     relief * DWELL.as_secs_f64() > MOVE_SECONDS + bytes / CPU_BYTES_PER_SECOND
 }
 

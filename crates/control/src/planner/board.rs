@@ -17,7 +17,7 @@ use crate::state::{Holding, poolable};
 /// promised 10 s, which bounds the tables that are loaded whatever the traffic does, and coordinators
 /// see a move up to a turn apart. The planner assumes nothing else about how long heat lasts.
 pub(super) const DWELL: Duration = Duration::from_secs(10).saturating_add(TURN);
-/// The most bytes of index that one node is asked to load in a turn. The first table may be larger.
+/// The most bytes of tables that one node is asked to load in a turn. The first table may be larger.
 const INTAKE: u64 = 32 << 20;
 
 /// A member that is not being evicted.
@@ -58,13 +58,14 @@ impl Node {
     }
 
     /// Whether it can be asked to own another table in this turn.
-    pub fn can_load(&self, bytes: u64) -> bool {
-        self.room() >= bytes && (self.intake == 0 || self.intake + bytes <= INTAKE)
+    pub fn can_load(&self, piece: &Piece) -> bool {
+        self.room() >= piece.bytes
+            && (self.intake == 0 || self.intake + piece.table_bytes <= INTAKE)
     }
 
     /// Whether it can take a shard as it is.
     pub fn can_take(&self, piece: &Piece) -> bool {
-        self.open && (!piece.owned || self.can_load(piece.bytes))
+        self.open && (!piece.owned || self.can_load(piece))
     }
 
     /// By what share of their mean its shards' requests differ, beyond chance. A hot set makes them
@@ -90,7 +91,9 @@ impl Node {
 pub(super) struct Piece {
     pub id: ShardId,
     pub owned: bool,
+    /// The memory that its index takes, and what has to be read to load that.
     pub bytes: u64,
+    pub table_bytes: u64,
     pub rates: Rates,
     /// Requests a second, over a longer time than `rates`.
     pub heat: f32,
@@ -137,8 +140,9 @@ impl<'a> Board<'a> {
             let Ok(at) = nodes.binary_search_by_key(&steward, |node| node.id) else { continue };
             let node = &mut nodes[at];
             // A table that is being rebuilt will soon need its new size.
-            let bytes = row.draft.as_ref().unwrap_or(&row.tables).bytes();
-            let piece = Piece { id, owned, bytes, rates: heat.quick, heat: heat.calm };
+            let tables = row.draft.as_ref().unwrap_or(&row.tables);
+            let (bytes, table_bytes) = (tables.index_bytes(), tables.bytes());
+            let piece = Piece { id, owned, bytes, table_bytes, rates: heat.quick, heat: heat.calm };
             node.holding.add(owned, bytes);
             node.load += piece.load();
             node.newest_load += f64::from(heat.newest.load(owned));
@@ -147,7 +151,7 @@ impl<'a> Board<'a> {
             node.hearsay += if is_new { piece.load() } else { 0.0 };
             node.variance += f64::from(heat.quick.variance(owned));
             if advised.is_some() {
-                node.intake += if owned { bytes } else { 0 };
+                node.intake += if owned { table_bytes } else { 0 };
             } else if view.map.bequest(id).is_none()
                 && (node.draining || row.draft.is_none() && view.map.can_load(&row.tables))
             {
@@ -194,7 +198,7 @@ impl<'a> Board<'a> {
         target.holding.add(owned, piece.bytes);
         target.load += f64::from(piece.rates.load(owned));
         target.hearsay += f64::from(piece.rates.load(owned));
-        target.intake += if owned { piece.bytes } else { 0 };
+        target.intake += if owned { piece.table_bytes } else { 0 };
         let placement = Placement { steward: target.id, owned };
         let epoch = self.view.map.shards[piece.id.index()].epoch;
         self.advice.insert(piece.id, Advice { shard: piece.id, epoch, placement });

@@ -107,7 +107,7 @@ fn promote(board: &mut Board, at: usize, pooled: &[Piece], mut owned: Vec<Piece>
             }
         }
         room -= piece.bytes;
-        if piece.bytes <= present && board.nodes[at].can_load(piece.bytes) {
+        if piece.bytes <= present && board.nodes[at].can_load(piece) {
             board.place(piece, at, at, true);
         }
         present = present.saturating_sub(piece.bytes);
@@ -147,7 +147,7 @@ pub(super) fn rehome(board: &mut Board, by_pressure: bool, mut ration: Option<&m
                 let node = &board.nodes[*to];
                 let pressed =
                     by_pressure && node.pressure_with(piece.rates.load(true).into()) > 1.0;
-                node.can_load(piece.bytes) && !pressed
+                node.can_load(&piece) && !pressed
             });
             if let Some(to) = takers.min_by_key(|to| board.nodes[*to].holding.shards()) {
                 if ration.as_mut().is_some_and(|ration| !ration.take(board.view)) {

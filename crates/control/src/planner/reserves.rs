@@ -7,8 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::Incarnation;
+use hotshard_map::INDEX_BYTES_PER_BUCKET;
 
 use super::board::Board;
 use super::pressure::{Gauge, busy_share, mean};
@@ -95,7 +95,9 @@ impl Reserves {
 fn index_bytes(view: View) -> u64 {
     let settings = view.map.settings;
     match view.state.formed() {
-        true => view.map.shards.iter().map(|row| row.tables.bytes()).sum(),
-        false => u64::from(settings.shards) * u64::from(settings.first_buckets) * BUCKET_BYTES,
+        true => view.map.shards.iter().map(|row| row.tables.index_bytes()).sum(),
+        false => {
+            u64::from(settings.shards) * u64::from(settings.first_buckets) * INDEX_BYTES_PER_BUCKET
+        }
     }
 }

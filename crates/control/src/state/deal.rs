@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
-use hotshard_map::{Mark, Placement, Shard, Tables};
+use hotshard_map::{Mark, Placement, Shard};
 
 use super::{State, poolable};
 use crate::Policy;
@@ -84,10 +84,13 @@ impl State {
         let mut formed = self.clone();
         let mut dealer = Dealer::new(self, hints);
         for id in (0..self.map.settings.shards).map(ShardId) {
-            let Some(tables) = formed.new_tables(self.map.settings.first_buckets) else { return };
+            let Some(mut tables) = formed.new_tables(self.map.settings.first_buckets) else {
+                return;
+            };
+            tables.generation = self.generation_of(&tables, None);
             let none = MapVersion(0);
             let row = Shard {
-                placement: dealer.deal(tables.bytes(), 0, true),
+                placement: dealer.deal(tables.index_bytes(), 0, true),
                 epoch: Epoch(1),
                 tables,
                 draft: None,
@@ -117,9 +120,10 @@ impl State {
             }
             if lost {
                 self.retire_tables(&row.tables);
-                row.tables = Tables::new(row.tables.born, row.tables.buckets, []);
+                (row.tables.replicas, row.tables.stale) = Default::default();
             }
-            row.placement = dealer.deal(row.tables.bytes(), load, poolable(&row.tables, &self.map));
+            row.placement =
+                dealer.deal(row.tables.index_bytes(), load, poolable(&row.tables, &self.map));
             row.epoch = row.epoch.next();
             self.heir_gone(id);
             self.replace_shard(id, row);

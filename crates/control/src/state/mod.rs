@@ -201,7 +201,10 @@ impl State {
             Step::Adopt(rules) => self.adopt(rules),
             Step::Upgrade { pool_format } => self.upgrade(pool_format),
             Step::MoveTables { shard, epoch, homes } => self.move_tables(shard, epoch, homes),
-            Step::AcceptDamage => self.note_accepted_damage(),
+            Step::AcceptDamage => {
+                self.note_accepted_damage();
+                self.accept_former_tables();
+            }
             Step::Count(ended) => self.count(ended),
             Step::Pack(is_packed) => self.pack(is_packed),
             Step::Ration(is_rationed) => self.ration(is_rationed),
@@ -321,10 +324,10 @@ impl State {
         self.census.replace_shard(old, &row);
         self.keeping.replace(old.map_or(&[], |old| &old.tables.stale), &row.tables.stale);
         let holding = self.holdings.entry(row.placement.steward).or_default();
-        holding.add(row.placement.owned, row.tables.bytes());
+        holding.add(row.placement.owned, row.tables.index_bytes());
         if let Some(old) = old {
             let holding = self.holdings.entry(old.placement.steward).or_default();
-            holding.remove(old.placement.owned, old.tables.bytes());
+            holding.remove(old.placement.owned, old.tables.index_bytes());
             if holding.shards() == 0 {
                 self.holdings.remove(&old.placement.steward);
             }

@@ -29,8 +29,13 @@ impl State {
         let needs_both = kept.is_none() || buckets != row.tables.buckets;
         let both = needs_both.then(|| self.draft_both(buckets, row.tables.buckets)).flatten();
         if let Some(draft) = both.or_else(|| self.draft_one(&row.tables, kept?.server)) {
-            self.put_shard(id, Shard { draft: Some(draft), ..row });
+            self.put_draft(id, row, draft);
         }
+    }
+
+    fn put_draft(&mut self, id: ShardId, row: Shard, mut draft: Tables) {
+        draft.generation = self.generation_of(&draft, Some(&row.tables));
+        self.put_shard(id, Shard { draft: Some(draft), ..row });
     }
 
     fn draft_both(&mut self, buckets: u32, old: u32) -> Option<Tables> {
@@ -108,7 +113,7 @@ impl State {
             && let Some(replicas) = self.sparing(bytes, take)
         {
             let draft = Tables::new(self.next_version(), buckets, replicas);
-            self.put_shard(id, Shard { draft: Some(draft), ..row });
+            self.put_draft(id, row, draft);
         }
     }
 
@@ -163,8 +168,9 @@ impl State {
         if !placement.owned {
             return poolable(tables, &self.map);
         }
-        let freed = if stays && old.placement.owned { old.tables.bytes() } else { 0 };
-        let index_bytes = self.holding(placement.steward).index_bytes - freed + tables.bytes();
+        let freed = if stays && old.placement.owned { old.tables.index_bytes() } else { 0 };
+        let index_bytes =
+            self.holding(placement.steward).index_bytes - freed + tables.index_bytes();
         // A shard with no table left has nothing to load.
         index_bytes <= member.applicant.index_budget || tables.replicas.is_empty()
     }

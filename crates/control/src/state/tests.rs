@@ -298,7 +298,7 @@ fn check_rows(old: &Map, state: &State) {
         holdings
             .entry(row.placement.steward)
             .or_default()
-            .add(row.placement.owned, row.tables.bytes());
+            .add(row.placement.owned, row.tables.index_bytes());
     }
     assert_eq!((&census, &holdings), (&state.census, &state.holdings));
     let all = uses(map);

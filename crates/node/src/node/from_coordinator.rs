@@ -130,8 +130,8 @@ impl Node {
         let (&me, member) =
             ctx.map.members.iter().find(|(_, member)| member.applicant.nonce == self.nonce)?;
         let settings = ctx.map.settings;
-        assert_eq!(
-            settings.pool_format, POOL_FORMAT,
+        assert!(
+            settings.pool_format <= POOL_FORMAT,
             "the pool has a format that this release cannot read"
         );
         tracing::info!(incarnation = me.0, "joined");

@@ -107,9 +107,6 @@ impl Node {
             Purpose::CatchUp(slot) => life.steward.stale_swapped(slot, result),
             Purpose::Buckets(fetch) => life.steward.fetched(ctx, fetch, (server, result)),
             Purpose::FreshRun(run) => life.steward.fresh_swapped(ctx, run, (server, result)),
-            Purpose::Witness(shard, slot, at) => {
-                life.steward.witness_read(ctx, (shard, slot, at), server, result)
-            }
             Purpose::Append { batch, attempt } => {
                 life.steward.appended(ctx, server, (batch, attempt), result)
             }

@@ -3,13 +3,14 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use hotshard_format::BUCKET_BYTES;
-use hotshard_format::cell::Cell;
 use hotshard_format::ids::{Epoch, Incarnation, RequestId, ServerId, ShardId};
+use hotshard_format::layout::Layout;
 use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::slot::{Slot, buckets_of};
+use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_wire::verb::Verb;
@@ -20,7 +21,6 @@ use super::vouchers::{Claim, Vouchers};
 use super::{LARGE, Locating, Origin, Running, Work, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::damage::Bounds;
 use crate::lookups::Asked;
 use crate::purpose::{Purpose, Reader};
 use crate::{Answer, Done, Lookups};
@@ -55,15 +55,16 @@ pub fn ask(
     let primary = shard.tables.replicas.first().filter(|primary| {
         !shard.placement.owned
             && ctx.missed.is_shown_by(primary.server, ctx.now)
-            && ctx.map.has_checks(of.shard())
+            && !shard.tables.is_former()
             && (ctx.peers.allows_direct_read(shard.placement.steward, shown)
                 || !upheld(Rule::DirectLease))
     });
     let Some(primary) = primary else { return ask_steward(ctx, shared, lookups, request) };
-    let reads = buckets_of(of.tag(), shard.tables.buckets).map(|bucket| Verb::Read {
+    let reads = shard.tables.shape().buckets_of(of.tag()).map(|bucket| Verb::Read {
         offset: primary.offset + u64::from(bucket) * BUCKET_BYTES,
         length: BUCKET_BYTES as u32,
     });
+    let reads = ArrayVec::<_, 3>::from_iter(reads);
     ctx.missed.guard(&mut ctx.pool, primary.server, ctx.now);
     if !ctx.pool.send(primary.server, &reads, Purpose::Direct(request, shard.epoch)) {
         return false;
@@ -73,6 +74,17 @@ pub fn ask(
     let asked = Asked { version: ctx.map.version, steward: Incarnation::default() };
     *lookups.asked(part).expect("the key is open") = asked;
     true
+}
+
+/// The visible slots with this tag in its buckets, unless only the steward can tell.
+fn slots_in(layout: Layout, tag: u32, buckets: &[u8]) -> Option<Vec<Slot>> {
+    let mut found = Vec::new();
+    for (number, bytes) in layout.shape().buckets_of(tag).zip(buckets.chunks(BUCKET_BYTES as usize))
+    {
+        let slots = layout.checks?.bucket(number, bytes)?;
+        found.extend(slots.into_iter().filter(|slot| slot.tag() == tag && slot.is_visible()));
+    }
+    Some(found)
 }
 
 /// Asks the steward for an open key's slot. Returns false if it is out of reach.
@@ -167,7 +179,7 @@ impl Origin {
         });
     }
 
-    /// Takes in the two buckets of a direct read. They count only if nobody can have taken the
+    /// Takes in the buckets of a direct read. They count only if nobody can have taken the
     /// right to read them away: the lease holds, and the map says the same of the shard.
     pub fn buckets_read(
         &mut self,
@@ -183,13 +195,10 @@ impl Origin {
         let same = !shard.placement.owned && shard.epoch == epoch && primary == Some(server);
         let counts = same && ctx.holds_lease() || !upheld(Rule::DirectReadCheck);
         let Some(buckets) = buckets.filter(|_| counts) else { return self.retry(ctx, request) };
-        let size = shard.tables.buckets;
-        let is_plain = Bounds::new(&ctx.map, size).are_plain(buckets, buckets_of(of.tag(), size));
-        if !is_plain || ctx.missed.was_frozen_lately(ctx.now) {
+        let slots = slots_in(ctx.map.layout(of.shard()), of.tag(), buckets);
+        let Some(slots) = slots.filter(|_| !ctx.missed.was_frozen_lately(ctx.now)) else {
             return self.leave_to_steward(ctx, request);
-        }
-        let slots = Cell::all_in(buckets).map(Cell::unchecked);
-        let slots = slots.filter(|slot| slot.tag() == of.tag() && slot.is_visible()).collect();
+        };
         if !upheld(Rule::VouchForTables) {
             return self.found_among(ctx, request, slots);
         }

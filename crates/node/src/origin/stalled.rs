@@ -156,9 +156,9 @@ pub(super) mod tests {
         let placement = Placement { steward: Incarnation(1), owned: true };
         let (seat, trim, recoverer, attempt, room, tail, done) = Default::default();
         let recovery = Recovery { seat, trim, recoverer, attempt, room, tail, done };
-        let (epoch, draft, direct_until, retabled, handed_over, (buckets, born, replicas, stale)) =
+        let (epoch, draft, direct_until, retabled, handed_over, (buckets, born)) =
             Default::default();
-        let tables = Tables { buckets, born, replicas, stale };
+        let tables = Tables::new(born, buckets, []);
         ctx.map.shards.push(Shard {
             placement,
             epoch,

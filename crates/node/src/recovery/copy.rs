@@ -55,7 +55,7 @@ impl Copying {
                     Entry::Reply { origin, .. } if ctx.map.members.contains_key(origin) => {
                         builder.entry(entry)
                     }
-                    Entry::Reply { .. } | Entry::FormerReply(..) | Entry::Missed(_) => {}
+                    _ => {}
                 }
                 copying.cut(ctx, &mut builder, true, false);
             }

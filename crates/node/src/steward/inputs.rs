@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
-use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::peer::Cursor;
 use hotshard_format::record::Record;
@@ -278,19 +277,6 @@ impl Steward {
         answer: (ServerId, Option<&[u8]>),
     ) {
         self.renewer.fresh_swapped(ctx, &mut self.shards, run, answer);
-    }
-
-    /// Takes in what `server` has where a doubtful slot points.
-    pub fn witness_read(
-        &mut self,
-        ctx: &Context,
-        asked @ (shard, ..): (ShardId, Slot, Address),
-        server: ServerId,
-        bytes: Option<&[u8]>,
-    ) {
-        if let Some((shard, bytes)) = self.shards.get_mut(shard).zip(bytes) {
-            shard.witnesses.heard(ctx, asked, server, bytes);
-        }
     }
 
     /// Takes in one server's answer to an append, which is its fence word.

@@ -36,6 +36,8 @@ use self::shard::load::Loader;
 use self::shard::rebuild::Rebuilder;
 use self::shard::renew::Renewer;
 use self::shard::reshape::Reshaper;
+#[cfg(test)]
+pub use self::shard::with_tables;
 use self::spare::{Reading, Spare};
 use self::upkeep::clean::Cleaner;
 use self::upkeep::passed::Clearance;

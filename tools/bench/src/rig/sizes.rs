@@ -16,8 +16,6 @@ pub const LEAST_NODE_MEMORY: u64 = 4 << 20;
 const SPARE_SEGMENTS: u64 = 12;
 /// The head of a record.
 const RECORD_BYTES: u64 = 24;
-/// The keys for which a first table has one bucket.
-pub const KEYS_PER_BUCKET: u64 = 12;
 
 /// The size of one replica of the index.
 fn index_bytes(dataset: &Dataset) -> u64 {

@@ -22,7 +22,12 @@ const SEEDS: u64 = 2000;
 
 fn assert_caught(rule: Rule, script: impl Fn(u64) -> Plan) {
     // The frames behind a late write mostly show a freeze too. So the proof is tried, both ways, without them.
-    let hiding = matches!(rule, Rule::ProofForWrites).then_some(Rule::AssumedClock);
+    // Likewise, a table's memory that has been used again fails its checks too.
+    let hiding = match rule {
+        Rule::ProofForWrites => Some(Rule::AssumedClock),
+        Rule::DirectReadCheck => Some(Rule::BoundChecks),
+        _ => None,
+    };
     switch_off(hiding.into_iter().chain([rule]));
     let caught = (0..SEEDS).find_map(|seed| Some((seed, run(&script(seed), false).failure?)));
     switch_off(hiding);
@@ -111,6 +116,15 @@ fn evicted_with_writes_out(seed: u64) -> Plan {
     plan
 }
 
+/// Bytes of a table are copied to other places, where direct readers find them.
+fn misplaced_cells(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.policy, plan.setup.servers, plan.setup.first_buckets) = (Policy::Pooled, 2, 32);
+    let damage = Fault::DamageTables { flips: Flips::Misplace, one_in: 30 };
+    plan.scenes = vec![at(300, Who::AnyServer, &[(0, Who::Subject, damage)])];
+    plan
+}
+
 /// A guest's direct reads are held up while tables grow, and the old ones' memory is used again.
 fn reads_of_outgrown_tables(seed: u64) -> Plan {
     let mut plan = plan(seed);
@@ -153,6 +167,7 @@ rules! {
     commit_in_order: CommitInOrder, gap_in_the_log;
     forward_only: ForwardOnly, late_replay;
     steward_lease: StewardLease, themed(Theme::Zombies);
+    bound_checks: BoundChecks, misplaced_cells;
     direct_read_check: DirectReadCheck, reads_of_outgrown_tables;
     write_through: WriteThrough, themed(Theme::Moves);
     barrier: Barrier, themed(Theme::Moves);

@@ -59,6 +59,24 @@ fn zeros_or_noise_in_one_table_give_no_error_through_moves_and_replays() {
     );
 }
 
+/// Keys are deleted too, so that a misplaced slot could bring one back.
+#[test]
+fn misplaced_bytes_in_one_table_give_no_error_through_moves_and_replays() {
+    assert_reaches(
+        &["doubtful tables gone over", "tails with records", "whole scans"],
+        24,
+        |seed| {
+            let damage = (0, Who::AnyServer, flips(Flips::Misplace, 30));
+            let reshape = (MILLI, Who::Owner, Fault::Reshape { moved: Some(true), owned: None });
+            let mut plan = quiet(seed);
+            plan.scenes.extend((1..4).map(|nth| at(300 * nth, Who::Owner, &[damage, reshape])));
+            plan.scenes.push(on(1200, Cue::Swap, &[damage, (0, Who::Subject, crash(100))]));
+            (plan.setup.shards, plan.load.delete_percent) = (1 + seed as u32 / 2 % 3, 20);
+            plan
+        },
+    );
+}
+
 #[test]
 fn a_replay_raises_damaged_slots() {
     assert_reaches(&["slots damaged", "tails with records"], 20, |seed| {
@@ -86,5 +104,30 @@ fn damaged_tables_of_an_older_format_get_their_checks() {
     assert_reaches(&["unchecked slots damaged", "tables given their checks"], 20, |seed| {
         let acts = [(0, Who::Subject, Fault::Upgrade { damaged: true })];
         Plan { scenes: vec![at(500, Who::Owner, &acts)], ..quiet(seed) }
+    });
+}
+
+#[test]
+fn misplaced_bytes_in_a_former_table_give_no_wrong_answer() {
+    assert_reaches(&["slots damaged", "upgrades"], 100, |seed| {
+        let upgrade = (0, Who::Subject, Fault::Upgrade { damaged: false });
+        let acts = [(0, Who::AnyServer, flips(Flips::Misplace, 200)), upgrade];
+        Plan { scenes: vec![at(500, Who::Owner, &acts)], ..quiet(seed) }
+    });
+}
+
+#[test]
+fn a_conversion_outlives_its_steward() {
+    assert_reaches(&["tables given their checks", "cued scenes"], 20, |seed| {
+        let cue = [Cue::ProposeDraft, Cue::ProposeReshape][seed as usize / 2 % 2];
+        let mut plan = quiet(seed);
+        plan.scenes.push(at(
+            500,
+            Who::Owner,
+            &[(0, Who::Subject, Fault::Upgrade { damaged: false })],
+        ));
+        plan.scenes.push(on(501, cue, &[(seed * 100 * MICRO, Who::Subject, crash(100))]));
+        (plan.setup.shards, plan.load.span, plan.load.delete_percent) = (4, 4 * SECOND, 20);
+        plan
     });
 }

@@ -24,6 +24,10 @@ macro_rules! suite {
             scenarios::keys_still_expire,
             scenarios::the_old_release_refuses_upgraded_folders_and_harms_none,
             scenarios::a_dump_loads_whole,
+            old_tables::one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_away,
+            old_tables::zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away,
+            old_tables::slots_get_their_checks_although_bits_have_flipped_in_one_table,
+            old_tables::a_last_old_table_is_refused_until_it_is_accepted,
             old_tables::a_write_that_is_only_in_a_killed_nodes_log_comes_through
             $(, $more::$scenario)*
         );
@@ -39,19 +43,10 @@ macro_rules! suite {
     };
 }
 
-suite!(
-    from_0_1,
-    V0_1,
-    old_tables::one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_away,
-    old_tables::zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away,
-    old_tables::slots_get_their_checks_although_bits_have_flipped_in_one_table
-);
+suite!(from_0_1, V0_1,);
 suite!(
     from_0_2,
     V0_2,
-    scenarios::ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss,
-    old_tables::one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_away,
-    old_tables::zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away,
-    old_tables::slots_get_their_checks_although_bits_have_flipped_in_one_table
+    scenarios::ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss
 );
 suite!(from_0_3, V0_3,);

@@ -4,8 +4,6 @@ use std::time::{Duration, Instant};
 
 use hotshard_cluster::{Role, Signal};
 use hotshard_format::MIN_SEGMENT_BYTES;
-use hotshard_format::cell::Cell;
-use hotshard_format::slot::Slot;
 use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
@@ -13,7 +11,9 @@ use redis::Commands;
 use super::release::*;
 use crate::damage::{problems, read_region, run};
 use crate::support::{Content, Local, eventually, succeeds};
-use crate::tables::{flip, flip_every_bit, one_shard, table, tables_alike};
+use crate::tables::{cells_of, flip, flip_every_bit, is_used, one_shard, tables_alike, xor};
+
+type Cell = crate::tables::Cell<1>;
 
 /// Undoes what was overwritten since a server held `before`: slots, and the footers that say which
 /// batches the tables have. Appends only replace zeros. It counts the slots, which lie before any footer.
@@ -56,13 +56,9 @@ pub fn a_write_that_is_only_in_a_killed_nodes_log_comes_through(release: Release
     assert_eq!(local.redis(0).get("budget"), Ok(900));
 }
 
-/// Upgrades 500 keys while memory server 1 is paused, and the other's table has this many slots wiped.
-/// It also gives the table as it was before each key's last write.
-fn upgraded_with_one_table(
-    release: Release,
-    policy: &str,
-    wiped: usize,
-) -> (Local, Content, Vec<u128>) {
+/// Writes 500 keys twice, and leaves only the memory servers running. It also gives the table as it was
+/// before each key's last write.
+fn stopped_after_two_writes(release: Release, policy: &str) -> (Local, Content, Vec<Cell>) {
     let mut local = release.cluster_with(policy, |spec| {
         one_shard(spec);
         spec.nodes = NODES;
@@ -71,13 +67,23 @@ fn upgraded_with_one_table(
     let (earlier, used) = tables_alike(&local, content.len());
     content.values_mut().for_each(|value| value.iter_mut().for_each(|byte| *byte = !*byte));
     let () = local.redis(0).mset(&Vec::from_iter(&content)).unwrap();
-    let mut cells = Vec::new();
     eventually("both tables have the last writes", || {
-        cells = tables_alike(&local, content.len()).0;
+        let cells = tables_alike(&local, content.len()).0;
         used.iter().all(|&at| cells[at] != earlier[at])
     });
     // A killed steward's log would be replayed, which fills the slots again.
     stop_in_order(&mut local);
+    (local, content, earlier)
+}
+
+/// Upgrades those keys while memory server 1 is paused, and the other's table has this many slots wiped.
+fn upgraded_with_one_table(
+    release: Release,
+    policy: &str,
+    wiped: usize,
+) -> (Local, Content, Vec<Cell>) {
+    let (mut local, content, earlier) = stopped_after_two_writes(release, policy);
+    let (cells, used) = tables_alike::<1>(&local, content.len());
     flip(&local, 0, used.iter().take(wiped).map(|&at| (at, cells[at])));
     local.cluster.signal(Role::MemoryServer, 1, Signal::STOP).unwrap();
     begin_upgrade(&mut local);
@@ -99,10 +105,13 @@ pub fn one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_aw
     for policy in ["planner", "pooled"] {
         let (mut local, content, earlier) = upgraded_with_one_table(release, policy, 0);
         // Only now is there no log left whose replay would put the slots right again.
-        let used = table(&local, 0).into_iter().enumerate().filter(|&(_, cell)| cell as u32 != 0);
+        let used =
+            cells_of::<1>(&local, 0).into_iter().enumerate().filter(|(_, cell)| is_used(cell));
         let used = Vec::from_iter(used);
         flip(&local, 0, used[..100].iter().copied());
-        let misled = used[100..200].iter().map(|&(at, cell)| (at, (cell ^ earlier[at]) & LOCATION));
+        let misled = used[100..200]
+            .iter()
+            .map(|&(at, cell)| (at, xor(cell, earlier[at]).map(|bits| bits & LOCATION)));
         flip(&local, 0, misled.clone());
         // A write needs two servers.
         local.cluster.add(Role::MemoryServer).unwrap();
@@ -130,10 +139,57 @@ pub fn one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_aw
     }
 }
 
+fn assert_refused(local: &Local, content: &Content) {
+    let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
+    for key in content.keys() {
+        eventually("the key is refused", || {
+            let read = client.get_connection().and_then(|mut it| it.get::<_, Option<Vec<u8>>>(key));
+            read.unwrap_err().code() == Some("DATALOSS")
+        });
+    }
+}
+
+/// Every key is refused, and `status` says what to do, until that is done.
+fn accept_last_table(local: &mut Local, content: &Content) {
+    eventually("it is a problem", || {
+        problems(local).contains("only one table of an earlier release")
+    });
+    assert_refused(local, content);
+    local.cluster.add(Role::MemoryServer).unwrap();
+    succeeds(&mut local.command("add memory-server-2"));
+    assert_eq!(local.json("accept-loss")["were_lost"], 1);
+}
+
+/// The slots of one table lead to older records or look unused, and the other table's server restarts.
+pub fn a_last_old_table_is_refused_until_it_is_accepted(release: Release) {
+    for (policy, last) in [("planner", 0), ("pooled", 0), ("pooled", 1)] {
+        let (mut local, content, earlier) = stopped_after_two_writes(release, policy);
+        let (cells, used) = tables_alike::<1>(&local, content.len());
+        let wrong = |&at: &usize| {
+            (at, xor(cells[at], if at % 2 == 0 { earlier[at] } else { cells[at | 15] }))
+        };
+        flip(&local, last, used.iter().map(wrong));
+        local.cluster.restart(Role::MemoryServer, 1 - last).unwrap();
+        begin_upgrade(&mut local);
+        eventually("the shard has a new steward", || {
+            local
+                .cluster
+                .status()
+                .is_ok_and(|it| it["nodes"] == NODES && it["shards_recovering"] == 0)
+        });
+        assert_refused(&local, &content);
+        // With the damage undone, acceptance must keep every key.
+        flip(&local, last, used.iter().map(wrong));
+        accept_last_table(&mut local, &content);
+        local.wait_serving();
+        local.assert_holds(1, &content);
+    }
+}
+
 /// An unused slot of an earlier release is all zeros, so only the other table tells it from a wiped one.
 pub fn zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away(release: Release) {
     for (policy, is_wiped) in [("planner", true), ("pooled", true), ("pooled", false)] {
-        let (local, content, _) =
+        let (mut local, content, _) =
             upgraded_with_one_table(release, policy, if is_wiped { 500 } else { 0 });
         let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
         let keys = Vec::from_iter(content.keys());
@@ -145,7 +201,10 @@ pub fn zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away(release:
         }
         match is_wiped {
             true => local.cluster.signal(Role::MemoryServer, 1, Signal::CONT).unwrap(),
-            false => drop(succeeds(&mut local.command("remove memory-server-1"))),
+            false => {
+                succeeds(&mut local.command("remove memory-server-1"));
+                accept_last_table(&mut local, &content);
+            }
         }
         eventually("the keys are served", || {
             read().is_ok_and(|values| {
@@ -162,20 +221,13 @@ pub fn slots_get_their_checks_although_bits_have_flipped_in_one_table(release: R
             spec.nodes = NODES;
         });
         let content = local.fill(500);
-        let (cells, used) = tables_alike(&local, content.len());
+        let (cells, used) = tables_alike::<1>(&local, content.len());
         kill(&mut local, everything_but_the_pool());
         flip_every_bit(&local, server, &cells, &used);
         upgrade(&mut local);
         local.assert_holds(1, &content);
-        // Only the tags are sure to stay. A recovery may move a record, and of two versions the later is kept.
-        let is_sound = |(&before, now): (&u128, u128)| {
-            Cell::of(Slot::from_bits(now)).as_bytes() == &now.to_le_bytes()
-                && (before as u32 == now as u32)
-        };
-        eventually("both tables are mended and have their checks", || {
-            let [one, other] = [0, 1].map(|server| table(&local, server));
-            one == other && cells.iter().zip(one).all(is_sound)
-        });
+        eventually("the tables are converted", || local.json("status")["healthy"] == true);
+        assert_eq!(redis::cmd("DBSIZE").query(&mut local.redis(0)), Ok(content.len()));
         local.assert_holds(0, &content);
     }
 }

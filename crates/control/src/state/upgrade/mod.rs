@@ -17,15 +17,13 @@ mod released;
 mod tests;
 
 use hotshard_format::POOL_FORMAT;
-use hotshard_format::ids::ShardId;
-use hotshard_map::{Change, Mark, Rules, Settings};
+use hotshard_format::former::FIRST_WITH_CHECKS;
+use hotshard_format::ids::{MapVersion, ShardId};
+use hotshard_map::{Change, Mark, Rules, Settings, Shard, Tables};
 
 use super::State;
 use crate::STATE_FORMAT;
 use crate::command::Step;
-
-/// The first pool format in which tables hold a check with each slot.
-const FIRST_WITH_CHECKS: u16 = 3;
 
 /// Up to format 4 a snapshot began with the map's version and the cluster's id. At version zero that
 /// id is zero, so none began like this.
@@ -64,12 +62,29 @@ impl State {
         }
     }
 
-    pub(super) fn upgrade(&mut self, pool_format: u16) {
-        if (self.map.settings.pool_format + 1..=pool_format).contains(&FIRST_WITH_CHECKS) {
-            let shards = (0..self.map.shards.len() as u32).map(ShardId);
-            shards.for_each(|id| self.set_mark(Mark::Unchecked(id), true));
+    /// The generation of `new` tables, in place of any `old` ones. A draft of one replica must match the
+    /// table that it joins. Tables of a former format keep it while they keep their size, since they have more slots.
+    pub(super) fn generation_of(&self, new: &Tables, old: Option<&Tables>) -> Option<MapVersion> {
+        match old {
+            Some(old) if new.replicas.len() == 1 => old.generation,
+            Some(old) if old.is_former() && old.buckets == new.buckets => None,
+            _ => (!self.before_format(FIRST_WITH_CHECKS)).then_some(new.born),
         }
+    }
+
+    /// An operator accepts each last table of a former format as it is, though it may lack keys.
+    pub(super) fn accept_former_tables(&mut self) {
+        let awaits = |row: &Shard| row.tables.await_acceptance();
+        if !self.before_format(FIRST_WITH_CHECKS) && self.map.shards.iter().any(awaits) {
+            self.edit_shards(awaits, |_, row| row.tables.is_accepted = true);
+            self.note_forfeit();
+        }
+    }
+
+    pub(super) fn upgrade(&mut self, pool_format: u16) {
         if self.map.settings.pool_format < pool_format {
+            let shards = (0..self.map.shards.len() as u32).map(ShardId);
+            shards.for_each(|id| self.set_mark(Mark::Unchecked(id), pool_format == 3));
             self.change(Change::Settings(Settings { pool_format, ..self.map.settings }));
         }
     }

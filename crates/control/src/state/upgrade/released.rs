@@ -217,6 +217,10 @@ struct Tables {
 
 impl From<Tables> for today::Tables {
     fn from(old: Tables) -> Self {
-        Self { born: old.born, buckets: old.buckets, replicas: old.replicas, stale: old.stale }
+        Self {
+            stale: old.stale,
+            generation: None,
+            ..Self::new(old.born, old.buckets, old.replicas)
+        }
     }
 }

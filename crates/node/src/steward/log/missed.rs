@@ -6,7 +6,6 @@ use std::collections::VecDeque;
 use hotshard_format::batch::Update;
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::slot::SLOT_BYTES;
 
 use crate::context::Context;
 use crate::steward::log::Log;
@@ -62,14 +61,14 @@ impl Missed {
         }
         while let Some(&swap) = self.unlogged.front() {
             let (shard, row) = (swap.of.shard(), ctx.shard(swap.of.shard()));
-            let stale = row.tables.stale_on(swap.server).expect("each map sorts these anew");
+            assert!(row.tables.stale_on(swap.server).is_some(), "each map sorts these anew");
             if catch_up.withholds(shard, swap.server) {
                 self.withheld.push(swap);
             } else if catch_up.slots.is_backed_up() {
                 return;
             } else {
-                let position = ((swap.offset - stale.replica.offset) / SLOT_BYTES as u64) as u32;
-                let update = Update { shard, epoch: row.epoch, position, slot: swap.new };
+                let update =
+                    Update { shard, epoch: row.epoch, position: swap.position, slot: swap.new };
                 let Some(batch) = log.add_missed(ctx, update) else { return };
                 self.uncommitted.push_back((batch, swap, update));
                 catch_up.add(update);

@@ -43,7 +43,7 @@ use crate::steward::log::write_back::WriteBack;
 /// A batch is closed once it is this long, or an eighth of a segment.
 const BATCH_BYTES: usize = 128 << 10;
 /// The most that an entry for a missed change takes in a batch.
-const MISSED_BYTES: usize = 48;
+const MISSED_BYTES: usize = 56;
 
 /// A second append wastes space and may slow the next pair in turn, so hedges are limited to this
 /// many bytes a second, and may draw this far on the future.

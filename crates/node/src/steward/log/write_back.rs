@@ -2,13 +2,14 @@
 //!
 //! Each swap expects what the one before it left. One that arrives late, after a recovery or a new
 //! steward has moved the slot on, finds something else and does nothing. One that finds damage, or a
-//! slot of an older pool format, is sent again to replace that. Damage may lie over a successor's
+//! former table's cell that has no check, is sent again to replace that. Damage may lie over a successor's
 //! slot, and a lease that was counted on a stopped clock cannot rule that out. So it takes a [proof](crate::proof).
 
 use hotshard_format::Fingerprint;
-use hotshard_format::cell::Cell;
 use hotshard_format::ids::{BatchNumber, MapVersion, ServerId, ShardId};
-use hotshard_format::slot::{SLOT_BYTES, Slot};
+use hotshard_format::layout::{Layout, padded};
+use hotshard_format::slot::Slot;
+use hotshard_format::table::Cell;
 use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
 
@@ -29,7 +30,7 @@ pub struct Swap {
     pub server: ServerId,
     /// The birth of the tables.
     pub born: MapVersion,
-    pub offset: u64,
+    pub position: u32,
     pub old: Cell,
     pub new: Slot,
     /// The key queue waits for it.
@@ -51,14 +52,21 @@ impl WriteBack {
         let tables = &ctx.shard(of.shard()).tables;
         let (born, replicas) = (tables.born, tables.replicas.clone());
         let Logged { batch, position, old, new, awaits_primary, .. } = *logged;
-        let old = Cell::of(old);
-        let swap = |Extent { server, offset }, awaited| {
-            let offset = offset + u64::from(position) * SLOT_BYTES as u64;
-            Swap { of, batch, server, born, offset, old, new, awaited }
+        let layout = ctx.map.layout(of.shard());
+        let (old, cell) = (layout.cell(position, old), layout.cell(position, new));
+        let swap = |Extent { server, .. }, awaited| Swap {
+            of,
+            batch,
+            server,
+            born,
+            position,
+            old,
+            new,
+            awaited,
         };
         for (which, &table) in replicas.iter().enumerate() {
             log.owes_swap(batch);
-            self.send(ctx, swap(table, which == 0 && awaits_primary));
+            self.send(ctx, (table, layout), swap(table, which == 0 && awaits_primary), &cell);
         }
         for stale in &ctx.shard(of.shard()).tables.stale {
             self.missed.add(log, swap(stale.replica, false));
@@ -66,10 +74,15 @@ impl WriteBack {
     }
 
     #[inline]
-    fn send(&mut self, ctx: &mut Context, swap: Swap) {
-        let new = Cell::of(swap.new);
-        let verb =
-            Verb::Swap { offset: swap.offset, expected: swap.old.as_bytes(), new: new.as_bytes() };
+    fn send(
+        &mut self,
+        ctx: &mut Context,
+        (table, layout): (Extent, Layout),
+        swap: Swap,
+        new: &Cell,
+    ) {
+        let offset = table.offset + layout.shape().offset(swap.position);
+        let verb = Verb::Swap { offset, expected: layout.bytes(&swap.old), new: layout.bytes(new) };
         if !ctx.pool.send(swap.server, &[verb], Purpose::WriteBack(swap)) {
             self.unsent.push(swap);
         }
@@ -84,7 +97,7 @@ impl WriteBack {
         swap: Swap,
         found: Option<&[u8]>,
     ) -> bool {
-        let Some(found) = found.and_then(|bytes| Cell::all_in(bytes).next()) else {
+        let Some(found) = found.map(padded) else {
             self.unsent.push(swap);
             return false;
         };
@@ -98,15 +111,22 @@ impl WriteBack {
     /// Sends a swap again that has found something else, unless the table has its change, which it says.
     #[cold]
     fn follow_up(&mut self, ctx: &mut Context, swap: Swap, found: Cell) -> bool {
-        let has_checks = ctx.map.has_checks(swap.of.shard());
-        let slot = if has_checks { found.corrected() } else { found.sound() };
-        let has_it = slot.is_some_and(|slot| !swap.new.is_after(slot));
-        let is_damaged = has_checks && ctx.holds_lease() && !(has_it && found.sound().is_some());
-        ctx.note_damaged_slots(swap.of.shard(), is_damaged.into());
+        if ctx.shard(swap.of.shard()).tables.born != swap.born {
+            return true;
+        }
+        let (layout, Swap { position, new, .. }) = (ctx.map.layout(swap.of.shard()), swap);
+        let (shape, sound) = (layout.shape(), layout.sound(position, &found));
+        let slot = sound.or_else(|| layout.legible(position, &found));
+        // A cell without a check may look newer for a flipped bit.
+        let believed = if shape.is_former { sound } else { slot };
+        let has_it = believed.is_some_and(|slot| !shape.is_after(new, slot));
+        let is_whole = if shape.is_former { slot.is_some() } else { has_it && sound.is_some() };
+        ctx.note_damaged_slots(swap.of.shard(), (!is_whole && ctx.holds_lease()).into());
         if has_it {
             return true;
         }
-        if is_predecessor(found, swap.new, has_checks) {
+        // No damage to a later slot can be expected to give the very version before.
+        if found != Cell::default() && slot.is_some_and(|slot| new.after(slot) == new) {
             self.send_again(ctx, Swap { old: found, ..swap });
         } else {
             ctx.proofs.hold(Held::Swap(Box::new((swap, found))), ctx.now);
@@ -115,10 +135,9 @@ impl WriteBack {
     }
 
     pub fn send_again(&mut self, ctx: &mut Context, swap: Swap) {
-        match is_current(ctx, &swap) {
-            true => self.send(ctx, swap),
-            false => self.unsent.push(swap),
-        }
+        let Some(table) = current_table(ctx, &swap) else { return self.unsent.push(swap) };
+        let layout = ctx.map.layout(swap.of.shard());
+        self.send(ctx, (table, layout), swap, &layout.cell(swap.position, swap.new));
     }
 
     /// Sends the swaps that had to wait, unless their tables are stale or have left the map. A key
@@ -133,8 +152,8 @@ impl WriteBack {
         swaps.append(&mut self.unsent);
         swaps.sort_by_key(|swap| swap.batch);
         for swap in swaps {
-            if is_current(ctx, &swap) {
-                self.send(ctx, swap);
+            if current_table(ctx, &swap).is_some() {
+                self.send_again(ctx, swap);
                 continue;
             }
             let tables = &ctx.shard(swap.of.shard()).tables;
@@ -171,17 +190,11 @@ impl WriteBack {
     }
 }
 
-/// Whether the swap's table is in the map, and not stale.
-fn is_current(ctx: &Context, swap: &Swap) -> bool {
+/// The swap's table, if it is in the map and not stale.
+fn current_table(ctx: &Context, swap: &Swap) -> Option<Extent> {
     let tables = &ctx.shard(swap.of.shard()).tables;
-    tables.born == swap.born && tables.replicas.iter().any(|replica| replica.server == swap.server)
-}
-
-/// Whether the cell has the very version before `new`, which no damage to a later slot can be expected to give.
-fn is_predecessor(found: Cell, new: Slot, has_checks: bool) -> bool {
-    let is_old_format = !has_checks && found.is_bare() && !found.is_blank();
-    let slot = if is_old_format { Some(found.unchecked()) } else { found.corrected() };
-    slot.is_some_and(|slot| new.after(slot) == new)
+    let table = tables.replicas.iter().find(|replica| replica.server == swap.server);
+    table.copied().filter(|_| tables.born == swap.born)
 }
 
 #[cfg(test)]
@@ -198,21 +211,24 @@ mod tests {
         let slot = Slot::in_batch(7, 0, 24, false);
         let first = slot.after(Slot::UNUSED);
         let (old, new) = (slot.after(first), slot.after(slot.after(first)));
-        let flipped = |slot, bits: u128| {
-            let bytes = (u128::from_le_bytes(*Cell::of(slot).as_bytes()) ^ bits).to_le_bytes();
-            Cell::all_in(&bytes).next().unwrap()
+        let layout = with_tables([]).map.layout(ShardId(0));
+        let flipped = |slot, bits: u8| {
+            let mut cell = layout.cell(0, slot);
+            cell[5] ^= bits;
+            cell
         };
         for (found, is_replaced) in [
-            (flipped(old, 1 << 40), true),
+            (flipped(old, 1), true),
             (Cell::default(), false),
-            (flipped(new.after(new), 3 << 40), false),
-            (flipped(first, 1 << 40), false),
+            (flipped(new.after(new), 3), false),
+            (flipped(first, 1), false),
         ] {
             let (server, of) = (ServerId(1), Fingerprint::new(ShardId(0), 7));
             let mut ctx = with_tables([Extent { server, offset: 0 }]);
             ctx.lease = Moment::NEVER;
-            let (batch, born, offset, awaited) = Default::default();
-            let swap = Swap { of, batch, server, born, offset, old: Cell::of(old), new, awaited };
+            let (batch, born, position, awaited) = Default::default();
+            let swap =
+                Swap { of, batch, server, born, position, old: flipped(old, 0), new, awaited };
             let mut write_back = WriteBack::default();
             assert!(!write_back.follow_up(&mut ctx, swap, found));
             assert_eq!(write_back.unsent().any(|it| it.old == found), is_replaced, "{found:?}");

@@ -92,7 +92,7 @@ impl Reads {
         if shard.has_exposed_changes()
             && let Some(logged) = queues.logged_mut(of).filter(|logged| logged.exposed)
         {
-            return logged.readers.push(asker);
+            return logged.readers.get_or_insert_default().push(asker);
         }
         // A lookup that gets a copy will not come again, so it is no reason to move the shard.
         if let Some(granted) = self.answer_from_cache(ctx, shard, queues, asker, of) {

@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use hotshard_format::ids::{Epoch, MapVersion, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::slot::{BUCKET_SLOTS, Slot};
+use hotshard_format::slot::Slot;
 use hotshard_map::Proposal;
 
 use super::ShardState;
 use super::index::{Index, Retired};
+use super::reconcile::version_of_lost;
 use crate::channel::session::Peer;
 use crate::context::Context;
 use crate::pace::Every;
@@ -41,21 +42,20 @@ fn is_shown(ctx: &Context, id: ShardId) -> bool {
 }
 
 /// What stands for a slot whose content is not known.
-fn lost_at(position: u32, index: &Index) -> Slot {
-    let lost = Slot::lost_in(position / BUCKET_SLOTS as u32, index.buckets());
-    lost.after(lost)
+fn lost_at(position: u32, index: &Index, now: MapVersion) -> Slot {
+    index.shape().lost_at(position).with_version(version_of_lost(now))
 }
 
 impl Kept {
     /// A segment may have been freed while nobody had the index.
     fn page(&self, ctx: &Context, page: u32) -> Vec<Slot> {
         let buckets = self.index.page_range(page);
-        let positions = buckets.start * BUCKET_SLOTS as u32..;
+        let positions = self.index.shape().positions(buckets.clone());
         let slots = positions.zip(buckets.flat_map(|bucket| self.index.slots(bucket)));
         Vec::from_iter(slots.map(|(position, slot)| {
             let is_freed = !(slot.is_empty() || slot.is_lost())
                 && ctx.known_record(slot, self.version).is_none();
-            if is_freed { lost_at(position, &self.index) } else { slot }
+            if is_freed { lost_at(position, &self.index, ctx.map.version) } else { slot }
         }))
     }
 }
@@ -77,7 +77,7 @@ impl Bequests {
             return self.retired.add(index);
         }
         for position in undecided.into_iter().filter(|_| upheld(Rule::BequeathNoUndecided)) {
-            index.set(position, lost_at(position, &index));
+            index.set(position, lost_at(position, &index, self.followed));
         }
         let (version, holds_in) = (self.followed, epoch.next());
         let old = self.kept.insert(id, Kept { index, born, version, holds_in, was_shown: false });

@@ -11,7 +11,7 @@ use std::time::Duration;
 use hotshard_format::ids::{BatchNumber, Epoch, Incarnation, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::slot::{BUCKET_SLOTS, Slot};
+use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_map::{BequestKind, Proposal};
 
@@ -127,13 +127,14 @@ impl ShardState {
         if slots.is_empty() || epoch != self.epoch || self.supplier(ctx) != Some(giver) {
             return;
         }
-        let buckets = self.index.page_range(page);
-        assert_eq!(slots.len(), buckets.len() * BUCKET_SLOTS, "a giver supplies whole pages");
-        let mut absent = Vec::from_iter(buckets.zip(slots.chunks(BUCKET_SLOTS)));
+        let (buckets, shape) = (self.index.page_range(page), self.index.shape());
+        let width = shape.width() as usize;
+        assert_eq!(slots.len(), buckets.len() * width, "a giver supplies whole pages");
+        let mut absent = Vec::from_iter(buckets.zip(slots.chunks(width)));
         absent.retain(|&(bucket, _)| !self.index.has_bucket(bucket));
         self.index.install_page(page, &[]);
         for (bucket, slots) in absent {
-            let positions = bucket * BUCKET_SLOTS as u32..;
+            let positions = shape.positions(bucket..bucket + 1);
             positions.zip(slots).for_each(|(position, &slot)| self.index.set(position, slot));
         }
         // What they have read may be older than a change that is now made in memory.

@@ -1,9 +1,9 @@
 //! Brings buckets from the tables into the index, and mends the tables on the way.
 //!
 //! The primary table is believed where its cells pass their checks. If one fails, or the table is of
-//! an older pool format, the other table is read too, and the two are [reconciled](super::reconcile).
+//! a former pool format, the other table is read too, and the two are [reconciled](super::reconcile).
 //!
-//! To an evicted steward, its successor's slots look like damage. So nothing is reconciled before a
+//! An evicted steward would mend damage from what its successor has changed since. So nothing is reconciled before a
 //! [proof](crate::proof) from after the reads.
 //!
 //! What is read is current if it comes from a table of this epoch: write-backs travel on the same
@@ -12,9 +12,9 @@
 use std::ops::Range;
 
 use arrayvec::ArrayVec;
-use hotshard_format::cell::Cell;
 use hotshard_format::ids::{Epoch, MapVersion, ServerId};
-use hotshard_format::slot::buckets_of;
+use hotshard_format::slot::Slot;
+use hotshard_format::table::Cell;
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
@@ -23,13 +23,12 @@ use super::ShardState;
 use super::reconcile::Reconciling;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::damage::Bounds;
 use crate::proof::Held;
 use crate::purpose::Purpose;
 use crate::steward::Waiter;
 use crate::steward::write::key_queue::KeyQueues;
 
-/// A read of buckets for the index: a page if `page`, else the two of the fingerprint's tag.
+/// A read of buckets for the index: a page if `page`, else those of the fingerprint's tag.
 #[derive(Debug)]
 pub struct Fetch {
     pub of: Fingerprint,
@@ -45,7 +44,7 @@ pub struct Fetch {
 /// What the tables held, while it is not known that they were still this steward's.
 pub struct Unproven {
     born: MapVersion,
-    runs: ArrayVec<Range<u32>, 2>,
+    runs: ArrayVec<Range<u32>, 3>,
     opinions: Vec<(Extent, Vec<u8>)>,
     /// A bit for each of the buckets that has been in memory since the reads.
     were_here: u64,
@@ -77,7 +76,7 @@ pub enum Fetched {
 }
 
 impl ShardState {
-    /// Reads the two buckets of a tag.
+    /// Reads the buckets of a tag.
     pub fn fetch_buckets(
         &self,
         ctx: &mut Context,
@@ -105,8 +104,10 @@ impl ShardState {
 
     fn fetch(&self, ctx: &mut Context, fetch: Fetch) -> Result<(), Unreadable> {
         let tables = &ctx.shard(self.id).tables;
-        let missing = if self.has_no_source(ctx) { Unreadable::Lost } else { Unreadable::ForNow };
-        let primary = *tables.replicas.first().ok_or(missing)?;
+        let is_refused = tables.await_acceptance() && !self.awaits_bequest(ctx);
+        let is_lost = self.has_no_source(ctx) || is_refused;
+        let missing = if is_lost { Unreadable::Lost } else { Unreadable::ForNow };
+        let primary = *tables.replicas.first().filter(|_| tables.suffice()).ok_or(missing)?;
         self.read(ctx, primary, fetch).then_some(()).ok_or(Unreadable::ForNow)
     }
 
@@ -115,13 +116,13 @@ impl ShardState {
             offset: table.offset + u64::from(run.start) * BUCKET_BYTES,
             length: run.len() as u32 * BUCKET_BYTES as u32,
         });
-        ctx.pool.send(table.server, &ArrayVec::<_, 2>::from_iter(reads), Purpose::Buckets(fetch))
+        ctx.pool.send(table.server, &ArrayVec::<_, 3>::from_iter(reads), Purpose::Buckets(fetch))
     }
 
-    fn runs(&self, fetch: &Fetch) -> ArrayVec<Range<u32>, 2> {
+    fn runs(&self, fetch: &Fetch) -> ArrayVec<Range<u32>, 3> {
         match fetch.page {
             Some(page) => ArrayVec::from_iter([self.index.page_range(page)]),
-            None => buckets_of(fetch.of.tag(), self.index.buckets()).map(|at| at..at + 1).into(),
+            None => self.index.shape().buckets_of(fetch.of.tag()).map(|at| at..at + 1).collect(),
         }
     }
 
@@ -158,17 +159,21 @@ impl ShardState {
     ) -> Option<Fetched> {
         let (first, tables) = (fetch.first.take(), ctx.shard(self.id).tables.replicas.clone());
         let servers = first.iter().map(|first| first.server).chain([server]);
-        if !servers.enumerate().all(|(at, id)| tables.get(at).is_some_and(|it| it.server == id)) {
+        if !servers.enumerate().all(|(at, id)| tables.get(at).is_some_and(|it| it.server == id))
+            || !ctx.shard(self.id).tables.suffice()
+        {
             return Some(Fetched::Failed);
         }
-        let numbers = || self.runs(&fetch).into_iter().flatten();
-        let needs_both = !ctx.map.has_checks(self.id) || matches!(fetch.waiter, Waiter::Renewal);
-        let bounds = Bounds::new(&ctx.map, self.index.buckets());
-        if first.is_none() && !needs_both && bounds.are_plain(bytes, numbers()) {
-            self.install(&fetch, bytes);
+        let (runs, checks) = (self.runs(&fetch), ctx.map.layout(self.id).checks);
+        let needs_both = checks.is_none() || matches!(fetch.waiter, Waiter::Renewal);
+        if let Some(checks) = checks.filter(|_| first.is_none() && !needs_both)
+            && let buckets = runs.iter().cloned().flatten().zip(bytes.chunks(BUCKET_BYTES as usize))
+            && let Some(plain) =
+                Option::<Vec<_>>::from_iter(buckets.map(|(at, it)| checks.bucket(at, it)))
+        {
+            self.install(&fetch, plain.as_flattened());
             return Some(Fetched::Installed { flaws: 0 });
         }
-        let runs = self.runs(&fetch);
         let here = bits(&runs, |number| self.index.has_bucket(number));
         let opinions = match (&first, tables.get(1)) {
             // Without the lease, a successor may be writing. And a bucket that has left memory since
@@ -182,9 +187,6 @@ impl ShardState {
                 return (!self.read(ctx, other, fetch)).then_some(Fetched::Failed);
             }
             (None, Some(_)) if needs_both => return Some(Fetched::Failed),
-            (None, None) if self.needs_stale_table(ctx, &runs, bytes) => {
-                return Some(Fetched::Failed);
-            }
             (None, _) => vec![(tables[0], bytes)],
         };
         if self.are_only_unwritten(ctx, &runs, &opinions) {
@@ -197,40 +199,33 @@ impl ShardState {
         None
     }
 
-    /// Whether the only current table has cells of an older format here, while a stale one may return.
-    /// Such a cell has no check, and a wiped one is the same as an unused one.
-    fn needs_stale_table(&self, ctx: &Context, runs: &[Range<u32>], bytes: &[u8]) -> bool {
-        let mut buckets = bytes.chunks(BUCKET_BYTES as usize).zip(runs.iter().cloned().flatten());
-        let is_old = |cell: Cell| cell.sound().is_none() && !cell.has_a_check();
-        !ctx.map.has_checks(self.id)
-            && !ctx.shard(self.id).tables.stale.is_empty()
-            && buckets
-                .any(|(bytes, at)| !self.index.has_bucket(at) && Cell::all_in(bytes).any(is_old))
-    }
-
     /// Whether the buckets are plain but for cells that were never written, and differ only by
-    /// write-backs. That is so in every new table, and leaves nothing to be judged by the map.
+    /// write-backs. That is so in every table without damage, and leaves nothing to mend.
     fn are_only_unwritten(
         &self,
         ctx: &Context,
         runs: &[Range<u32>],
         opinions: &[(Extent, &[u8])],
     ) -> bool {
-        let bounds = Bounds::new(&ctx.map, self.index.buckets());
-        let is_written = ctx.map.is_written(self.id);
-        ctx.map.has_checks(self.id)
-            && opinions.iter().all(|(_, bytes)| {
-                let [own, first] =
-                    [bytes, &opinions[0].1].map(|it| it.chunks(BUCKET_BYTES as usize));
-                own.zip(first).zip(runs.iter().cloned().flatten()).all(|((own, first), number)| {
-                    let is_fine = |cell: Cell| {
-                        !is_written && cell == Cell::default()
-                            || bounds.are_plain(cell.as_bytes(), [number])
+        let (layout, is_written) = (ctx.map.layout(self.id), ctx.map.is_written(self.id));
+        opinions.iter().all(|(_, bytes)| {
+            let [own, first] = [bytes, &opinions[0].1].map(|it| it.chunks(BUCKET_BYTES as usize));
+            own.zip(first).zip(runs.iter().cloned().flatten()).all(|((own, first), number)| {
+                let is_fine = |(position, cell): (u32, Cell)| {
+                    let slot = match layout.checks {
+                        Some(checks) => checks.slot(position, &cell),
+                        None => layout.legible(position, &cell),
                     };
-                    (own == first || self.index.has_bucket(number))
-                        && Cell::all_in(own).all(is_fine)
-                })
+                    !is_written && cell == Cell::default() || slot.is_some_and(|it| !it.is_lost())
+                };
+                (own == first || layout.checks.is_some() && self.index.has_bucket(number))
+                    && layout
+                        .shape()
+                        .positions(number..number + 1)
+                        .zip(layout.cells(own))
+                        .all(is_fine)
             })
+        })
     }
 
     /// Ends a fetch that has waited for a proof.
@@ -278,39 +273,39 @@ impl ShardState {
         Fetched::Installed { flaws }
     }
 
-    fn install(&mut self, fetch: &Fetch, bytes: &[u8]) {
+    fn install(&mut self, fetch: &Fetch, slots: &[Slot]) {
         let runs = self.runs(fetch);
         for read in self.unproven.values_mut() {
             read.were_here |=
                 bits(&read.runs, |number| runs.iter().any(|run| run.contains(&number)));
         }
         if let Some(page) = fetch.page {
-            return self.index.install_page(page, bytes);
+            return self.index.install_page(page, slots);
         }
-        for (run, bytes) in runs.into_iter().zip(bytes.chunks(BUCKET_BYTES as usize)) {
-            self.index.install_bucket(run.start, bytes);
+        for (run, slots) in runs.into_iter().zip(slots.chunks(self.index.shape().width() as usize))
+        {
+            self.index.install_bucket(run.start, slots);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use hotshard_format::ids::{SegmentId, ShardId};
-    use hotshard_format::slot::{BUCKET_SLOTS, Slot};
+    use hotshard_format::ids::ShardId;
     use hotshard_format::time::Moment;
+    use hotshard_map::{Stale, Writers};
 
-    use super::super::judge::tests::with_tables;
+    use super::super::with_tables;
     use super::*;
 
     #[test]
-    fn a_slot_in_an_unknown_segment_is_called_lost_only_after_a_proof() {
+    fn a_damaged_slot_is_called_lost_only_after_a_proof() {
         for is_proven in [false, true] {
             let server = ServerId(1);
             let mut ctx = with_tables([Extent { server, offset: 0 }]);
             ctx.lease = Moment::NEVER;
             let mut shard = ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
-            let heirs = Slot::in_batch(7, 0, 24, false).placed(SegmentId(5), 0).after(Slot::UNUSED);
-            let bytes = Cell::of(heirs).as_bytes().repeat(BUCKET_SLOTS);
+            let bytes = [7; BUCKET_BYTES as usize];
             let (of, epoch, waiter) = (Fingerprint::new(shard.id, 0), shard.epoch, Waiter::Load);
             let fetch = Fetch { of, epoch, page: Some(0), waiter, first: None, proof: None };
             shard.fetched(&mut ctx, &mut KeyQueues::default(), fetch, (server, Some(&bytes)));
@@ -320,6 +315,27 @@ mod tests {
             shard.fetch_released(&mut ctx, &mut KeyQueues::default(), *fetch, is_proven);
             assert_eq!(ctx.counters.damaged_slots > 0, is_proven);
             assert_eq!(shard.index.has_bucket(0), is_proven);
+        }
+    }
+
+    #[test]
+    fn a_former_table_is_not_read_alone_until_that_is_accepted() {
+        let [one, other] = [1, 2].map(|id| Extent { server: ServerId(id), offset: 0 });
+        let (since, epoch, left, writers) =
+            (Default::default(), Epoch(0), Default::default(), Writers::only(Default::default()));
+        let stale = Stale { replica: other, since, epoch, left, writers };
+        for (stale, is_accepted, suffice, why) in [
+            (vec![stale], false, false, Unreadable::ForNow),
+            (vec![], false, false, Unreadable::Lost),
+            // No link is open.
+            (vec![], true, true, Unreadable::ForNow),
+        ] {
+            let mut ctx = with_tables([one]);
+            let tables = &mut ctx.map.shards[0].tables;
+            (tables.generation, tables.stale, tables.is_accepted) = (None, stale, is_accepted);
+            assert_eq!(tables.suffice(), suffice);
+            let shard = ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
+            assert_eq!(shard.fetch_page(&mut ctx, 0, Waiter::Load), Err(why));
         }
     }
 }

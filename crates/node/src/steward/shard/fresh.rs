@@ -4,13 +4,12 @@
 //! they are damage. Each run is a swap that expects zeros, so a late one does nothing.
 
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::Arc;
 
 use arrayvec::ArrayVec;
-use hotshard_format::BUCKET_BYTES;
-use hotshard_format::cell::Cell;
 use hotshard_format::ids::{MapVersion, ServerId, ShardId};
-use hotshard_format::slot::{SLOT_BYTES, Slot};
+use hotshard_format::layout::Layout;
+use hotshard_format::slot::Slot;
 use hotshard_map::Mark;
 use hotshard_wire::verb::Verb;
 
@@ -23,8 +22,6 @@ const RUN_PAGES: u32 = 4;
 const RUN_BYTES: usize = RUN_PAGES as usize * PAGE_BYTES as usize;
 
 static ZEROS: [u8; RUN_BYTES] = [0; RUN_BYTES];
-static UNUSED: LazyLock<Vec<u8>> =
-    LazyLock::new(|| Cell::of(Slot::UNUSED).as_bytes().repeat(RUN_BYTES / SLOT_BYTES));
 
 /// A run on its way to one table after the other.
 #[derive(Debug)]
@@ -32,6 +29,8 @@ pub struct FreshRun {
     pub shard: ShardId,
     born: MapVersion,
     pub pages: Range<u32>,
+    /// The cells for those pages.
+    unused: Arc<[u8]>,
     /// The servers whose tables have it.
     done: ArrayVec<ServerId, 2>,
 }
@@ -46,9 +45,12 @@ pub enum Ended {
 }
 
 impl FreshRun {
-    pub fn new(shard: &ShardState, page: u32) -> Self {
+    pub fn new(shard: &ShardState, layout: Layout, page: u32) -> Self {
         let pages = page..(page + RUN_PAGES).min(shard.index.pages());
-        Self { shard: shard.id, born: shard.born, pages, done: ArrayVec::new() }
+        let buckets = page * PAGE_BUCKETS..shard.index.page_range(pages.end - 1).end;
+        let positions = layout.shape().positions(buckets);
+        let unused = layout.encode(positions.start, positions.map(|_| Slot::UNUSED)).into();
+        Self { shard: shard.id, born: shard.born, pages, unused, done: ArrayVec::new() }
     }
 
     /// Sends it to the next table that lacks it. It gives nothing if the run goes on.
@@ -60,10 +62,9 @@ impl FreshRun {
         let Some(&table) = tables.replicas.iter().find(|it| !self.done.contains(&it.server)) else {
             return Some(Ended::Written);
         };
-        let [start, end] = [self.pages.start, self.pages.end]
-            .map(|page| u64::from((page * PAGE_BUCKETS).min(tables.buckets)) * BUCKET_BYTES);
-        let (offset, length) = (table.offset + start, (end - start) as usize);
-        let swap = Verb::Swap { offset, expected: &ZEROS[..length], new: &UNUSED[..length] };
+        let (offset, new) =
+            (table.offset + u64::from(self.pages.start) * PAGE_BYTES, self.unused.clone());
+        let swap = Verb::Swap { offset, expected: &ZEROS[..new.len()], new: &new };
         (!ctx.pool.send(table.server, &[swap], Purpose::FreshRun(self))).then_some(Ended::Failed)
     }
 
@@ -74,7 +75,7 @@ impl FreshRun {
         (server, found): (ServerId, Option<&[u8]>),
     ) -> Option<Ended> {
         let Some(found) = found else { return Some(Ended::Failed) };
-        if !ZEROS.starts_with(found) && !UNUSED.starts_with(found) {
+        if !ZEROS.starts_with(found) && *self.unused != *found {
             return Some(Ended::Spoiled);
         }
         self.done.push(server);
@@ -97,7 +98,7 @@ mod tests {
     use hotshard_format::time::Moment;
     use hotshard_map::{Change, Extent};
 
-    use super::super::judge::tests::with_tables;
+    use super::super::with_tables;
     use super::*;
 
     fn new_shard() -> (Context, ShardState) {
@@ -119,15 +120,17 @@ mod tests {
     #[test]
     fn a_run_counts_only_if_the_table_had_all_zeros_or_all_of_it() {
         let (mut ctx, shard) = new_shard();
-        let mixed = [&UNUSED[..128], &ZEROS[..128]].concat();
+        let layout = ctx.map.layout(shard.id);
+        let unused = layout.encode(0, [Slot::UNUSED; 8]);
+        let mixed = [&unused[..128], &ZEROS[..128]].concat();
         for (found, ended) in [
             (Some(&ZEROS[..256]), Ended::Written),
-            (Some(&UNUSED[..256]), Ended::Written),
+            (Some(&unused), Ended::Written),
             (Some(&mixed), Ended::Spoiled),
             (None, Ended::Failed),
         ] {
             assert_eq!(
-                FreshRun::new(&shard, 0).swapped(&mut ctx, (ServerId(1), found)),
+                FreshRun::new(&shard, layout, 0).swapped(&mut ctx, (ServerId(1), found)),
                 Some(ended)
             );
         }

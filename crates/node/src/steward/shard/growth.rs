@@ -9,8 +9,8 @@ use hotshard_format::time::Moment;
 
 use crate::pace::Rate;
 
-/// Rebuilding a table takes 72 bytes of work for each slot. At this many for each insert, all tables
-/// have grown before 3% more of their slots are taken.
+/// Rebuilding a table takes 230 bytes of work for each key. At this many for each insert, all tables have
+/// grown before they have a tenth more keys, and inserts would fail only at a quarter more.
 const BYTES_FOR_INSERT: u64 = 2400;
 /// The pace is never under the full one divided by this.
 const SLOWEST: u64 = 5;

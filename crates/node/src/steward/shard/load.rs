@@ -2,7 +2,6 @@
 //! load: one whose buckets are not here yet fetches just those.
 
 use hotshard_format::ids::{BatchNumber, ShardId};
-use hotshard_format::slot::buckets_of;
 use rustc_hash::FxHashSet;
 
 use super::index::PAGE_BYTES;
@@ -41,11 +40,11 @@ impl Loader {
                     return;
                 }
                 let row = ctx.shard(shard.id);
-                let fits = planned + row.tables.bytes() <= ctx.config.index_budget();
+                let fits = planned + row.tables.index_bytes() <= ctx.config.index_budget();
                 // With no table left, a whole index can still be saved, and a part of one cannot.
-                shard.loading.keep = row.placement.owned && fits && !row.tables.replicas.is_empty()
+                shard.loading.keep = row.placement.owned && fits && row.tables.suffice()
                     || !ctx.map.can_load(&row.tables) && shard.has_custody(ctx);
-                planned += if shard.loading.keep { row.tables.bytes() } else { 0 };
+                planned += if shard.loading.keep { row.tables.index_bytes() } else { 0 };
             });
         }
         planned
@@ -111,7 +110,7 @@ fn restore_cached(shard: &mut ShardState, queues: &mut KeyQueues) {
     }
     let mut slotless = FxHashSet::default();
     for tag in Vec::from_iter(shard.cache.tags()) {
-        for bucket in buckets_of(tag, shard.index.buckets()) {
+        for bucket in shard.index.shape().buckets_of(tag) {
             shard.index.install_bucket(bucket, &[]);
         }
         if shard.index.find(tag).is_some_and(|found| found.iter().all(|it| it.1.is_lost())) {

@@ -3,10 +3,10 @@
 pub mod bequests;
 pub mod custody;
 pub mod fetch;
+mod former;
 pub mod fresh;
 mod growth;
 pub mod index;
-mod judge;
 pub mod load;
 pub mod rebuild;
 mod reconcile;
@@ -14,6 +14,7 @@ pub mod renew;
 pub mod reshape;
 #[cfg(test)]
 mod restoring_tests;
+mod run;
 mod set;
 mod size;
 mod stage;
@@ -29,10 +30,8 @@ use hotshard_map::{Mark, Shard, ShardLoad};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::custody::Custody;
+use self::former::Witnesses;
 use self::index::Index;
-use self::judge::Witnesses;
-#[cfg(test)]
-pub use self::judge::tests::with_tables;
 use self::rebuild::Rebuild;
 use self::renew::Renewal;
 pub use self::set::{Ahead, Shards};
@@ -77,7 +76,7 @@ pub struct ShardState {
     custody: Custody,
     fill: Fill,
     pub cleaning: Cleaning,
-    pub witnesses: Witnesses,
+    witnesses: Witnesses,
     pub latest: Latest,
     /// The fetches that wait for a proof, by its number.
     unproven: FxHashMap<u64, fetch::Unproven>,
@@ -103,10 +102,12 @@ struct Loading {
 /// What writes have shown of the room in the tables.
 #[derive(Default)]
 struct Fill {
-    /// A bucket is full.
+    /// An insert has found little room.
     crowded: bool,
     /// A write has found no slot.
     full: bool,
+    /// The size of the last draft that did not hold all keys, or zero.
+    too_small: u32,
     /// The vacancies taken since the last review.
     inserts: u32,
     sparse: Sparseness,
@@ -133,7 +134,7 @@ impl ShardState {
             stage: Stage::Serving,
             released,
             born: row.tables.born,
-            index: Index::new(row.tables.buckets),
+            index: Index::new(row.tables.shape()),
             loading: Loading::default(),
             custody: Custody::default(),
             fill: Fill::default(),
@@ -231,7 +232,7 @@ impl ShardState {
     pub fn vacancy(&mut self, tag: u32) -> Option<(u32, Slot)> {
         let vacancy =
             self.index.vacancy(tag, |position| self.unpublished.reserved.contains(&position));
-        self.fill.crowded |= vacancy.is_none_or(|(_, _, last)| last);
+        self.fill.crowded |= vacancy.is_none_or(|(_, _, is_crowded)| is_crowded);
         self.fill.full |= vacancy.is_none();
         self.fill.inserts += u32::from(vacancy.is_some());
         vacancy.map(|(position, slot, _)| (position, slot))
@@ -265,7 +266,11 @@ impl ShardState {
             self.loading.slotless.iter_mut().for_each(|tags| _ = tags.remove(&logged.new.tag()));
         }
         if let Some(rebuild) = &mut self.rebuild {
-            rebuild.mirror(logged.position, logged.old, logged.new);
+            rebuild.mirror(
+                (self.index.page_of(logged.position), logged.position),
+                logged.old,
+                logged.new,
+            );
         }
     }
 
@@ -281,4 +286,16 @@ impl ShardState {
         assert_eq!(self.cache.bytes, self.cache.recount());
         assert_eq!(self.histories.bytes(), self.histories.recount());
     }
+}
+
+/// A context with one shard of one bucket.
+#[cfg(test)]
+pub fn with_tables<const N: usize>(replicas: [hotshard_map::Extent; N]) -> Context {
+    let mut ctx = Context::new(crate::Config::for_tests());
+    let placement = hotshard_map::Placement { steward: Default::default(), owned: true };
+    let tables = hotshard_map::Tables::new(Default::default(), 1, replicas);
+    let (epoch, draft, direct_until, retabled, handed_over) = Default::default();
+    let row = Shard { placement, epoch, tables, draft, direct_until, retabled, handed_over };
+    ctx.map.change(hotshard_map::Change::Shard(ShardId(0), row));
+    ctx
 }

@@ -1,4 +1,4 @@
-//! Replaces a shard's tables, to grow or shrink them or to get back to two replicas.
+//! Replaces a shard's tables, to grow, shrink or convert them or to get back to two replicas.
 //!
 //! The steward builds an image of the new table in memory and writes it to a draft, page by page,
 //! while writes go on. It mirrors each write in the image, so at the freeze only the buckets that
@@ -6,17 +6,17 @@
 
 use std::collections::BTreeSet;
 
-use hotshard_format::BUCKET_BYTES;
-use hotshard_format::cell::Cell;
 use hotshard_format::ids::{MapVersion, ShardId};
+use hotshard_format::layout::Shape;
 use hotshard_format::peer::Cursor;
-use hotshard_format::slot::{BUCKET_SLOTS, Slot};
+use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
+use hotshard_format::{BUCKET_BYTES, POOL_FORMAT};
 use hotshard_map::{MemberState, Proposal, Space, Tables};
 use hotshard_wire::verb::Verb;
 
 use super::growth::Growth;
-use super::index::{Index, PAGE_BYTES, page_of};
+use super::index::{Index, PAGE_BYTES};
 use super::load::bulk_rate;
 use super::reshape::Reshaper;
 use super::size;
@@ -36,8 +36,6 @@ const SMALL_AT_ONCE: (u64, u64) = (8 << 20, 512);
 const AHEAD: usize = 8;
 /// The most writes to a draft that may be unanswered.
 const IN_FLIGHT: u32 = 16;
-/// A table is rebuilt at the same size only if it has at most this many keys for each bucket.
-const ROOMY: u32 = 11;
 /// The freeze begins once at most this many buckets are left to write.
 const LEFT_AT_FREEZE: usize = 256;
 
@@ -67,8 +65,8 @@ struct Image {
 impl Image {
     fn set(&mut self, position: u32, slot: Slot) {
         self.index.set(position, slot);
-        if page_of(position) < self.sent {
-            self.dirty.insert(position / BUCKET_SLOTS as u32);
+        if self.index.page_of(position) < self.sent {
+            self.dirty.insert(self.index.shape().bucket_of(position));
         }
     }
 
@@ -83,7 +81,7 @@ impl Image {
     /// of the next few are on their way while one is inserted.
     fn copy(&mut self, old: &Index, page: u32) {
         if self.keeps_places {
-            let first = old.page_range(page).start * BUCKET_SLOTS as u32;
+            let first = old.shape().positions(old.page_range(page)).start;
             let slots = (first..).zip(old.page_range(page).flat_map(|bucket| old.slots(bucket)));
             return slots.for_each(|(position, slot)| self.set(position, slot));
         }
@@ -103,14 +101,15 @@ impl Image {
     ) -> Option<u64> {
         self.draft.replicas.iter().all(|replica| ctx.pool.is_ready(replica.server)).then_some(())?;
         let start = u64::from(buckets.start) * BUCKET_BYTES;
+        let first = self.index.shape().positions(buckets.clone()).start;
         let slots = buckets.flat_map(|bucket| self.index.slots(bucket));
-        let slots = Vec::from_iter(slots.map(|slot| *Cell::of(slot).as_bytes()));
+        let bytes = self.draft.layout(ctx.map.settings.seed, shard).encode(first, slots);
         for replica in &self.draft.replicas {
-            let write = Verb::Write { offset: replica.offset + start, bytes: slots.as_flattened() };
+            let write = Verb::Write { offset: replica.offset + start, bytes: &bytes };
             let purpose = Purpose::Draft { shard, born: self.draft.born };
             self.in_flight += u32::from(ctx.pool.send(replica.server, &[write], purpose));
         }
-        Some((self.draft.replicas.len() * slots.as_flattened().len()) as u64)
+        Some((self.draft.replicas.len() * bytes.len()) as u64)
     }
 
     /// Does one piece of the work, and returns its size in bytes.
@@ -143,10 +142,9 @@ impl Image {
 }
 
 impl Rebuild {
-    /// Follows a change of the old table.
-    pub fn mirror(&mut self, position: u32, old: Slot, new: Slot) {
-        let Some(image) = self.image.as_mut().filter(|image| page_of(position) < image.copied)
-        else {
+    /// Follows a change in this page of the old table.
+    pub fn mirror(&mut self, (page, position): (u32, u32), old: Slot, new: Slot) {
+        let Some(image) = self.image.as_mut().filter(|image| page < image.copied) else {
             return;
         };
         if image.keeps_places {
@@ -184,7 +182,7 @@ impl Rebuild {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.image.as_ref().map_or(0, |image| image.draft.bytes())
+        self.image.as_ref().map_or(0, |image| image.index.bytes())
     }
 }
 
@@ -205,7 +203,10 @@ fn lacks_a_replica(ctx: &Context, shard: &ShardState) -> bool {
 /// The pace of the shard's rebuild, unless it is urgent and gets the full one. A shard cannot
 /// move while it is rebuilt, so on a node that is leaving, all are urgent.
 fn gentle_rate(ctx: &Context, shard: &ShardState, growth: &Growth) -> Option<u64> {
-    let can_wait = stays(ctx) && !shard.fill.full && !lacks_a_replica(ctx, shard);
+    let can_wait = stays(ctx)
+        && !shard.fill.full
+        && !lacks_a_replica(ctx, shard)
+        && !shard.index.shape().is_former;
     growth.gentle_rate(bulk_rate(ctx), ctx.now).filter(|_| can_wait)
 }
 
@@ -215,13 +216,54 @@ fn most_at_once(bytes: u64, urgent: bool) -> usize {
     if urgent { URGENT_AT_ONCE.max(small) } else { GENTLE_AT_ONCE }
 }
 
-/// Whether the shard's tables are too small, far too large or short of a replica, and new ones can be had.
+/// The size to convert the shard's tables to, if they are of a former pool format and the pool has room.
+/// Larger tables must not take what a crowded pool keeps for its writes.
+fn conversion(ctx: &Context, shard: &ShardState) -> Option<u32> {
+    let (Shape { buckets, is_former }, settings) = (shard.index.shape(), &ctx.map.settings);
+    let keys = shard.index.keys().or(shard.index.tally.of_table()).unwrap_or(0);
+    let size = is_former.then(|| size::converted(buckets, keys, settings.first_buckets))??;
+    let has_room = match ctx.map.globals.space {
+        Space::Ample => true,
+        Space::Crowded | Space::Full => size <= buckets,
+        Space::Tight => false,
+    };
+    let is_offered = settings.pool_format == POOL_FORMAT && has_room && stays(ctx);
+    (shard.fill.crowded || is_offered).then_some(size)
+}
+
+/// The size to ask for, once the shard's `keys` are counted.
+fn next_size(ctx: &Context, shard: &ShardState, keys: u32) -> u32 {
+    let Shape { buckets, is_former } = shard.index.shape();
+    let is_tight = shard.fill.crowded || keys > buckets * size::MOST_KEYS_FOR_BUCKET;
+    let size = if shard.index.has_lost_slots() {
+        None
+    } else if let Some(size) = conversion(ctx, shard) {
+        Some(size)
+    } else if is_tight && !is_former {
+        Some(size::larger(buckets))
+    } else if lacks_a_replica(ctx, shard) && !ctx.map.globals.space.has_room() {
+        // The log of a stale table cannot be cleaned until the shard has two replicas again.
+        size::snug(buckets, keys, ctx.map.settings.first_buckets)
+    } else {
+        shard.fill.sparse.wanted
+    };
+    let too_small = shard.fill.too_small;
+    size.map_or(buckets, |size| {
+        if (buckets + 1..=too_small).contains(&size) { size::larger(too_small) } else { size }
+    })
+}
+
+/// Whether the shard's tables are too small, far too large, of a former format or short of a replica, and new ones can be had.
 fn is_due(ctx: &Context, shard: &ShardState) -> bool {
     let row = ctx.shard(shard.id);
     let readable = shard.index.keys().is_some()
         || shard.loading.forfeit
-        || row.tables.replicas.iter().any(|replica| ctx.pool.is_ready(replica.server));
-    let grows = shard.fill.crowded && shard.index.buckets() < Cursor::BUCKETS;
+        || row.tables.suffice()
+            && row.tables.replicas.iter().any(|replica| ctx.pool.is_ready(replica.server));
+    let grows = match shard.index.shape().is_former {
+        true => conversion(ctx, shard).is_some(),
+        false => shard.fill.crowded && shard.index.buckets() < Cursor::BUCKETS,
+    };
     // A full pool may never grant the draft, and a shard cannot move while it waits for one.
     let space = ctx.map.globals.space;
     let shrinks = shard.fill.sparse.wanted.is_some()
@@ -265,7 +307,7 @@ impl Rebuilder {
         let is_full = ctx.map.globals.space == Space::Full;
         shard.fill.sparse.follow(&shard.index, ctx.map.settings.first_buckets, is_full, ctx.now);
         let tables = &ctx.shard(shard.id).tables;
-        if tables.replicas.is_empty() && shard.index.keys().is_none() && !shard.loading.forfeit {
+        if !tables.suffice() && shard.index.keys().is_none() && !shard.loading.forfeit {
             // There is nothing left to rebuild from.
             shard.rebuild = None;
         }
@@ -276,7 +318,7 @@ impl Rebuilder {
             // A stale table has caught up first.
             shard.rebuild.take_if(|rebuild| !rebuild.has_draft());
         }
-        let need = tables.bytes() * if shard.loading.keep { 2 } else { 3 };
+        let need = tables.index_bytes() * if shard.loading.keep { 2 } else { 3 };
         if shard.rebuild.is_none() && !shard.is_frozen() && is_due(ctx, shard) {
             let urgent = gentle_rate(ctx, shard, &self.growth).is_none();
             let fits = planned + need <= ctx.config.memory_budget;
@@ -325,9 +367,8 @@ impl Rebuilder {
             Some(rate) if !self.urgent_waits => (&mut self.gentle, rate),
             _ => (bulk, bulk_rate(ctx)),
         };
-        // The log of a stale table cannot be cleaned until the shard has two replicas again.
-        let is_pressed = lacks_a_replica(ctx, shard) && !ctx.map.globals.space.has_room();
-        let (keys, rebuild) = (shard.index.keys()?, shard.rebuild.as_mut()?);
+        let buckets = next_size(ctx, shard, shard.index.keys()?);
+        let rebuild = shard.rebuild.as_mut()?;
         // New tables would drop the stale one, which alone has the awaited slots.
         if matches!(shard.stage, Stage::Proposed { .. }) || shard.index.awaited().len() > 0 {
             return None;
@@ -335,23 +376,15 @@ impl Rebuilder {
         let draft = ctx.shard(id).draft.clone();
         rebuild.image.take_if(|image| draft.as_ref() != Some(&image.draft));
         let Some(draft) = draft else {
-            let buckets = match shard.index.buckets() {
-                buckets if shard.index.has_lost_slots() => buckets,
-                buckets if shard.fill.crowded || keys > buckets * ROOMY => size::larger(buckets),
-                buckets if is_pressed => {
-                    size::snug(buckets, keys, ctx.map.settings.first_buckets).unwrap_or(buckets)
-                }
-                buckets => shard.fill.sparse.wanted.unwrap_or(buckets),
-            };
             if rebuild.asking.proposal_due(ctx.now) {
                 ctx.proposals.push(Proposal::Draft { shard: id, epoch: shard.epoch, buckets });
             }
             return None;
         };
         let image = rebuild.image.get_or_insert_with(|| {
-            let (index, dirty) = (Index::new(draft.buckets), BTreeSet::new());
+            let (index, dirty) = (Index::new(draft.shape()), BTreeSet::new());
             let (made, copied, sent, in_flight) = Default::default();
-            let keeps_places = draft.buckets == shard.index.buckets();
+            let keeps_places = draft.shape() == shard.index.shape();
             let overflowed = !keeps_places && shard.index.has_lost_slots();
             assert!(
                 keeps_places || Cursor::tells_apart(shard.index.buckets(), draft.buckets),
@@ -369,7 +402,7 @@ impl Rebuilder {
         }
         if image.overflowed {
             shard.fill.crowded |= image.draft.buckets >= shard.index.buckets();
-            shard.fill.sparse = Default::default();
+            (shard.fill.too_small, shard.fill.sparse) = (image.draft.buckets, Default::default());
         }
         let is_ready = image.is_sent() && image.dirty.len() <= LEFT_AT_FREEZE;
         Some(image.overflowed || is_ready && !shard.is_restoring())

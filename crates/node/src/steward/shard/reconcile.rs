@@ -1,42 +1,49 @@
 //! Finds out what buckets hold from what each table has there, and writes that where a table has
 //! something else.
+//!
+//! A cell that passes its check is true. If none does, one with a single flipped bit is put right. Else
+//! the slot is awaited while a table is out of reach, and lost once none is.
 
 use arrayvec::ArrayVec;
-use hotshard_format::cell::Cell;
-use hotshard_format::slot::{BUCKET_SLOTS, SLOT_BYTES, Slot};
+use hotshard_format::ids::MapVersion;
+use hotshard_format::layout::Layout;
+use hotshard_format::slot::Slot;
+use hotshard_format::table::Cell;
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
-use hotshard_map::Extent;
+use hotshard_map::{Extent, Place};
 use hotshard_wire::verb::Verb;
 
 use super::ShardState;
-use super::judge::Case;
 use crate::context::Context;
-use crate::damage::Bounds;
 use crate::purpose::Purpose;
 use crate::steward::write::key_queue::KeyQueues;
 
 const BUCKET: usize = BUCKET_BYTES as usize;
-/// A search for two flipped bits reads dozens of records, so only this many are under way for a fetch.
-const SEARCHES: u32 = 8;
 /// Each awaited slot takes memory, and may keep segments from the cleaner. Beyond this many in a shard,
 /// a bucket with such damage is not taken in.
 const MOST_AWAITED: usize = 1 << 12;
+
+/// The version for a slot that is lost. Nothing says which it had, and an earlier change of it may still be
+/// in a log from which a stale table catches up. A slot changes once in a batch, and far fewer than 2^20
+/// batches fit in the segments that one version of the map opens.
+pub fn version_of_lost(now: MapVersion) -> u64 {
+    now.0.saturating_mul(1 << 20).clamp(1, 1 << (Slot::VERSION_BITS - 1))
+}
 
 pub struct Reconciling<'a> {
     ctx: &'a mut Context,
     shard: &'a mut ShardState,
     queues: &'a mut KeyQueues,
-    /// It also rewrites cells that are only of an older pool format, or unwritten.
+    layout: Layout,
+    /// It also rewrites cells that are only unwritten.
     renews: bool,
-    has_checks: bool,
     is_written: bool,
     flaws: u32,
     damaged: u64,
-    unsettled: u32,
 }
 
 impl<'a> Reconciling<'a> {
-    /// Gives the good bytes of the buckets with these `numbers`, and how many flaws the tables had
+    /// Gives the slots of the buckets with these `numbers`, and how many flaws the tables had
     /// there. It gives nothing if some position cannot be told yet.
     pub fn run(
         ctx: &'a mut Context,
@@ -44,122 +51,102 @@ impl<'a> Reconciling<'a> {
         renews: bool,
         numbers: impl Iterator<Item = u32>,
         opinions: &[(Extent, &[u8])],
-    ) -> Option<(Vec<u8>, u32)> {
-        let (has_checks, is_written) = (ctx.map.has_checks(shard.id), ctx.map.is_written(shard.id));
-        let (flaws, damaged, unsettled, mut good): (_, _, _, Vec<u8>) = Default::default();
-        let mut it =
-            Self { ctx, shard, queues, renews, has_checks, is_written, flaws, damaged, unsettled };
+    ) -> Option<(Vec<Slot>, u32)> {
+        let (layout, is_written) = (ctx.map.layout(shard.id), ctx.map.is_written(shard.id));
+        let mut it = Self { ctx, shard, queues, layout, renews, is_written, flaws: 0, damaged: 0 };
+        let mut slots = Vec::new();
         for (at, bucket) in numbers.enumerate() {
             let parts = opinions.iter().map(|&(table, all)| (table, &all[at * BUCKET..][..BUCKET]));
-            good.extend(it.bucket(bucket, &ArrayVec::<_, 2>::from_iter(parts)));
+            it.bucket(bucket, &ArrayVec::<_, 2>::from_iter(parts), &mut slots);
         }
         it.ctx.note_damaged_slots(it.shard.id, it.damaged);
-        (it.unsettled == 0).then_some((good, it.flaws))
+        Some((Option::from_iter(slots)?, it.flaws))
     }
 
-    fn bounds(&self) -> Bounds {
-        Bounds::new(&self.ctx.map, self.shard.index.buckets())
-    }
-
-    /// Whether a table's bucket has worse damage than a flipped bit, which may have hit any of its cells.
-    fn is_tainted(&self, bucket: u32, bytes: &[u8]) -> bool {
-        let is_slot =
-            |cell: Cell| cell.corrected().is_some_and(|it| self.bounds().admit(it, bucket));
-        self.has_checks
-            && !Cell::all_in(bytes).all(|cell| !self.is_written && cell.is_blank() || is_slot(cell))
-    }
-
-    fn bucket(&mut self, bucket: u32, opinions: &[(Extent, &[u8])]) -> [u8; BUCKET] {
-        let (first, mut good) = (opinions[0].1, [0; BUCKET]);
-        if self.has_checks
-            && opinions.iter().all(|&(_, bytes)| bytes == first)
-            && self.bounds().are_plain(first, [bucket])
-            && !self.shard.index.awaits_in(bucket..bucket + 1)
-        {
-            good.copy_from_slice(first);
-            return good;
-        }
-        let tainted = opinions.iter().map(|(_, bytes)| self.is_tainted(bucket, bytes));
-        let tainted = ArrayVec::<_, 2>::from_iter(tainted);
+    fn bucket(&mut self, bucket: u32, opinions: &[(Extent, &[u8])], slots: &mut Vec<Option<Slot>>) {
+        let (layout, shape) = (self.layout, self.layout.shape());
+        let mut tables = ArrayVec::<_, 2>::from_iter(opinions.iter().map(|it| layout.cells(it.1)));
         // For each table, the cells that are flawed, and those of them that are to be rewritten.
-        let (mut marked, unsettled) = ([(0u32, 0u32); 2], self.unsettled);
-        for (at, new) in good.as_chunks_mut().0.iter_mut().enumerate() {
-            let cell = |(_, bytes): &(_, &[u8])| Cell::all_in(&bytes[at * SLOT_BYTES..]).next();
-            let cells = ArrayVec::<_, 2>::from_iter(opinions.iter().filter_map(cell));
-            let position = bucket * BUCKET_SLOTS as u32 + at as u32;
-            let Some(slot) = self.slot(position, &cells, &tainted) else {
-                self.unsettled += 1;
+        let (mut marked, mut good) = ([(0u32, 0u32); 2], [0; BUCKET]);
+        for (at, position) in shape.positions(bucket..bucket + 1).enumerate() {
+            let cells = ArrayVec::<_, 2>::from_iter(tables.iter_mut().filter_map(Iterator::next));
+            slots.push(self.slot(position, &cells));
+            let Some(slot) = slots[slots.len() - 1].filter(|slot| !slot.is_awaited()) else {
                 continue;
             };
-            let right = Cell::of(slot);
-            *new = *right.as_bytes();
-            for (&cell, (flawed, rewritten)) in cells.iter().zip(&mut marked) {
-                if cell != right && !slot.is_awaited() && self.is_flawed(bucket, cell) {
+            let right = layout.cell(position, slot);
+            good[at * shape.cell_bytes()..][..shape.cell_bytes()]
+                .copy_from_slice(layout.bytes(&right));
+            for (cell, (flawed, rewritten)) in cells.iter().zip(&mut marked) {
+                if *cell != right && self.is_flawed(position, slot, cell) {
                     *flawed |= 1 << at;
                     *rewritten |= u32::from(self.rewrites(position, slot, cell)) << at;
                 }
             }
         }
-        // The plain damage must stay until the whole bucket is settled, or a wrong cell that passes its check would be believed.
-        if self.unsettled > unsettled {
-            return good;
-        }
         for (&opinion, (flawed, rewritten)) in opinions.iter().zip(marked) {
             self.flaws += (flawed & !(flawed << 1)).count_ones();
             self.rewrite(bucket, opinion, rewritten, &good);
         }
-        good
     }
 
-    fn slot(&mut self, position: u32, cells: &[Cell], tainted: &[bool]) -> Option<Slot> {
-        let ShardState { id: shard, ref mut index, ref mut witnesses, .. } = *self.shard;
-        let (bucket, buckets) = (position / BUCKET_SLOTS as u32, index.buckets());
-        let here = index.has_bucket(bucket).then(|| index.slots(bucket));
-        let here = here.and_then(|mut slots| slots.nth(position as usize % BUCKET_SLOTS));
-        if let Some(slot) = here.filter(|&slot| !slot.is_awaited()) {
-            index.note_loss(position, slot);
+    fn slot(&mut self, position: u32, cells: &[Cell]) -> Option<Slot> {
+        if let Some(slot) = self.shard.index.get(position).filter(|slot| !slot.is_awaited()) {
+            self.shard.index.note_loss(position, slot);
             return Some(slot);
         }
-        let slot = if !self.is_written && cells.iter().all(|&cell| cell == Cell::default()) {
-            Slot::UNUSED
-        } else {
-            let tables = &self.ctx.shard(shard).tables;
-            let case = Case {
-                shard,
-                bucket,
-                buckets,
-                cells,
-                tainted,
-                is_written: self.is_written,
-                are_all: cells.len() == tables.all_replicas().count(),
-                may_search: self.unsettled < SEARCHES,
-                may_await: !tables.stale.is_empty()
-                    && (index.awaited().len() < MOST_AWAITED
-                        || index.awaits_in(bucket..bucket + 1)),
-            };
-            witnesses.judge(self.ctx, case)?
+        let slot = match self.layout.checks {
+            Some(_) => self.judge(position, cells)?,
+            None => self.shard.witnesses.judge(self.ctx, (self.shard.id, position), cells)?,
         };
-        index.settle(position, slot);
+        self.shard.index.settle(position, slot);
         Some(slot)
     }
 
-    /// Beside a bucket in memory, a sound cell that differs is a write-back on its way.
-    fn is_flawed(&self, bucket: u32, cell: Cell) -> bool {
-        let index = &self.shard.index;
-        !(index.has_bucket(bucket)
-            && (self.has_checks || cell.has_a_check())
-            && cell.sound().is_some_and(|it| self.bounds().admit(it, bucket)))
+    /// The slot, or nothing if that cannot be told yet.
+    fn judge(&mut self, position: u32, cells: &[Cell]) -> Option<Slot> {
+        let latest = |read: fn(Layout, u32, &Cell) -> Option<Slot>| {
+            cells
+                .iter()
+                .filter_map(|cell| read(self.layout, position, cell))
+                .max_by_key(|it| it.version())
+        };
+        // A shard takes no write until its tables are written.
+        let unwritten = (!self.is_written).then_some(Slot::UNUSED);
+        if let Some(slot) = latest(Layout::sound).or(unwritten).or_else(|| latest(Layout::legible))
+        {
+            return Some(slot);
+        }
+        let (shape, index) = (self.layout.shape(), &self.shard.index);
+        let (lost, tables) =
+            (shape.lost_at(position), self.ctx.shard(self.shard.id).tables.clone());
+        if cells.len() == tables.all_replicas().count() {
+            return Some(lost.with_version(version_of_lost(self.ctx.map.version)));
+        }
+        self.ctx.need_servers(Place::Tables(self.shard.id), tables.all_replicas());
+        let bucket = shape.bucket_of(position);
+        let has_room = index.awaited().len() < MOST_AWAITED || index.awaits_in(bucket..bucket + 1);
+        (!tables.stale.is_empty() && has_room).then_some(lost)
+    }
+
+    fn is_here(&self, position: u32) -> bool {
+        self.shard.index.has_bucket(self.layout.shape().bucket_of(position))
+    }
+
+    /// Beside a bucket in memory, a sound cell that differs is a write-back on its way. A former table's
+    /// cell may say the same in other bytes.
+    fn is_flawed(&self, position: u32, slot: Slot, cell: &Cell) -> bool {
+        let is_bare =
+            self.layout.checks.is_none() && self.layout.legible(position, cell) == Some(slot);
+        !(is_bare || self.is_here(position) && self.layout.sound(position, cell).is_some())
     }
 
     /// Whether a flawed cell is to be replaced by `slot` now. It counts those that are damaged.
-    fn rewrites(&mut self, position: u32, slot: Slot, cell: Cell) -> bool {
-        let is_here = self.shard.index.has_bucket(position / BUCKET_SLOTS as u32);
-        let is_old = !self.has_checks && cell.is_bare() && cell.unchecked() == slot;
-        let is_unwritten =
-            !self.is_written && cell == Cell::default() && (is_here || slot == Slot::UNUSED);
-        let is_whole = is_old || is_unwritten;
-        let rewrites = (self.renews || !is_whole) && !(is_here && self.is_changing(position, slot));
-        self.damaged += u64::from(rewrites && !is_whole && (self.has_checks || !is_here));
+    fn rewrites(&mut self, position: u32, slot: Slot, cell: &Cell) -> bool {
+        let is_unwritten = !self.is_written && *cell == Cell::default();
+        let rewrites = (self.renews || !is_unwritten)
+            && !(self.is_here(position) && self.is_changing(position, slot));
+        self.damaged += u64::from(rewrites && !is_unwritten);
         rewrites
     }
 
@@ -174,11 +161,12 @@ impl<'a> Reconciling<'a> {
     /// A swap cannot replace a newer slot. The table is in the map, so the barrier keeps its memory
     /// from other use until the swap has run.
     fn rewrite(&mut self, bucket: u32, (table, old): (Extent, &[u8]), mut cells: u32, good: &[u8]) {
+        let size = self.layout.shape().cell_bytes();
         while cells != 0 {
             let first = cells.trailing_zeros();
             let end = first + (cells >> first).trailing_ones();
             cells &= !0 << end;
-            let run = first as usize * SLOT_BYTES..end as usize * SLOT_BYTES;
+            let run = first as usize * size..end as usize * size;
             let offset = table.offset + u64::from(bucket) * BUCKET_BYTES + run.start as u64;
             let swap = Verb::Swap { offset, expected: &old[run.clone()], new: &good[run] };
             let _ = self.ctx.pool.send(table.server, &[swap], Purpose::Nothing);
@@ -199,8 +187,8 @@ mod tests {
         let mut ctx = with_tables([table]);
         let mut shard = ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
         shard.index.install_page(0, &[]);
-        shard.index.settle(3, Slot::lost_in(0, 1));
-        let bytes = Cell::of(Slot::UNUSED).as_bytes().repeat(BUCKET_SLOTS);
+        shard.index.settle(3, Slot::LOST);
+        let bytes = ctx.map.layout(shard.id).encode(0, [Slot::UNUSED; 8]);
         let parts = (&mut shard, &mut KeyQueues::default());
         Reconciling::run(&mut ctx, parts, true, 0..1, &[(table, &bytes)]).unwrap();
         assert!(!shard.index.has_lost_slots() && shard.index.tally.of_table() == Some(0));

@@ -1,18 +1,17 @@
 //! Clears the marks that the map has on a shard's tables, by going over all their pages.
 //!
-//! Tables of an older pool format get their checks, in place and while writes go on, so that needs no
-//! free space. A new cluster's get their [unused slots](super::fresh).
+//! A new cluster's get their [unused slots](super::fresh).
 //! Doubtful ones are mended. Lost slots are reported, and deleted once an operator has accepted the loss.
 
 use std::time::Duration;
 
 use hotshard_format::ids::{Epoch, ServerId, ShardId};
-use hotshard_format::slot::{BUCKET_SLOTS, Slot};
 use hotshard_map::{Mark, Place, Proposal};
 
 use super::fetch::Fetched;
 use super::fresh::{Ended, FreshRun, may_get_late_runs};
-use super::index::{PAGE_BYTES, page_of};
+use super::index::PAGE_BYTES;
+use super::reconcile::version_of_lost;
 use super::{ShardState, Shards};
 use crate::context::Context;
 use crate::pace::{Every, Pace};
@@ -110,8 +109,8 @@ impl Renewer {
         ctx.need_servers(Place::Tables(shard.id), tables.all_replicas());
         if tables.are_lost() {
             for position in Vec::from_iter(shard.index.awaited()) {
-                let lost = Slot::lost_in(position / BUCKET_SLOTS as u32, tables.buckets);
-                shard.index.settle(position, lost.after(lost));
+                let lost = tables.shape().lost_at(position);
+                shard.index.settle(position, lost.with_version(version_of_lost(ctx.map.version)));
             }
         } else if !shard.renewal.is_reading && shard.renewal.asking.due(ctx.now, ASK_AGAIN) {
             self.queue.push(shard.id);
@@ -176,7 +175,8 @@ impl Renewer {
         let is_done = flaws == 0 && page == Some(shard.renewal.page) && can_finish(ctx, shard);
         shard.renewal.page += u32::from(is_done);
         self.pace.spend(ctx.last_pool_round, SWAPS_FOR_PAGE + u64::from(flaws), SWAPS_PER_SECOND);
-        let is_stuck = page.is_some() && page == shard.index.awaited().next().map(page_of);
+        let is_stuck = page.is_some()
+            && page == shard.index.awaited().next().map(|at| shard.index.page_of(at));
         self.queue.extend((!is_stuck).then_some(shard.id));
     }
 }
@@ -185,10 +185,10 @@ impl Renewer {
 fn begin_page(ctx: &mut Context, shard: &ShardState) -> bool {
     let Renewal { page, spoiled_before, .. } = shard.renewal;
     if let Some(position) = shard.index.awaited().next() {
-        return shard.fetch_page(ctx, page_of(position), Waiter::Renewal).is_ok();
+        return shard.fetch_page(ctx, shard.index.page_of(position), Waiter::Renewal).is_ok();
     }
     match ctx.map.is_marked(Mark::Unwritten(shard.id)) && page >= spoiled_before {
-        true => FreshRun::new(shard, page).send(ctx).is_none(),
+        true => FreshRun::new(shard, ctx.map.layout(shard.id), page).send(ctx).is_none(),
         false => shard.fetch_page(ctx, page, Waiter::Renewal).is_ok(),
     }
 }
@@ -213,7 +213,7 @@ fn delete_lost(ctx: &mut Context, shard: &mut ShardState, queues: &mut KeyQueues
     if shard.renewal.may_delete {
         let buckets = shard.index.buckets();
         for position in Vec::from_iter(shard.index.lost_in(0..buckets)) {
-            queues.ask_upkeep(shard, Slot::lost_in(position / BUCKET_SLOTS as u32, buckets).tag());
+            queues.ask_upkeep(shard, shard.index.shape().lost_at(position).tag());
         }
     }
 }

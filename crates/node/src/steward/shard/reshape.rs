@@ -140,14 +140,15 @@ fn begin_epoch(shard: &mut ShardState, row: &Shard, retired: &mut Retired) {
     shard.epoch = row.epoch;
     let image = shard.rebuild.take().and_then(|rebuild| rebuild.into_image(row.tables.born));
     if shard.born != row.tables.born {
-        let index = image.unwrap_or_else(|| Index::new(row.tables.buckets));
+        let index = image.unwrap_or_else(|| Index::new(row.tables.shape()));
         retired.add(std::mem::replace(&mut shard.index, index));
         (shard.born, shard.loading.cursor, shard.loading.forfeit) = (row.tables.born, 0, false);
         shard.loading.slotless = None;
-        (shard.fill.crowded, shard.fill.full, shard.fill.sparse) = Default::default();
+        (shard.fill.crowded, shard.fill.full, shard.fill.too_small, shard.fill.sparse) =
+            Default::default();
         shard.renewal.begin_again();
         shard.custody.tables_replaced();
-        shard.latest = Default::default();
+        (shard.latest, shard.witnesses) = Default::default();
     }
 }
 

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::record::Record;
-use hotshard_format::slot::{BUCKET_SLOTS, Slot};
+use hotshard_format::slot::Slot;
+use hotshard_format::table::BUCKET_CELLS;
 use hotshard_format::time::Moment;
 use hotshard_map::{Change, Extent, Mark, Segment, SegmentState, Server};
 
@@ -62,7 +63,7 @@ fn a_record_whose_buckets_have_filled_is_given_up() {
     let (mut steward, mut ctx) = without_tables();
     accept_loss(&mut steward, &mut ctx);
     assert!(shard(&mut steward).is_slotless(CACHED));
-    for position in 0..BUCKET_SLOTS as u32 {
+    for position in 0..BUCKET_CELLS as u32 {
         let slot = Slot::in_batch(1 + position, 0, 24, false).after(Slot::UNUSED);
         shard(&mut steward).index.set(position, slot);
     }
@@ -76,7 +77,7 @@ fn a_record_whose_buckets_have_filled_is_given_up() {
 fn lost_slots_are_deleted_only_after_the_records_are_restored() {
     let (mut steward, mut ctx) = without_tables();
     // A walk has found a lost slot in its last page, and the map does not have that yet.
-    let lost = Slot::lost_in(0, 1);
+    let lost = Slot::LOST;
     shard(&mut steward).index.settle(0, lost.after(lost));
     shard(&mut steward).renewal.page = 1;
     accept_loss(&mut steward, &mut ctx);

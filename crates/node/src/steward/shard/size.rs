@@ -3,17 +3,20 @@
 use std::time::Duration;
 
 use hotshard_format::peer::Cursor;
+use hotshard_format::table::KEYS_PER_BUCKET;
 use hotshard_format::time::Moment;
 
 use super::index::Index;
 
-/// A table shrinks to this many keys for each bucket, which is half full, if that is at most
-/// two fifths of its size. It grows by half when it is full, so neither undoes the other.
-const KEYS_FOR_BUCKET: u32 = 8;
+/// A table shrinks to this many keys for each bucket, if that is at most two fifths
+/// of its size. It grows by half at about five, so neither undoes the other.
+const KEYS_FOR_BUCKET: u32 = 3;
 const GAIN: (u32, u32) = (2, 5);
 /// The same in a shortage.
-const SNUG_KEYS_FOR_BUCKET: u32 = 10;
+const SNUG_KEYS_FOR_BUCKET: u32 = KEYS_PER_BUCKET;
 const SNUG_GAIN: (u32, u32) = (2, 3);
+/// A table is rebuilt at the same size only if it has at most this many keys for each bucket.
+pub const MOST_KEYS_FOR_BUCKET: u32 = 5;
 /// A table must be that sparse for this long. One that is emptied to be loaded again keeps its size.
 const SPARSE_FOR: Duration = Duration::from_secs(10);
 
@@ -25,6 +28,15 @@ pub fn larger(buckets: u32) -> u32 {
         _ => buckets + buckets.div_ceil(2),
     };
     Cursor::grown(buckets, wanted)
+}
+
+/// The size for a table of this pool format in place of a former one. It takes no room for keys that are only
+/// expected, since the pool was sized for smaller tables. There is none if even the largest would be too small.
+pub fn converted(buckets: u32, keys: u32, first: u32) -> Option<u32> {
+    let (wanted, half_more) = (keys.div_ceil(KEYS_PER_BUCKET), buckets + buckets.div_ceil(2));
+    let grown = Cursor::grown(buckets, wanted.max(half_more).min(Cursor::BUCKETS));
+    let size = shrunk(buckets, wanted, first, (2, 1)).map_or(grown, |size| size.min(grown));
+    (Cursor::tells_apart(buckets, size) && keys <= size * MOST_KEYS_FOR_BUCKET).then_some(size)
 }
 
 /// The next size of a table whose cluster began with `first`, if it needs only `wanted` and that `gain`s enough.
@@ -83,6 +95,20 @@ mod tests {
             let cycles = std::iter::successors(Some(first), |&it| smaller(regrown(it)?, 0, first));
             assert_eq!(cycles.take(40).count(), 16, "{first}");
         }
+    }
+
+    #[test]
+    fn a_converted_table_fits_its_keys_and_restarts_scans() {
+        for (buckets, keys, sizes) in [
+            (16, 0, 24..25),
+            (1000, 12_000, 3000..3016),
+            (1000, 4000, 1000..1016),
+            (1000, 0, 64..80),
+        ] {
+            let size = converted(buckets, keys, buckets).unwrap();
+            assert!(sizes.contains(&size) && Cursor(0).at(1, buckets).bucket(size) == 0, "{size}");
+        }
+        assert_eq!(converted(3 << 20, 30 << 20, 16), None);
     }
 
     proptest! {

@@ -9,8 +9,9 @@ use std::collections::BTreeSet;
 use hotshard_format::batch::{Entry, Update};
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Epoch, SegmentId, ShardId};
+use hotshard_format::layout::Shape;
 use hotshard_format::record::{Record, Role};
-use hotshard_format::slot::{BUCKET_SLOTS, Slot, buckets_of};
+use hotshard_format::slot::Slot;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::index::Index;
@@ -46,7 +47,7 @@ fn name_of(record: Record<'_>) -> (Vec<u8>, bool) {
 /// One shard's search in one round.
 pub struct Unclaimed {
     positions: BTreeSet<u32>,
-    buckets: u32,
+    shape: Shape,
     /// The slots that the round's walk has found and that could sit beside those positions, until their keys are read.
     claimed: Vec<Slot>,
     reply: Option<Reply>,
@@ -63,7 +64,7 @@ impl Unclaimed {
         let victims = ctx.map.all_segments().filter(|(_, row)| row.state.is_victim());
         (!positions.is_empty()).then(|| Self {
             positions,
-            buckets: index.buckets(),
+            shape: index.shape(),
             claimed: Vec::new(),
             reply: None,
             keys: FxHashSet::default(),
@@ -75,13 +76,9 @@ impl Unclaimed {
     }
 
     fn is_near(&self, slot: Slot) -> bool {
-        let has_one = |bucket: u32| {
-            let [start, end] = [bucket, bucket + 1].map(|it| it * BUCKET_SLOTS as u32);
-            self.positions.range(start..end).next().is_some()
-        };
-        !slot.is_empty()
-            && !slot.is_lost()
-            && buckets_of(slot.tag(), self.buckets).into_iter().any(has_one)
+        let has_one =
+            |at: u32| self.positions.range(self.shape.positions(at..at + 1)).next().is_some();
+        !slot.is_empty() && !slot.is_lost() && self.shape.buckets_of(slot.tag()).any(has_one)
     }
 
     /// Takes note of a slot that the walk has found.

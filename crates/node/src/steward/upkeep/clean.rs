@@ -27,7 +27,7 @@ use crate::steward::write::key_queue::KeyQueues;
 /// The most pages that are being fetched, which is 4 MiB.
 const FETCHES: u32 = 256;
 /// About what a record's update takes in its batch's trailer.
-const UPDATE_BYTES: u32 = 24;
+const UPDATE_BYTES: u32 = 32;
 const REVIEW: Duration = Duration::from_millis(2);
 /// How often all clean shards are reported again while the round goes on.
 const REPEAT: Duration = Duration::from_millis(300);

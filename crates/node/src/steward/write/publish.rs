@@ -50,7 +50,7 @@ impl Writes {
         }
         parts.log.published(logged.batch);
         logged.replies.into_iter().for_each(|(asker, result)| asker.reply(ctx, result));
-        for asker in logged.readers {
+        for asker in logged.readers.into_iter().flat_map(|readers| *readers) {
             parts.reads.answer(ctx, (parts.shards, &mut self.queues, parts.log), asker, of);
         }
         self.advance(ctx, parts, id, Fresh::Nothing);

@@ -56,8 +56,8 @@ pub struct Logged {
     pub awaits_primary: bool,
     pub change: Change,
     pub replies: Replies,
-    /// Lookups that wait for an exposed change.
-    pub readers: Vec<Asker>,
+    /// Lookups that wait for an exposed change. They are rare, and must not take a queue past four cache lines.
+    pub readers: Option<Box<SmallVec<[Asker; 2]>>>,
 }
 
 /// What has just been read for a key queue, and is still in the frame that brought it.

@@ -7,7 +7,7 @@ mod upkeep;
 use std::borrow::Cow;
 use std::time::Duration;
 
-use hotshard_format::batch::{Entry, USUAL_REPLY, Update};
+use hotshard_format::batch::{Entry, USUAL_REPLY, USUAL_UPDATE, Update};
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
@@ -215,8 +215,9 @@ impl WriteStep<'_> {
         if !replies.is_empty()
             || record.is_some_and(|it| it.role == Role::Chunk) && stream != Stream::Moved
         {
-            let bytes =
-                record.map_or(0, |record| record.length()) + USUAL_REPLY * (2 + replies.len());
+            let bytes = record.map_or(0, |record| record.length())
+                + USUAL_UPDATE
+                + USUAL_REPLY * replies.len();
             ctx.counters.stored_bytes += bytes as u64;
         }
         let exposed = shard.note_logged(ctx, (position, old), batch);
@@ -225,7 +226,7 @@ impl WriteStep<'_> {
             entry.written(ctx.peers.len());
             entry.recall(ctx, self.id.of);
         }
-        let (awaits_primary, readers) = (false, Vec::new());
+        let (awaits_primary, readers) = (false, None);
         self.queue.log(Logged {
             batch,
             limit,

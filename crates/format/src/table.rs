@@ -1,0 +1,188 @@
+//! A table of the index: where a key's slot may be, and the check that each slot is stored with.
+//!
+//! ```text
+//!   home buckets, about 8/9                       overflow buckets, about 1/9
+//!   ┌────┬────┬────┬────┬────┬────┬────┬────┬ ─ ─ ┬────┬────┬────┐
+//!   └────┴────┴─▲──┴────┴────┴────┴────┴────┴ ─ ─ ┴─▲──┴────┴─▲──┘
+//!               └ the tag's home                    └─────────┴ the emptier, if its home is full
+//!
+//!   bucket = 8 cells         cell = slot (24 bytes), check (8 bytes)
+//! ```
+//!
+//! Slots never move, and nothing marks a home that has overflowed. So a key is absent only if none of
+//! its three buckets has it. The tag alone picks them, so a table can be rebuilt without reading any key.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zerocopy::IntoBytes;
+
+use crate::BUCKET_BYTES;
+use crate::ids::{MapVersion, ShardId};
+use crate::rules::{Rule, upheld};
+use crate::slot::{SLOT_BYTES, Slot, scale};
+
+/// The number of cells in a bucket.
+pub const BUCKET_CELLS: usize = 8;
+/// The size of a cell.
+pub const CELL_BYTES: usize = SLOT_BYTES + size_of::<u64>();
+/// One bucket in this many is for overflow.
+const OVERFLOW_SHARE: u32 = 9;
+/// A table is made with this many keys for each bucket, which leaves 1.5% of them outside their homes.
+pub const KEYS_PER_BUCKET: u32 = 4;
+
+const _: () = assert!((BUCKET_CELLS * CELL_BYTES) as u64 == BUCKET_BYTES);
+
+/// The bytes at one position of a table, whatever has happened to them.
+pub type Cell = [u8; CELL_BYTES];
+
+/// Which buckets a tag has in a table of so many.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Geometry {
+    pub buckets: u32,
+}
+
+impl Geometry {
+    /// The number of home buckets, which is the first overflow bucket. A table of one bucket has it for both.
+    #[inline]
+    pub fn homes(self) -> u32 {
+        self.buckets - self.overflows()
+    }
+
+    #[inline]
+    pub(crate) fn overflows(self) -> u32 {
+        self.buckets.div_ceil(OVERFLOW_SHARE)
+    }
+
+    #[inline]
+    pub fn home(self, tag: u32) -> u32 {
+        scale(tag, self.homes())
+    }
+
+    /// They differ, unless the table has fewer than ten buckets.
+    #[inline]
+    pub fn overflow(self, tag: u32) -> [u32; 2] {
+        two_of(tag, self.overflows()).map(|nth| self.homes() + nth)
+    }
+}
+
+/// Two numbers below `range`, which differ unless it is one. The first rises with the tag.
+#[inline]
+pub(crate) fn two_of(tag: u32, range: u32) -> [u32; 2] {
+    let first = scale(tag, range);
+    let second = first + 1 + scale(tag.wrapping_mul(0x9E37_79B1), range - 1);
+    [first, if second >= range { second - range } else { second }]
+}
+
+/// Makes and checks the cells of one shard's tables. Any other bytes pass once in 2^64 times: noise, zeros,
+/// and the cells of another position, shard, generation or cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Checks(u64);
+
+impl Checks {
+    #[inline]
+    pub fn new(seed: u64, shard: ShardId, generation: MapVersion) -> Self {
+        Self(xxh3_64_with_seed([shard.0.into(), generation.0].map(u64::to_le).as_bytes(), seed))
+    }
+
+    #[inline]
+    fn of(self, position: u32, slot: &[u8; SLOT_BYTES]) -> [u8; 8] {
+        let (key, position) = if upheld(Rule::BoundChecks) { (self.0, position) } else { (0, 0) };
+        let mut covered = [0; CELL_BYTES];
+        covered[..SLOT_BYTES].copy_from_slice(slot);
+        covered[SLOT_BYTES..].copy_from_slice(&u64::from(position).to_le_bytes());
+        xxh3_64_with_seed(&covered, key).to_le_bytes()
+    }
+
+    /// A position is 8 times the bucket, plus the place in that.
+    #[inline]
+    pub fn cell(self, position: u32, slot: Slot) -> Cell {
+        let (mut cell, slot) = ([0; CELL_BYTES], slot.to_bytes());
+        cell[..SLOT_BYTES].copy_from_slice(&slot);
+        cell[SLOT_BYTES..].copy_from_slice(&self.of(position, &slot));
+        cell
+    }
+
+    /// The cell's slot, if it passes its check.
+    #[inline]
+    pub fn slot(self, position: u32, cell: &Cell) -> Option<Slot> {
+        let (slot, check) = cell.split_first_chunk()?;
+        (check == self.of(position, slot)).then(|| Slot::from_bytes(*slot))
+    }
+
+    /// The slots of the bucket with this number, empty ones too, if it can be taken as it is: `bytes` are
+    /// a whole bucket, each cell passes its check, and no slot is lost. Else only the steward can answer.
+    #[inline]
+    pub fn bucket(self, number: u32, bytes: &[u8]) -> Option<[Slot; BUCKET_CELLS]> {
+        let (cells @ &[_, _, _, _, _, _, _, _], []) = bytes.as_chunks() else { return None };
+        let mut slots = [Slot::UNUSED; BUCKET_CELLS];
+        for ((slot, cell), position) in
+            slots.iter_mut().zip(cells).zip(number * BUCKET_CELLS as u32..)
+        {
+            *slot = self.slot(position, cell).filter(|slot| !slot.is_lost())?;
+        }
+        Some(slots)
+    }
+
+    /// The cell's slot, if at most one bit has flipped. Among so few tries, only what was written can pass.
+    pub fn corrected(self, position: u32, cell: &Cell) -> Option<Slot> {
+        let flipped = |bit: usize| {
+            let mut cell = *cell;
+            cell[bit / 8] ^= 1 << (bit % 8);
+            self.slot(position, &cell)
+        };
+        self.slot(position, cell).or_else(|| (0..8 * CELL_BYTES).find_map(flipped))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const CHECKS: fn() -> Checks = || Checks::new(7, ShardId(3), MapVersion(5));
+
+    #[test]
+    fn a_bucket_is_plain_only_if_it_is_whole_and_has_no_lost_slot() {
+        let bytes = |slot| Vec::from_iter((16..24).flat_map(|at| CHECKS().cell(at, slot)));
+        let unused = bytes(Slot::UNUSED);
+        assert_eq!(CHECKS().bucket(2, &unused), Some([Slot::UNUSED; BUCKET_CELLS]));
+        assert_eq!(CHECKS().bucket(3, &unused), None);
+        for other in [&unused[..224], &unused.repeat(2), &[0; 256], &bytes(Slot::LOST)] {
+            assert_eq!(CHECKS().bucket(2, other), None);
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn a_cell_passes_only_where_it_was_made_for(bytes: [u8; SLOT_BYTES], position in 0u32..1 << 25, noise: Cell) {
+            for slot in [Slot::from_bytes(bytes), Slot::UNUSED] {
+                let cell = CHECKS().cell(position, slot);
+                prop_assert_eq!(CHECKS().slot(position, &cell), Some(slot));
+                for (seed, shard, generation, at) in [(8, 3, 5, 0), (7, 4, 5, 0), (7, 3, 6, 0), (7, 5, 3, 0), (7, 3, 5, 1)] {
+                    let other = Checks::new(seed, ShardId(shard), MapVersion(generation));
+                    prop_assert_eq!(other.corrected(position + at, &cell), None);
+                }
+            }
+            prop_assert_eq!([noise, [0; CELL_BYTES]].map(|it| CHECKS().corrected(position, &it)), [None; 2]);
+        }
+
+        #[test]
+        fn one_flipped_bit_is_put_right_and_two_are_not_guessed_at(bytes: [u8; SLOT_BYTES], bit in 0usize..256, gap in 1usize..256) {
+            let slot = Slot::from_bytes(bytes);
+            let mut cell = CHECKS().cell(9, slot);
+            for (bit, corrected) in [(bit, Some(slot)), ((bit + gap) % 256, None)] {
+                cell[bit / 8] ^= 1 << (bit % 8);
+                prop_assert_eq!((CHECKS().slot(9, &cell), CHECKS().corrected(9, &cell)), (None, corrected));
+            }
+        }
+
+        #[test]
+        fn a_tags_buckets_lie_in_their_areas(tag: u32, buckets in prop_oneof![1u32..30, 1u32..=1 << 22]) {
+            let geometry = Geometry { buckets };
+            let [first, second] = geometry.overflow(tag);
+            prop_assert!(geometry.home(tag) < geometry.homes().max(1));
+            prop_assert!([first, second].iter().all(|it| (geometry.homes()..buckets).contains(it)));
+            prop_assert_eq!(first == second, buckets < 10);
+        }
+    }
+}

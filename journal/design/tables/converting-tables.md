@@ -1,0 +1,45 @@
+# Converting the tables of a running pool
+
+Date: 2027-01-08
+
+## The problem
+
+[Format 4](checked-cells.md) changes a table's geometry and triples its size, so it cannot be rewritten in place as format 3 was. A pool must still open whole, even if it is nearly full.
+And the former tables cannot be checked: formats 1 and 2 have no check, and format 3's passes for any misplaced cell. A last one served an old value after one flipped bit.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Refuse a shard's writes until it is converted | 87 GB of tables among 10 stewards take minutes. A full pool would need deletes to make room, and could take none. |
+| Convert the index in memory, and log by the new positions | A takeover would find a log that fits no table in the pool. |
+| Rebuild the index from the logs | A delete that was cleaned away leaves no trace, so keys would come back. |
+| **Go on writing the former tables, and convert by an ordinary rebuild** | Chosen |
+
+The rebuild already survives the death of any process, and stalls a shard's writes for one change of the map. Replay and catch-up had to write former cells anyway. The price is that the steward knows two geometries, which `format/src/layout.rs` hides.
+
+## Never one alone
+
+A steward takes in a former bucket only from both tables. With one stale it answers `TRYAGAIN`. With one gone it answers `DATALOSS` until `accept-loss`, which deletes nothing.
+An earlier entry refused that, because one lost server would then destroy confirmed data. It does not, since acceptance keeps the keys. It only makes an operator say that the table may be believed.
+
+## Where the two differ
+
+A record shows that a slot was once true, and not that it is the last, so some differences cannot be decided. Those slots are lost, and their keys answer `DATALOSS`.
+
+| One table has | The other has | Verdict |
+|---|---|---|
+| A slot that its record bears out | Noise, or a slot that points at nothing | The first |
+| A slot that it has at another position too | Anything that is borne out | The second, since the first is a stray copy |
+| A used slot | A slot that was never used | The first |
+| A slot that is borne out | One whose version seems to have a high bit flipped | The first, since writers passed over the second |
+| A slot whose key is elsewhere in some other way | Anything that is borne out | Lost |
+| A used slot | An emptied one, or another used one | Lost |
+
+The third row is a judgement. A cell that is copied over a never-used cell of its own bucket, whose key is then deleted before the upgrade, leaves the same bytes as a live key whose slot was wiped.
+Calling that lost would make every wiped page a loss of confirmed data beside a good replica, so the used slot wins.
+
+The old rule for passed-over slots took any version bit. A stray empty cell with version 2 beside a true slot with version 5 fits that too, and would have made the key absent. Only bits far above the difference count now.
+
+Two more rules were built and taken out. One settled a shifted run of cells by letting each key keep the lower of its two positions. The simulator then read a key as absent, at the 28th seed of `misplaced_bytes_in_a_former_table_give_no_wrong_answer`.
+The rule needs the verdict at the other position to agree, and that bucket may be in memory already, where no verdict is taken. The other let a cell with a check beat one without, which a stray empty cell over a bare one defeats.
