@@ -2,6 +2,7 @@
 
 use hotshard_control::Config;
 use hotshard_format::BUCKET_BYTES;
+use hotshard_map::INDEX_BYTES_PER_BUCKET;
 
 use crate::generator::Dataset;
 
@@ -17,18 +18,23 @@ const SPARE_SEGMENTS: u64 = 12;
 /// The head of a record.
 const RECORD_BYTES: u64 = 24;
 
-/// The size of one replica of the index.
-fn index_bytes(dataset: &Dataset) -> u64 {
+/// The size of one replica of the tables.
+fn table_bytes(dataset: &Dataset) -> u64 {
     let cluster = dataset.workload.cluster;
     let shards = cluster.shards.unwrap_or(Config::default().shards);
     let fitted = || u64::from(Config::buckets_for(dataset.keys.into(), shards)) * BUCKET_BYTES;
     cluster.table_bytes.unwrap_or_else(fitted).saturating_mul(shards.into())
 }
 
+/// The memory that the planner counts for the whole index.
+fn index_bytes(dataset: &Dataset) -> u64 {
+    table_bytes(dataset) / BUCKET_BYTES * INDEX_BYTES_PER_BUCKET
+}
+
 /// Both replicas of every record and table.
 pub fn live_bytes(dataset: &Dataset) -> u64 {
     let records = dataset.bytes() + u64::from(dataset.keys) * RECORD_BYTES;
-    records.saturating_add(index_bytes(dataset)).saturating_mul(2)
+    records.saturating_add(table_bytes(dataset)).saturating_mul(2)
 }
 
 /// The size of the pool.
