@@ -57,12 +57,17 @@ it knew neither `Shard::AWAITS_FENCE` nor that a repair keeps one table in place
 The old suite checked strings and one expiry, and mostly read them from the nodes that had just done the upgrade. A conversion that wrote a bad table and kept a good index in memory would have passed.
 The scenarios now check every key, hash, expiry, id and delete, a scan and the count. They do it again after all nodes are killed, and with each server paused in turn. Clients read and write throughout, and every reply is judged.
 
-Four guesses were wrong on the way.
+Three mistakes were planted in the cells that the conversion writes to the pool, with the stewards' memory left right. Dropping hidden slots gave "an id was forgotten", dropping one slot in 5,000
+gave a wrong key, and clearing the bit for expiry left keys that were never removed.
+
+Five guesses were wrong on the way.
 
 - **A paused server leaves stale tables.** With three equal servers they were all replaced within 2 s, so the upgrade met none. The scenario now has a third server that is too small for the table, and asserts that one is stale.
 - **Putting a slot back imitates a kill between the log and the table.** For 0.3.0 it lost the write, rightly: the footers said that the tables had it. They are now put back too.
 - **A cluster that is healthy after a restart of all coordinators takes writes.** With memory servers of 0.2.0 it answered `TRYAGAIN` for 2.1 s, in five runs of five. Those servers show no clock, and a new coordinator counts as a witness only after 2 s.
   No answer was wrong, and with servers of 0.3.0 there was no wait. The scenario now keeps judged clients running through that time.
+- **A full pool turns healthy by itself after the upgrade.** The tables of format 4 are larger, so their conversion waits for room, and the scenario failed for all three releases.
+  It now checks everything in the unconverted pool, again after deletes and a kill of all nodes, and then demands that the conversion ends once there is room.
 - **Three suites need three runs.** The limit on clusters that run at once holds within a process, so they are one run with a module for each release.
 
 `--coordinators` and `--advertise` of a memory server did nothing since 0.2.0, and are gone. A configuration file that has them is now an error, which the upgrade steps cover.

@@ -30,6 +30,12 @@ fn await_server_down(local: &Local) {
     await_status(local, "a server is down", |it| it["memory_servers"] == SERVERS - 1);
 }
 
+fn await_answers(local: &Local) {
+    eventually("every node serves", || {
+        (0..NODES).all(|node| local.redis(node).exists("budget") == Ok(true))
+    });
+}
+
 /// Leaves no index in any node's memory, so that all answers come from the pool.
 fn renew_nodes(local: &mut Local) {
     let evictions = local.json("status")["evictions"].as_u64().unwrap() + NODES as u64;
@@ -211,10 +217,25 @@ pub fn a_pool_that_takes_no_more_keys_comes_through(release: Release) {
     let taken = Vec::from_iter((0..).map(ballast).take_while(|pair| is_taken(pair)));
     stored.strings.extend(taken.iter().cloned());
 
-    upgrade(&mut local);
+    begin_upgrade(&mut local);
+    // The tables may have to wait for room, and nothing else may be amiss.
+    await_status(&local, "the new nodes serve", |it| {
+        let mut problems = it["problems"].as_array().unwrap().iter().filter_map(Value::as_str);
+        let is_expected =
+            |problem: &str| problem.contains("upgrade") || problem.contains("is full");
+        it["evictions"] == NODES && it["nodes"] == NODES && problems.all(is_expected)
+    });
+    await_answers(&local);
     stored.assert_whole(&local);
+    stored.delete(&mut local.redis(1), (0..1000).map(|nth| format!("key:{nth}").into()));
+    renew_nodes(&mut local);
+    await_answers(&local);
+    stored.assert_whole(&local);
+
     stored.delete(&mut local.redis(0), taken.into_iter().map(|(key, _)| key));
-    await_status(&local, "there is room again", |it| it["space"] == "Ample");
+    await_status(&local, "there is room again, and the upgrade is done", |it| {
+        it["space"] == "Ample" && it["healthy"] == true
+    });
     assert_goes_on(&mut local, &mut stored);
 }
 
@@ -223,9 +244,7 @@ fn assert_whole_without(local: &mut Local, stored: &Stored, server: usize) {
     pause_server(local, server);
     await_server_down(local);
     renew_nodes(local);
-    eventually("every node serves", || {
-        (0..NODES).all(|node| local.redis(node).exists("budget") == Ok(true))
-    });
+    await_answers(local);
     stored.assert_whole(local);
     resume_server(local, server);
     local.wait_serving();
@@ -251,6 +270,7 @@ pub fn keys_still_expire(release: Release) {
     }
     pipeline.exec(&mut local.redis(0)).unwrap();
     upgrade(&mut local);
+    renew_nodes(&mut local);
     eventually("they are gone", || redis::cmd("DBSIZE").query(&mut local.redis(0)) == Ok(KEYS));
     local.assert_holds(0, &lasting);
 }
