@@ -48,3 +48,16 @@ tests:
       - eval_time: 9m
         expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         exp_samples: [{ labels: '{alertname="HotshardLookupsSlow", instance="slow"}', value: 1 }]
+
+  - name: only a pool with racks is expected to survive the loss of one
+    interval: 1m
+    input_series:
+      - { series: 'hotshard_cluster_healthy', values: 1x40 }
+      - { series: 'hotshard_cluster_survives_rack_loss{job="plain"}', values: 0x40 }
+      - { series: 'hotshard_cluster_racks{job="plain"}', values: 0x40 }
+      - { series: 'hotshard_cluster_survives_rack_loss{job="racked"}', values: 0x40 }
+      - { series: 'hotshard_cluster_racks{job="racked"}', values: 3x40 }
+    promql_expr_test:
+      - eval_time: 35m
+        expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="HotshardCannotLoseARack", job="racked"}', value: 1 }]

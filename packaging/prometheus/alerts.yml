@@ -28,6 +28,14 @@ groups:
           summary: Puts would stop if the largest memory server failed.
           action: Add a memory server, or delete keys.
 
+      - alert: HotshardCannotLoseARack
+        expr: hotshard_cluster_survives_rack_loss == 0 and hotshard_cluster_racks > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: The loss of one rack would lose data or stop the cluster.
+          action: "`hotshard status` says what to add."
+
       - alert: HotshardPoolFilling
         expr: 2 * hotshard_cluster_live_bytes / (hotshard_cluster_pool_bytes > 0) > 0.75
         for: 10m

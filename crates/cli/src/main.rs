@@ -42,6 +42,8 @@ enum Command {
     Add(admin::members::Add),
     /// Give up a memory server that will not come back
     Remove(admin::members::Remove),
+    /// Say in which rack running memory servers are
+    Label(admin::members::Label),
     /// Go on without the data that memory servers have lost
     AcceptLoss(admin::loss::Args),
     /// Give a coordinator a new address, when its host is gone
@@ -67,6 +69,7 @@ fn run() -> Result<()> {
         Command::Drain(args) => admin::drain::run(args),
         Command::Add(args) => args.run(),
         Command::Remove(args) => args.run(),
+        Command::Label(args) => args.run(),
         Command::AcceptLoss(args) => admin::loss::run(args),
         Command::Replace(args) => args.run(),
         Command::Bench(args) => hotshard_bench::run(*args),

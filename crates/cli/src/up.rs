@@ -1,6 +1,7 @@
 //! `hotshard up`: a whole cluster on this machine.
 
 use std::env;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,9 @@ pub struct Args {
     /// How many memory servers to start
     #[arg(long, value_name = "M", default_value_t = 3)]
     memory_servers: usize,
+    /// Deal the processes of each role over this many racks
+    #[arg(long, value_name = "R")]
+    racks: Option<NonZeroUsize>,
     /// The size of each memory server [default: 1GiB, or less if the pool would take over half of the available memory]
     #[arg(long, value_name = "SIZE", value_parser = settings::bytes)]
     memory: Option<u64>,
@@ -62,6 +66,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut spec = Spec {
         nodes: args.nodes,
         memory_servers: args.memory_servers,
+        racks: args.racks,
         memory,
         node_memory: args.node_memory,
         port: Some(args.port),

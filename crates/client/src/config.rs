@@ -30,6 +30,8 @@ pub struct Config {
     /// [`increment_once`](crate::Store::increment_once) is remembered. The default is a minute. The
     /// setting of the key's steward counts, so give every node the same.
     pub remember_ids_for: Duration,
+    /// The rack or zone in which this node runs, so that `status` can tell what its loss would take.
+    pub rack: Option<crate::Rack>,
     /// The most threads that the node keeps busy, from 1 to [`Self::MOST_THREADS`]. The first runs
     /// the protocol, and the others read and check records while that one is busy. The default is 2,
     /// or 1 in a process that has one core.
@@ -74,6 +76,7 @@ impl Config {
             secret: None,
             memory_budget: 1 << 30,
             no_shards: false,
+            rack: None,
             remember_ids_for: crate::REMEMBER_IDS_FOR,
             threads: std::thread::available_parallelism().map_or(1, usize::from).min(2),
             tuning: Tuning::default(),

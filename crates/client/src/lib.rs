@@ -60,7 +60,7 @@ pub use hotshard_format::write::{
 };
 pub use hotshard_format::{MAX_ID, MAX_KEY, MAX_KEYS, MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
 pub use hotshard_link::{Secret, SecretError, ask_for_short_slices};
-pub use hotshard_map::Counters;
+pub use hotshard_map::{BadRack, Counters, Rack};
 pub use hotshard_metrics::Endpoint;
 pub use hotshard_node::{Answer, Done, Entry, Job, Lookups, Page, Phase, Status, Trouble, Tuning};
 pub use metrics::Metrics;

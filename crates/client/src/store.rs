@@ -43,6 +43,7 @@ impl Store {
             memory_budget: config.memory_budget,
             no_shards: config.no_shards,
             remember_ids_for: config.remember_ids_for,
+            rack: config.rack,
             tuning: config.tuning,
         };
         let copies = Arc::new(Copies::default());

@@ -69,6 +69,7 @@ impl Layout {
             metrics: custom.is_none().then(|| SocketAddr::new(address.ip(), address.port() + 1)),
             redis: (role == Role::Node).then(|| self.socket(role, index, index)),
             data: (role == Role::Coordinator).then(|| self.spec.dir.join(&name)),
+            rack: self.spec.racks.map(|racks| format!("rack-{}", index % racks)),
             log: self.spec.dir.join(format!("{name}.log")),
         };
         let own = custom.unwrap_or_else(|| self.standard_command(&process, manifest));
@@ -107,6 +108,7 @@ impl Layout {
         let with_coordinators = process.role != Role::MemoryServer;
         let mut line = self.line(&process.role.to_string(), with_coordinators, manifest);
         line.flag("--listen", process.address).optional("--metrics", process.metrics);
+        line.optional("--rack", process.rack.as_ref());
         match process.role {
             Role::MemoryServer => line.flag("--memory", spec.memory),
             Role::Node => line

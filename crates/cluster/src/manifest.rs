@@ -51,6 +51,8 @@ pub struct Process {
     /// A coordinator's folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data: Option<PathBuf>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rack: Option<String>,
     pub log: PathBuf,
 }
 

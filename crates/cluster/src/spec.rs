@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,6 +67,8 @@ pub struct Spec {
     pub dir: PathBuf,
     pub nodes: usize,
     pub memory_servers: usize,
+    /// The processes of each role are dealt over this many racks.
+    pub racks: Option<NonZeroUsize>,
     /// The size of each memory server's region, in bytes.
     pub memory: u64,
     /// Each node's memory budget, in bytes.
@@ -94,6 +97,7 @@ impl Spec {
             dir: dir.into(),
             nodes: 3,
             memory_servers: 3,
+            racks: None,
             memory: 256 << 20,
             node_memory: 256 << 20,
             port: None,

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::time::Uptime;
-use hotshard_map::{Applicant, Proposal, Rules, Settings, Space};
+use hotshard_map::{Applicant, Proposal, Rack, Rules, Settings, Space};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -161,4 +161,12 @@ pub(crate) enum Step {
     KeepRoomFor(Crew),
     /// From here on, steps have the meaning that this release gives them.
     Adopt(Rules),
+    /// Says in which rack a server is.
+    Label {
+        incarnation: u64,
+        from: Option<Rack>,
+        to: Rack,
+    },
+    /// Says whether both replicas may lie in one rack.
+    WaiveRacks(bool),
 }

@@ -1,7 +1,7 @@
 //! One coordinator's logic: routes inputs to its parts and gathers their output.
 
 use hotshard_format::time::{Moment, Now};
-use hotshard_map::{Change, Grant, Renewal, ToCoordinator, ToNode};
+use hotshard_map::{Change, Grant, Rack, Renewal, ToCoordinator, ToNode};
 
 use crate::ages::Ages;
 use crate::cleaner::Stock;
@@ -39,6 +39,8 @@ pub(crate) struct Shared {
     pub stock: Stock,
     /// See [`Control::set_forked`].
     pub is_forked: bool,
+    /// See [`Control::set_coordinator_racks`].
+    pub coordinator_racks: Vec<Option<Rack>>,
     clock: Clock,
 }
 
@@ -72,6 +74,7 @@ impl Control {
             ages,
             stock,
             is_forked: false,
+            coordinator_racks: vec![None; seed.voters.into()],
             clock,
         };
         Self { shared, feed: Feed::default(), leader: None, outbox: Vec::new() }
@@ -121,6 +124,11 @@ impl Control {
     /// down here, so it stays in the map until it is shown to be gone.
     pub fn set_forked(&mut self, is_forked: bool) {
         self.shared.is_forked = is_forked;
+    }
+
+    /// Gives the rack of each coordinator that has one and answers, by id. Only the status uses them.
+    pub fn set_coordinator_racks(&mut self, racks: Vec<Option<Rack>>) {
+        self.shared.coordinator_racks = racks;
     }
 
     /// Says whether this coordinator leads. Repeating a value does nothing.

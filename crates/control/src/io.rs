@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_format::time::Moment;
-use hotshard_map::ToNode;
+use hotshard_map::{Rack, ToNode};
 use serde::{Deserialize, Serialize};
 
 use crate::Command;
@@ -118,6 +118,8 @@ pub enum Probed {
         leaving: bool,
         /// Its newest question about the pool, unless that has been answered.
         question: Option<u64>,
+        /// The rack that it was started with.
+        rack: Option<Rack>,
     },
     /// Another cluster has claimed it.
     Foreign,
@@ -145,6 +147,8 @@ pub enum Request {
     /// Done when every server that is up has answered in the time that the operator has `waited`.
     /// It changes nothing.
     ConfirmServers { waited: Duration },
+    /// Done when the map has the server at this address in this rack.
+    LabelServer { address: String, rack: Rack },
 }
 
 /// How far a [`Request`] has come.

@@ -15,6 +15,7 @@ mod leases;
 mod overview;
 mod planner;
 mod pool;
+mod racks;
 mod state;
 mod status;
 mod tenure;

@@ -61,6 +61,12 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
             .map(|leader| leader.planner.heat.hottest(HOTTEST, map))
             .unwrap_or_default(),
         hot_keys: leader.map(|leader| hot_keys(view, leader)).unwrap_or_default(),
+        survives_rack_loss: false,
+        rack_advice: Vec::new(),
+        in_one_rack: count(|homes, map| {
+            let racks = Vec::from_iter(homes.servers().filter_map(|id| map.rack_of(id)));
+            matches!(racks[..], [one, other] if one == other)
+        }),
         node_list,
         server_list,
         healthy: false,
@@ -68,6 +74,8 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         warnings: Vec::new(),
     };
     status.problems = problems(&status, view, leader);
+    status.rack_advice = crate::racks::advice(&status, view, leader);
+    status.survives_rack_loss = status.rack_advice.is_empty();
     status.warnings = warnings(&status);
     status.healthy = status.problems.is_empty();
     status
@@ -95,6 +103,7 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
         NodeStatus {
             incarnation: id,
             address: member.applicant.address.clone(),
+            rack: member.rack,
             state: member.state,
             alive,
             shards_owned: holding.owned,
@@ -122,6 +131,8 @@ fn servers(view: View) -> Vec<ServerStatus> {
         ServerStatus {
             id,
             address: row.address.clone(),
+            rack: row.berth.rack,
+            side: row.berth.side,
             up: row.up,
             draining: row.draining,
             region_bytes: row.region_bytes,

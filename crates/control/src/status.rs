@@ -1,7 +1,7 @@
 //! The cluster as an operator sees it. Only the leader knows the loads.
 
 use hotshard_format::ids::{Incarnation, MapVersion, ServerId, ShardId};
-use hotshard_map::{Counters, Map, MemberState, Space};
+use hotshard_map::{Counters, Map, MemberState, Rack, Side, Space};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -64,6 +64,12 @@ pub struct Status {
     /// How many more bytes of records the pool could take and still do without its largest server,
     /// one replica counted. It is negative if it holds too many already.
     pub room_after_loss_bytes: Option<i64>,
+    /// Any one rack could fail with all its processes, and neither data nor service would be lost.
+    pub survives_rack_loss: bool,
+    /// If not, what to add or wait for, in sentences.
+    pub rack_advice: Vec<String>,
+    /// Segments and tables with both replicas in one rack.
+    pub in_one_rack: u64,
     pub node_list: Vec<NodeStatus>,
     pub server_list: Vec<ServerStatus>,
     /// The hottest first.
@@ -88,6 +94,7 @@ impl Era {
 pub struct NodeStatus {
     pub incarnation: Incarnation,
     pub address: String,
+    pub rack: Option<Rack>,
     pub state: MemberState,
     pub alive: bool,
     pub shards_owned: u32,
@@ -109,6 +116,8 @@ pub struct NodeStatus {
 pub struct ServerStatus {
     pub id: ServerId,
     pub address: String,
+    pub rack: Option<Rack>,
+    pub side: Side,
     pub up: bool,
     pub draining: bool,
     pub region_bytes: u64,

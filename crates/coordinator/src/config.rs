@@ -22,6 +22,7 @@ pub struct Config {
     /// The operator's word that `data` is just as this coordinator left it, so that it need not
     /// wait for the others. Vouching for an older copy can lose the map's newest changes.
     pub vouch: bool,
+    pub rack: Option<hotshard_map::Rack>,
     /// Used if this coordinator is the one that creates the cluster.
     pub cluster: ClusterConfig,
 }

@@ -34,6 +34,7 @@ pub struct Health {
     /// The entries that its log holds.
     pub log_entries: u64,
     pub node_links: u64,
+    pub rack: Option<hotshard_map::Rack>,
 }
 
 /// Totals since the process started.

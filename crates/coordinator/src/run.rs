@@ -81,6 +81,7 @@ async fn serve(
     monitor: Monitor,
     shutdown: impl Future<Output = ()>,
 ) -> Result<End, Error> {
+    monitor.edit().health.rack = config.rack;
     let mut shutdown = pin!(futures_util::future::maybe_done(shutdown));
     let listener = hotshard_link::listen(config.listen, config.secret.as_ref())?;
     let (events, queue) = mpsc::channel(desk::QUEUE);

@@ -3,6 +3,7 @@
 
 mod acceptance;
 mod bequest;
+mod berth;
 mod counters;
 mod deltas;
 mod map;
@@ -14,6 +15,7 @@ mod rows;
 mod upgrade;
 
 pub use bequest::{Bequest, BequestKind};
+pub use berth::{BadRack, Berth, Domain, Rack, Side};
 pub use bytes::Bytes;
 pub use counters::Counters;
 pub use deltas::{Deltas, Packed};

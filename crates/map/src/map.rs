@@ -229,15 +229,6 @@ impl Map {
         if raised <= self.globals.settled { time } else { before }
     }
 
-    /// The side that a server or a seat with this number is on, in a pool large enough to have two.
-    ///
-    /// A segment's replicas go to different sides if they can, and a node reads from its own side. So
-    /// it has half as many servers to send to.
-    #[inline]
-    pub fn side(&self, number: usize) -> Option<usize> {
-        (self.servers.len() >= 6).then_some(number % 2)
-    }
-
     /// Every segment, with its id.
     pub fn all_segments(&self) -> impl Iterator<Item = (SegmentId, &Segment)> {
         (0..).map(SegmentId).zip(&self.segments).filter_map(|(id, row)| Some((id, row.as_ref()?)))

@@ -111,4 +111,6 @@ pub enum Proposal {
     Offer { shard: ShardId, epoch: Epoch },
     /// From the steward or the giver: ends the shard's bequest, if the epoch matches.
     Waive { shard: ShardId, epoch: Epoch },
+    /// Says in which rack the member runs.
+    Rack(crate::Rack),
 }

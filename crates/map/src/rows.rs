@@ -9,7 +9,7 @@ use hotshard_format::layout::{Layout, Shape};
 use hotshard_format::table::Checks;
 use serde::{Deserialize, Serialize};
 
-use crate::Applicant;
+use crate::{Applicant, Berth, Rack};
 
 /// A steward takes 24 bytes for a used slot, 8 for one that was emptied and about 6 more for each bucket. A
 /// table grows when it has about five keys for each bucket of eight.
@@ -26,6 +26,7 @@ pub struct Member {
     pub trim: BatchNumber,
     /// How many [`Proposal::Allocate`](crate::Proposal::Allocate) of its have been met.
     pub allocations: u64,
+    pub rack: Option<Rack>,
 }
 
 impl Member {
@@ -57,6 +58,7 @@ pub struct Server {
     pub draining: bool,
     /// Every node evicted at or before this version is fenced here and has no connection left.
     pub swept: MapVersion,
+    pub berth: Berth,
 }
 
 /// Where one replica of a table or segment starts.

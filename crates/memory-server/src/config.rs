@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use hotshard_link::{ListenError, Secret};
-use hotshard_wire::region::FIRST_EXTENT;
+use hotshard_wire::region::{FIRST_EXTENT, RACK_BYTES};
 
 use crate::Room;
 
@@ -21,6 +21,8 @@ pub struct Config {
     /// Takes all of the region's memory at the start, or refuses to start. Without it, requests
     /// wait for page faults, and a region that does not fit is found out only when it fills.
     pub prefault: bool,
+    /// The name of its rack, for the coordinators to read. It may be empty.
+    pub rack: String,
     /// Added to every round trip.
     pub delay: Duration,
     /// The most that is added at random on top of `delay`.
@@ -38,6 +40,8 @@ pub enum Error {
     NoMemory { bytes: u64, error: io::Error },
     #[error("a region of {} does not fit: {room}, and {} must stay free", ByteSize(*.bytes), ByteSize(*.spare))]
     DoesNotFit { bytes: u64, spare: u64, room: Room },
+    #[error("a rack's name has at most {RACK_BYTES} bytes")]
+    LongRack,
     #[error("the bandwidth cap must be above zero")]
     NoBandwidth,
     #[error("delay and jitter must each be at most {:?}", Config::MAX_DELAY)]
@@ -54,10 +58,14 @@ impl Config {
     /// A server with no secret and nothing injected.
     pub fn new(listen: SocketAddr, bytes: u64) -> Self {
         let (delay, jitter) = (Duration::ZERO, Duration::ZERO);
-        Self { listen, bytes, secret: None, prefault: true, delay, jitter, bandwidth: None }
+        let rack = String::new();
+        Self { listen, bytes, secret: None, prefault: true, rack, delay, jitter, bandwidth: None }
     }
 
     pub(crate) fn check(&self) -> Result<(), Error> {
+        if self.rack.len() > RACK_BYTES {
+            return Err(Error::LongRack);
+        }
         if self.bandwidth == Some(0) {
             return Err(Error::NoBandwidth);
         }

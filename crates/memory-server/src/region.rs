@@ -136,7 +136,12 @@ impl Region {
     }
 
     pub(crate) fn set_word(&mut self, offset: u64, word: u64) {
-        self.bytes[offset as usize..][..8].copy_from_slice(&word.to_le_bytes());
+        self.set_bytes(offset, &word.to_le_bytes());
+    }
+
+    #[inline]
+    pub(crate) fn set_bytes(&mut self, offset: u64, bytes: &[u8]) {
+        self.bytes[offset as usize..][..bytes.len()].copy_from_slice(bytes);
     }
 
     pub(crate) fn word(&self, offset: u64) -> u64 {

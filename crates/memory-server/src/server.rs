@@ -14,7 +14,7 @@ use hotshard_link::{
     Connection, Duty, Input, LinkError, Poller, Ready, Secret, Spin, listen, random,
 };
 use hotshard_wire::frame::PREFIX;
-use hotshard_wire::region::MAX_CONNECTIONS;
+use hotshard_wire::region::{MAX_CONNECTIONS, RACK};
 use hotshard_wire::{Identity, Role};
 use mio::net::TcpListener;
 use mio::{Interest, Token, Waker};
@@ -81,6 +81,7 @@ impl Server {
         let mut listener = TcpListener::from_std(listen(config.listen, config.secret.as_ref())?);
         let mut region = Region::new(config.bytes)?;
         region.tune(config.prefault)?;
+        region.set_bytes(RACK, config.rack.as_bytes());
         let poller = Poller::new()?;
         poller.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let identity = Identity {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
-use hotshard_map::Counters;
+use hotshard_map::{Counters, Rack};
 
 /// What a node needs to join a cluster.
 #[derive(Clone, Debug)]
@@ -18,15 +18,16 @@ pub struct Config {
     pub no_shards: bool,
     /// For how long at least the ids of the writes that this node orders are remembered.
     pub remember_ids_for: Duration,
+    pub rack: Option<Rack>,
     pub tuning: Tuning,
 }
 
 impl Config {
     #[cfg(test)]
     pub(crate) fn for_tests() -> Self {
-        let (address, coordinators, memory_budget, no_shards, remember_ids_for, tuning) =
+        let (address, coordinators, memory_budget, no_shards, remember_ids_for, rack, tuning) =
             Default::default();
-        Self { address, coordinators, memory_budget, no_shards, remember_ids_for, tuning }
+        Self { address, coordinators, memory_budget, no_shards, remember_ids_for, rack, tuning }
     }
 
     /// The most that owned tables may take. The rest leaves room for a table being rebuilt, and for

@@ -129,7 +129,9 @@ mod tests {
         let (applicant, state) =
             (Applicant { nonce, address, index_budget }, MemberState::Evicting);
         (ctx.me, ctx.lease) = (Incarnation(1), ctx.now + LEASE);
-        ctx.map.members.insert(ctx.me, Member { applicant, seat, state, trim, allocations });
+        ctx.map
+            .members
+            .insert(ctx.me, Member { applicant, seat, state, trim, allocations, rack: None });
         departure.poll(ctx, &Steward::default(), false);
         assert!(!ctx.holds_lease() && departure.takes_jobs());
         assert_eq!(ctx.proposals, [Proposal::Depart]);

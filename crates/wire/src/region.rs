@@ -47,7 +47,11 @@ pub const QUESTION: u64 = CLOCK + 8;
 pub const ANSWER: u64 = QUESTION + 8;
 pub const ANSWER_BYTES: usize = 8 + REFUSAL_BYTES;
 
+/// The name of the server's rack, padded with zeros. The server writes it before it serves.
+pub const RACK: u64 = ANSWER + ANSWER_BYTES as u64;
+pub const RACK_BYTES: usize = 64;
+
 /// Where the space for tables and segments begins.
 pub const FIRST_EXTENT: u64 = 16 << 10;
 
-const _: () = assert!(ANSWER + ANSWER_BYTES as u64 <= FIRST_EXTENT);
+const _: () = assert!(RACK + RACK_BYTES as u64 <= FIRST_EXTENT);

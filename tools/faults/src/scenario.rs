@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::num::NonZeroUsize;
 
 use anyhow::{Context, Result};
 use hotshard_cluster::Role;
@@ -42,6 +43,8 @@ pub struct Scenario {
 pub struct Shape {
     pub nodes: usize,
     pub memory_servers: usize,
+    /// The processes of each role are dealt over this many racks.
+    pub racks: Option<NonZeroUsize>,
     pub memory_mib: u64,
     pub node_memory_mib: u64,
     pub shards: u32,
@@ -56,6 +59,7 @@ impl Default for Shape {
         Self {
             nodes: 4,
             memory_servers: 4,
+            racks: None,
             memory_mib: 512,
             node_memory_mib: 64,
             shards: 32,

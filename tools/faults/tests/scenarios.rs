@@ -48,6 +48,7 @@ mod signals {
         coordinators,
         full_pool,
         overload_reads,
+        rack_lost,
         two_servers_lost
     ];
 }

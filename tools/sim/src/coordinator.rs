@@ -126,7 +126,9 @@ impl World {
         let answers = self.net.connects(Host::Coordinator(c), target, self.now())
             && self.paused_until(target) <= self.now();
         let (result, delay) = match &mut self.servers[s] {
-            Some(server) if answers => (server.claim(probe.cluster), self.latency()),
+            Some(server) if answers => {
+                (server.claim(probe.cluster, self.setup.label(target)), self.latency())
+            }
             _ => (Probed::Unreachable, if answers { self.latency() } else { SECOND }),
         };
         self.queue.after(delay, Event::Probed(c, process, probe, result));

@@ -18,6 +18,8 @@ const RETRANSMISSION: Nanos = 400 * MILLI;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trouble {
     Crash(Host),
+    /// A whole rack dies, which counts as one crash of each role.
+    RackCrash,
     /// A pause, or something that delays or loses messages.
     Other,
     Short(Space),
@@ -102,16 +104,21 @@ impl Excuses {
                 .clone()
                 .filter(move |each| matches!(each.0, Trouble::Crash(host) if role.contains(host)))
         };
+        let racks = || overlapping.clone().filter(|each| each.0 == Trouble::RackCrash);
         let short = any(|trouble| matches!(trouble, Trouble::Short(space) if !space.has_room()));
-        let ever_crashed = self.troubles.iter().any(|each| matches!(each.0, Trouble::Crash(_)));
+        let ever_crashed = self
+            .troubles
+            .iter()
+            .any(|each| matches!(each.0, Trouble::Crash(_) | Trouble::RackCrash));
         // The promises cover one crash of each role, even all at once, given room for two replicas.
         let roles = [Hosts::NODES, Hosts::SERVERS, Hosts::COORDINATORS];
         let beyond_promise = any(|trouble| trouble == Trouble::Other)
-            || roles.into_iter().any(|role| crashes(role).count() > 1);
+            || roles.into_iter().any(|role| crashes(role).count() + racks().count() > 1);
         match error {
             _ if self.data_lost => true,
             Error::TryAgain => {
-                let crashed = crashes(Hosts::ALL).any(|each| end <= each.1 + AFTERMATH);
+                let crashed =
+                    crashes(Hosts::ALL).chain(racks()).any(|each| end <= each.1 + AFTERMATH);
                 beyond_promise || short || crashed || any(|trouble| trouble == Trouble::Overload)
             }
             Error::Unknown => beyond_promise || short && ever_crashed,

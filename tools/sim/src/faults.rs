@@ -25,6 +25,8 @@ pub struct Faults {
     pub damaged: Option<usize>,
     /// That of the release that runs.
     pub pool_format: u16,
+    /// The servers of the last rack that was lost.
+    pub lost_with_rack: Vec<ServerId>,
     /// Whether new segments are filled with old bytes.
     pub litters: bool,
     /// Whether tables have been lost whose index has to outlive them.
@@ -47,6 +49,7 @@ impl Faults {
             server_drain: None,
             blocks: Vec::new(),
             damaged: None,
+            lost_with_rack: Vec::new(),
             litters: false,
             index_survives: false,
             healed_at: 0,
@@ -156,6 +159,7 @@ impl World {
                 self.rush(Rush { node, until, gap, batch, write_percent });
             }
             (Fault::Crash { down, silent }, _) => self.crash(host, down, silent),
+            (Fault::CrashRack { down, silent }, _) => self.crash_rack(host, down, silent),
             (Fault::Freeze(span), _) => {
                 self.pause(host, span);
                 self.clocks[host.index()].freeze(now, span);
@@ -191,7 +195,7 @@ impl World {
     }
 
     /// Notes a fault that lasts for `span`, and returns when it ends.
-    fn trouble(&mut self, trouble: Trouble, span: Nanos) -> Nanos {
+    pub(crate) fn trouble(&mut self, trouble: Trouble, span: Nanos) -> Nanos {
         let (from, until) = (self.now(), self.now() + span);
         self.faults.healed_at = self.faults.healed_at.max(until);
         self.faults.excuses.note(trouble, from, until);
@@ -199,15 +203,18 @@ impl World {
     }
 
     fn crash(&mut self, host: Host, down: Nanos, silent: bool) {
-        match host {
-            Host::Node(n) => {
-                self.send_some_output(n);
-                self.faults.leaving[n] = false;
-            }
-            Host::Server(s) if !self.may_lose_server(s) => return,
-            Host::Server(_) | Host::Coordinator(_) => {}
+        if !matches!(host, Host::Server(s) if !self.may_lose_server(s)) {
+            self.trouble(Trouble::Crash(host), down);
+            self.kill(host, down, silent);
         }
-        let until = self.trouble(Trouble::Crash(host), down);
+    }
+
+    pub(crate) fn kill(&mut self, host: Host, down: Nanos, silent: bool) {
+        if let Host::Node(n) = host {
+            self.send_some_output(n);
+            self.faults.leaving[n] = false;
+        }
+        let until = self.now() + down;
         self.tally.add("crashes", 1);
         self.restart(host, down);
         for other in Hosts::ALL.iter().filter(|_| silent) {

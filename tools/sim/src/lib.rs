@@ -25,6 +25,7 @@ mod operator;
 mod oracle;
 mod plan;
 mod queue;
+mod racks;
 mod raft;
 mod reach;
 mod repeats;

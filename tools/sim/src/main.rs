@@ -32,6 +32,9 @@ struct Args {
     /// Draw small and full pools, two servers, long tails and large tables
     #[arg(long, conflicts_with = "theme")]
     scarce: bool,
+    /// Put the hosts in racks, and lose whole ones
+    #[arg(long, conflicts_with = "scarce")]
+    racks: bool,
     /// How many seeds to run at once [default: one for each core]
     #[arg(short = 'j', long)]
     threads: Option<NonZeroUsize>,
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
     let findings =
         search(seeds, threads.map_or(1, usize::from), args.most_failures.get(), |seed| {
             let plan = if args.scarce { Plan::scarce(seed) } else { Plan::random(seed) };
+            let plan = if args.racks { plan.with_racks() } else { plan };
             let plan = if args.freeze { plan.with_freezes() } else { plan };
             let plan = if args.damage { plan.with_damaged_logs() } else { plan };
             let plan = if args.damage_tables { plan.with_damaged_tables() } else { plan };

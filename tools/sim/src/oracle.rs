@@ -1,5 +1,7 @@
 //! What only the simulator can see: who serves each shard right now, and which replicas really exist.
 
+use std::collections::BTreeSet;
+
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::time::LEASE;
 use hotshard_map::{Change, Delta, Extents, MemberState, Space};
@@ -52,6 +54,7 @@ impl World {
         self.faults.excuses.space_is(space, now);
         self.faults.excuses.ids_are_rationed(self.map().rationed.is_some(), now);
         self.tally.add("maps with no room", (!space.has_room()).into());
+        self.check_placement(delta);
         self.judge_losses();
         self.judge_former_tables();
         self.follow_drains();
@@ -103,8 +106,10 @@ impl World {
 
     pub(crate) fn judge_losses(&mut self) {
         let servers = &self.map().servers;
-        let lost_and_used =
-            servers.iter().filter(|&(&id, row)| row.up && !self.survives(id)).count();
+        // A rack that was lost as a whole counts as one.
+        let lost = servers.iter().filter(|&(&id, row)| row.up && !self.survives(id));
+        let part = |id| if self.faults.lost_with_rack.contains(id) { None } else { Some(id) };
+        let lost_and_used = BTreeSet::from_iter(lost.map(|(id, _)| part(id))).len();
         if lost_and_used == 0 && !self.faults.excuses.unrepaired_loss
             || self.faults.excuses.data_lost
         {
@@ -153,6 +158,10 @@ impl World {
             Some(format!("a recovery is not done: {recovery:?}"))
         } else if !self.faults.excuses.data_lost && self.fewest_replicas() < 2 {
             Some("a table or segment is short of a replica".into())
+        } else if (self.has_misplaced() || self.waives_racks_in_vain())
+            && !self.faults.excuses.data_lost
+        {
+            Some("a table or segment has both replicas in one rack".into())
         } else if map.shards.iter().any(|row| !row.tables.stale.is_empty())
             && !self.faults.excuses.data_lost
         {

@@ -1,6 +1,7 @@
 //! What a run does, as data: the cluster, the load and the faults.
 
 use hotshard_control::Policy;
+use hotshard_map::Rack;
 use hotshard_node::Tuning;
 
 use crate::cuts::Cuts;
@@ -26,6 +27,8 @@ pub struct Plan {
 pub struct Setup {
     pub nodes: usize,
     pub servers: usize,
+    /// The hosts of each role are dealt over this many racks. With none they have no labels.
+    pub racks: usize,
     pub shards: u32,
     pub first_buckets: u32,
     pub segment_bytes: u32,
@@ -70,6 +73,16 @@ pub struct Datagrams {
 }
 
 impl Setup {
+    /// The number of the host's rack.
+    pub fn rack_of(&self, host: Host) -> Option<usize> {
+        let (Host::Node(nth) | Host::Server(nth) | Host::Coordinator(nth)) = host;
+        nth.checked_rem(self.racks)
+    }
+
+    pub(crate) fn label(&self, host: Host) -> Option<Rack> {
+        self.rack_of(host).map(|nth| format!("rack-{nth}").parse().expect("the name is plain"))
+    }
+
     /// The hosts that take part.
     pub fn hosts(&self) -> Hosts {
         let others = (0..self.nodes).map(Host::Node).chain((0..self.servers).map(Host::Server));
@@ -243,6 +256,11 @@ pub enum Fault {
     /// All servers crash but one with a table of the hot shard. Every shard must get its tables back.
     LoseLog {
         down: Nanos,
+    },
+    /// A crash of every host in this one's rack at once, unless the pool is not ready for that.
+    CrashRack {
+        down: Nanos,
+        silent: bool,
     },
     /// A node stops before a turn, after reading its clock, or partway through sending its output.
     /// Its callers' threads go on.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_control::Probed;
-use hotshard_map::SegmentState;
+use hotshard_map::{Rack, SegmentState};
 use hotshard_memory_server::{Place, Region};
 use hotshard_wire::region::CLAIM;
 use hotshard_wire::verb::Verb;
@@ -30,7 +30,7 @@ pub struct Server {
 
 impl Server {
     /// What a coordinator's probe does.
-    pub fn claim(&mut self, cluster: u64) -> Probed {
+    pub fn claim(&mut self, cluster: u64, rack: Option<Rack>) -> Probed {
         let new = cluster.to_le_bytes();
         self.run(Verb::Swap { offset: CLAIM, expected: &[0; 8], new: &new });
         let (incarnation, bytes) = (self.incarnation, self.region.bytes());
@@ -41,6 +41,7 @@ impl Server {
                 resolved: None,
                 leaving: false,
                 question: None,
+                rack,
             },
             false => Probed::Foreign,
         }

@@ -174,6 +174,7 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
     let nodes = dice.pick(&[2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 8]);
     let usual = Setup {
         nodes,
+        racks: 0,
         guest: nodes > 2 && dice.percent(10),
         servers: dice.pick(&[2, 3, 3, 3, 4, 4, 5][usize::from(promise)..]),
         shards,

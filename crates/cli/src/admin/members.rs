@@ -1,10 +1,11 @@
-//! `hotshard add`, `remove` and `replace`: changes to the set of memory servers and coordinators.
+//! `hotshard add`, `remove`, `label` and `replace`: changes to the set of memory servers and coordinators.
 
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hotshard_coordinator::admin::Error;
+use hotshard_coordinator::admin::{Error, Request};
+use hotshard_map::Rack;
 use serde_json::json;
 
 use super::Target;
@@ -64,6 +65,36 @@ impl Remove {
         let removed = access.client().remove_server(&address, self.lose_data);
         removed.with_context(|| format!("cannot remove {address}"))?;
         self.output.report(&json!({"removed": address}), format!("{address} is out of the pool."))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Label {
+    /// The rack or zone. Give the servers the same in --rack, since a restart forgets this label
+    #[arg(long, value_name = "NAME")]
+    rack: Rack,
+    /// The memory servers' HOST:PORT
+    #[arg(required = true)]
+    addresses: Vec<String>,
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Label {
+    pub fn run(self) -> Result<()> {
+        let (access, rack) = (self.target.access()?, self.rack);
+        let addresses = Vec::from_iter(self.addresses.iter().map(|name| access.address(name)));
+        for address in &addresses {
+            let request = Request::LabelServer { address: address.clone(), rack };
+            access
+                .client()
+                .carry_out(request, drop)
+                .with_context(|| format!("cannot label {address}"))?;
+        }
+        let text = format!("Rack {rack} has {}.", addresses.join(", "));
+        self.output.report(&json!({"rack": rack, "labelled": addresses}), text)
     }
 }
 

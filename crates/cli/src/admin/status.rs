@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use hotshard_control::{NodeStatus, ServerStatus, Status};
 use hotshard_coordinator::admin::{Client, CoordinatorStatus, Overview};
 use hotshard_coordinator::{Health, Phase};
-use hotshard_map::{MemberState, Space};
+use hotshard_map::{MemberState, Rack, Space};
 use serde_json::json;
 
 use super::{Access, Target};
@@ -45,6 +45,7 @@ fn describe(overview: &Overview, access: &Access) -> String {
     let mut lines = vec![verdict(status)];
     lines.extend(status.warnings.iter().map(|warning| format!("WARNING: {warning}")));
     lines.extend(summary(status));
+    lines.extend(racks(overview));
     let mut section = |title: &str, mut rows: Vec<(&String, &str, String)>| {
         rows.sort_by_key(|(address, ..)| (address.len(), *address));
         lines.push(format!("\n{title}"));
@@ -59,18 +60,44 @@ fn describe(overview: &Overview, access: &Access) -> String {
         let (lookups, writes) = (short(node.lookups_per_s), short(node.writes_per_s));
         let load =
             format!("{shards} shards, {busy:.0}% busy, {lookups} lookups/s, {writes} writes/s");
-        (&node.address, node_state(node), load)
+        (&node.address, node_state(node), load + &in_rack(node.rack))
     });
     section("Nodes", nodes.collect());
     let servers = status.server_list.iter().map(|server| {
-        (&server.address, server_state(server), usage(server.used_bytes, server.region_bytes))
+        (
+            &server.address,
+            server_state(server),
+            usage(server.used_bytes, server.region_bytes) + &in_rack(server.rack),
+        )
     });
     section("Memory servers", servers.collect());
     let coordinators = overview.coordinators.iter().map(|coordinator| {
-        (&coordinator.address, coordinator_state(coordinator), format!("id {}", coordinator.id))
+        (
+            &coordinator.address,
+            coordinator_state(coordinator),
+            format!("id {}{}", coordinator.id, in_rack(coordinator.health.and_then(|it| it.rack))),
+        )
     });
     section("Coordinators", coordinators.collect());
     lines.join("\n")
+}
+
+/// Nothing, unless some process has a rack.
+fn racks(Overview { status, coordinators, .. }: &Overview) -> Vec<String> {
+    let is_labelled = status.server_list.iter().any(|it| it.rack.is_some())
+        || status.node_list.iter().any(|it| it.rack.is_some())
+        || coordinators.iter().any(|it| it.health.is_some_and(|it| it.rack.is_some()));
+    let verdict = if status.survives_rack_loss {
+        "any one can be lost"
+    } else {
+        "A RACK'S LOSS WOULD NOT BE SURVIVED"
+    };
+    let advice = status.rack_advice.iter().map(|line| format!("         {line}"));
+    [format!("Racks    {verdict}")].into_iter().chain(advice).filter(|_| is_labelled).collect()
+}
+
+fn in_rack(rack: Option<Rack>) -> String {
+    rack.map(|rack| format!(", rack {rack}")).unwrap_or_default()
 }
 
 /// A process's address, after its name if it has one.
@@ -158,6 +185,7 @@ mod tests {
         let node = |&(index_budget, alive)| NodeStatus {
             incarnation: Incarnation(1),
             address: String::new(),
+            rack: None,
             state: MemberState::Active,
             alive,
             shards_owned: 0,

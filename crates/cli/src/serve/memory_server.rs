@@ -63,6 +63,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut server = Server::bind(Config {
         secret: process.secret.clone(),
         prefault: args.prefault.is_on(),
+        rack: args.common.rack.map(|rack| rack.to_string()).unwrap_or_default(),
         delay: Duration::from_micros(args.delay_us),
         jitter: Duration::from_micros(args.jitter_us),
         bandwidth: args.bandwidth,

@@ -29,6 +29,9 @@ pub struct Common {
     /// The file with the cluster secret, which is needed beyond loopback [default: $HOTSHARD_SECRET]
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
+    /// The rack or zone that this process runs in. No data has both replicas in one
+    #[arg(long, value_name = "NAME", env = "HOTSHARD_RACK")]
+    rack: Option<hotshard_client::Rack>,
     /// Where to serve /metrics, /health and /ready
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,

@@ -135,6 +135,7 @@ pub fn run(args: Args) -> Result<()> {
         secret: process.secret.clone(),
         memory_budget: args.memory,
         no_shards: args.no_shards,
+        rack: args.common.rack,
         remember_ids_for: Duration::from_secs(args.remember_ids),
         tuning: Tuning { gather: Duration::from_micros(args.gather_us), ..Tuning::default() },
         threads: args.threads.unwrap_or(defaults.threads),

@@ -12,6 +12,7 @@ mod maintenance;
 #[path = "../../../memory-server/tests/client/mod.rs"]
 mod memory_client;
 mod ports;
+mod racks;
 mod regions;
 mod rolling;
 mod room;

@@ -2,7 +2,7 @@
 //! even if nothing is overwritten.
 //!
 //! While a server has too little, rounds also empty segments that lie elsewhere, and it is favoured
-//! for the new ones.
+//! for the new ones. Segments that lie on one side go first, and afterwards too if the sides are even.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,8 @@ use super::survey::Findings;
 use super::victims::Candidate;
 use crate::command::Step;
 use crate::leader::View;
-use crate::state::Homes;
+use crate::pool::sides_are_even;
+use crate::state::{Homes, Kind};
 
 /// Spreading begins when a server has less than the first of these parts of its share, and ends when
 /// it has the second. It must also lack this many segments, since a few cannot be divided evenly.
@@ -34,11 +35,14 @@ pub(super) struct Balance {
     favoured: Option<ServerId>,
     /// How many segments had ever been opened when it was last favoured.
     opened: u64,
+    /// The fewest segments that a round has left on one side, and whether the next empties those.
+    lopsided: Option<u64>,
+    splits: bool,
 }
 
 impl Balance {
     pub fn is_wanted(&self) -> bool {
-        self.favoured.is_some()
+        self.favoured.is_some() || self.splits
     }
 
     /// Whether there are records to share, and no findings since the last server came.
@@ -74,11 +78,9 @@ impl Balance {
             held.entry(replica.server).or_default().0 += moved;
         }
         let live: f64 = held.values().map(|(all, _)| all).sum();
-        let size: u64 = map.servers.values().map(|row| row.region_bytes).sum();
         let mut lacking = Vec::new();
-        for (&id, row) in &map.servers {
-            // No server can hold both replicas of a record.
-            let share = live * (row.region_bytes as f64 / size as f64).min(0.5);
+        for &id in map.servers.keys() {
+            let share = live * view.state.pool.share(id, map);
             let (has, own_sealed) = held.get(&id).copied().unwrap_or_default();
             self.excess.insert(id, has - share);
             let enough = if self.favoured == Some(id) { UNEVEN.1 } else { UNEVEN.0 };
@@ -87,13 +89,29 @@ impl Balance {
             }
         }
         self.favoured = lacking.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, id)| id);
+        // A full server can make their successors lopsided too, so it goes on only while it gains.
+        let lopsided =
+            view.state.census.count(|kind, homes| kind == Kind::Segment && homes.on_one_side(map));
+        let gains = self.lopsided.is_none_or(|fewest| lopsided < fewest);
+        let was_splitting = std::mem::replace(
+            &mut self.splits,
+            gains && lopsided > 0 && self.favoured.is_none() && sides_are_even(map),
+        );
+        if was_splitting && gains {
+            self.lopsided = Some(lopsided);
+        }
     }
 
-    /// The segments to empty for the favoured server's sake.
+    /// The segments to empty for the favoured server's sake, or else for the sides'.
     pub fn victims<'a>(&self, all: &'a [Candidate], view: View) -> Vec<&'a Candidate> {
-        let Some(favoured) = self.favoured else { return Vec::new() };
-        let most = STEWARD_BYTES / f64::from(view.map.settings.segment_bytes);
-        let mut left = (-self.excess[&favoured]).min(most * view.state.holdings().count() as f64);
+        let most = STEWARD_BYTES / f64::from(view.map.settings.segment_bytes)
+            * view.state.holdings().count() as f64;
+        let on_one_side =
+            |wanted| all.iter().filter(move |it| it.homes.on_one_side(view.map) == wanted);
+        let Some(favoured) = self.favoured else {
+            return on_one_side(true).take(if self.splits { most as usize } else { 0 }).collect();
+        };
+        let mut left = (-self.excess[&favoured]).min(most);
         let mut excess = self.excess.clone();
         let has_too_much = |homes: Homes, excess: &BTreeMap<_, f64>| {
             homes.servers().filter_map(|id| excess.get(&id)).sum::<f64>() > 0.0
@@ -110,7 +128,7 @@ impl Balance {
             }
             takes
         };
-        all.iter().filter(take).collect()
+        on_one_side(true).chain(on_one_side(false)).filter(take).collect()
     }
 
     pub fn favour(&mut self, view: View) -> Option<Step> {

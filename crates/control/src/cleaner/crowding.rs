@@ -58,6 +58,10 @@ impl Growth {
         (self.start, self.blur) = (Some(guess.clamp(least, most)), least.abs_diff(most) / 2);
     }
 
+    pub fn is_surveyed(&self) -> bool {
+        self.start.is_some()
+    }
+
     /// Before the first survey, this is the least that can be live.
     pub fn live_bytes(&self) -> i64 {
         self.start.unwrap_or(0) + self.total
@@ -96,7 +100,7 @@ pub(super) fn densest(view: View) -> f64 {
     if limit(view).is_some_and(|limit| live(view) >= limit) { DENSEST } else { DENSE }
 }
 
-fn live(view: View) -> f64 {
+pub(super) fn live(view: View) -> f64 {
     view.stock.growth.live_bytes() as f64 / f64::from(view.map.settings.segment_bytes)
 }
 

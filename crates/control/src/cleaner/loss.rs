@@ -14,7 +14,7 @@ use crate::pool::usable;
 const STANDSTILL: Duration = Duration::from_secs(2);
 
 fn segments_without(server: ServerId, view: View) -> i64 {
-    view.state.pool.room_without(server, view.map, view.state.crew)
+    view.state.pool.room_without(&[server], view.map, view.state.crew)
 }
 
 impl Cleaner {

@@ -6,6 +6,7 @@ mod crowding;
 mod forfeit;
 mod loss;
 mod marks;
+mod racks;
 mod shortage;
 mod sites;
 mod stock;
@@ -155,6 +156,10 @@ impl Cleaner {
                     || view.awake - since < SPARED
             })
         });
+        // All else depends on the room, which this changes.
+        if let Some(step) = self.review_waiver(view, servers) {
+            return steps.push(step);
+        }
         let supply = view.state.supply();
         let spare = self.spare(supply, view);
         steps.extend(self.clearer.decide(view, supply, spare, &self.damaged));
@@ -347,7 +352,7 @@ fn may_return(id: ServerId, view: View, servers: &ServerWatch) -> bool {
     usable(row) || (!row.draining && servers.unchanged_for(id, view) < REPAIR_DELAY)
 }
 
-/// Whether a segment is short of a replica that is not about to come back.
+/// Whether a segment is short of a replica that is not about to come back, or has both in one rack.
 fn needs_repair(homes: Homes, view: View, servers: &ServerWatch) -> bool {
-    homes.servers().filter(|id| may_return(*id, view, servers)).count() < 2
+    !view.map.has_pair(homes.servers().filter(|id| may_return(*id, view, servers)))
 }

@@ -41,8 +41,8 @@ impl Need {
         Self { bytes: if beside.is_some() { tables.bytes() } else { wanted_bytes }, beside }
     }
 
-    fn suits(self, server: ServerId) -> bool {
-        self.beside != Some(server)
+    fn suits(self, server: ServerId, map: &Map) -> bool {
+        self.beside.is_none_or(|beside| map.are_apart(beside, server))
     }
 
     fn total(self) -> u64 {
@@ -117,9 +117,10 @@ impl Clearer {
         };
         let gaps = gaps_between(is_fixed, view);
         let spoilt = sites(&view.state.pool).find(|(server, arena)| {
-            let Range { start, end } = self.whole(**server, arena);
+            let Range { start, end } = self.whole(**server, arena, view.map);
             let part = |gap: &Range<u64>| gap.end.min(end).saturating_sub(gap.start.max(start));
-            let least = self.least_on(**server).filter(|_| usable(&view.map.servers[server]));
+            let least =
+                self.least_on(**server, view.map).filter(|_| usable(&view.map.servers[server]));
             least.is_none_or(|least| gaps[server].iter().all(|gap| part(gap) < least))
         });
         if spoilt.is_some() {
@@ -141,7 +142,7 @@ impl Clearer {
     /// The whole of a site of which only the upper part is set aside, if the `headroom` allows that.
     fn finish_site(&mut self, headroom: Range<u64>, view: View) -> Option<(ServerId, Range<u64>)> {
         let unfinished = sites(&view.state.pool).filter_map(|(&server, arena)| {
-            let whole = self.whole(server, arena);
+            let whole = self.whole(server, arena, view.map);
             (whole != arena.site.range).then(|| (left_by(server, &whole, view), server, whole))
         });
         let (left, server, whole) = unfinished.max_by_key(|(left, ..)| *left)?;
@@ -150,9 +151,10 @@ impl Clearer {
     }
 
     /// A server's site, extended downward to a whole number of tables.
-    fn whole(&self, server: ServerId, arena: &Arena) -> Range<u64> {
+    fn whole(&self, server: ServerId, arena: &Arena, map: &Map) -> Range<u64> {
         let Range { start, end } = arena.site.range;
-        end.saturating_sub((end - start).next_multiple_of(self.least_on(server).unwrap_or(1)))..end
+        end.saturating_sub((end - start).next_multiple_of(self.least_on(server, map).unwrap_or(1)))
+            ..end
     }
 
     /// The open segments in sites, by their writers. Those may never fill them, so they are asked to
@@ -178,13 +180,18 @@ impl Clearer {
         let (pool, needs) =
             (&view.state.pool, Vec::from_iter(self.waiting().chain(self.unasked(view))));
         let all = needs.iter().map(|need| need.total()).sum::<u64>().min(most);
-        let wholes = sites(pool).map(|(server, arena)| self.whole(*server, arena));
+        let wholes = sites(pool).map(|(server, arena)| self.whole(*server, arena, view.map));
         let left = all.checked_sub(wholes.map(|range| range.end - range.start).sum())?;
         let mut servers = pool.by_table_share(view.map);
         servers.retain(|server| pool.arenas[server].site.range.is_empty());
         servers.iter().find_map(|&server| {
-            let least = self.least_on(server)?;
-            let own = needs.iter().filter(|need| need.suits(server)).map(|need| need.bytes).sum();
+            let least = self.least_on(server, view.map)?;
+            // A domain takes at most one replica of each table.
+            let own =
+                needs.iter().filter(|need| need.suits(server, view.map)).map(|need| need.bytes);
+            let mates = sites(pool).filter(|(mate, _)| !view.map.are_apart(**mate, server));
+            let taken = mates.map(|(mate, arena)| self.whole(*mate, arena, view.map));
+            let own = own.sum::<u64>().saturating_sub(taken.map(|it| it.end - it.start).sum());
             let share = (left / servers.len() as u64).next_multiple_of(least).min(left).min(own);
             Some((server, best_site(&pool.arenas[&server], &gaps[&server], least, share)?))
         })
@@ -195,8 +202,8 @@ impl Clearer {
     }
 
     /// The size of the smallest table that waits and may have a replica on this server.
-    fn least_on(&self, server: ServerId) -> Option<u64> {
-        self.waiting().filter(|need| need.suits(server)).map(|need| need.bytes).min()
+    fn least_on(&self, server: ServerId, map: &Map) -> Option<u64> {
+        self.waiting().filter(|need| need.suits(server, map)).map(|need| need.bytes).min()
     }
 
     /// The needs of the tables that are short of a replica, and that stewards have not come to yet. Their

@@ -63,11 +63,11 @@ pub(super) fn candidates(
     supply: Supply,
 ) -> Vec<Candidate> {
     let map = &state.map;
-    // While one server has more room than can be paired, a block anywhere else makes a whole pair.
+    // While one domain has more room than can be paired, a block anywhere else makes a whole pair.
     let idle = supply.surplus.filter(|(_, blocks)| *blocks > supply.reserve).map(|(id, _)| id);
     let worth = |id: ServerId| match idle {
         _ if !usable(&map.servers[&id]) => 0.0,
-        Some(idle) => f64::from(u8::from(id != idle)),
+        Some(idle) => f64::from(u8::from(map.domain_of(id) != idle)),
         None => 0.5,
     };
     let in_site = |replica: &Extent| state.pool.is_in_site(replica, map);

@@ -401,7 +401,8 @@ impl Probes {
 
     /// What the last probe of an address calls for.
     fn follow(&self, address: &str, target: &Target, view: View, steps: &mut Vec<Step>) {
-        let Some((_, Probed::Found { incarnation, region_bytes, resolved, .. })) = target.last
+        let Some((_, Probed::Found { incarnation, region_bytes, resolved, rack, .. })) =
+            target.last
         else {
             return;
         };
@@ -442,6 +443,7 @@ impl Probes {
         if view.state.objection(incarnation, region_bytes).is_none() {
             info!(?address, region_bytes, "adding a memory server");
             steps.push(Step::AddServer { address: address.to_owned(), incarnation, region_bytes });
+            steps.extend(rack.map(|to| Step::Label { incarnation, from: None, to }));
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Incarnation, ServerId};
-use hotshard_map::{LastIndex, Member, MemberState, Proposal};
+use hotshard_map::{LastIndex, Member, MemberState, Proposal, Rack};
 
 use super::{Leader, MAX_ADDRESS, View};
 use crate::command::Step;
@@ -26,6 +26,7 @@ impl Leader {
             Request::ConfirmServers { waited } => {
                 self.servers.probes.confirm(waited, view).map(|()| Progress::Done)
             }
+            Request::LabelServer { address, rack } => self.label_server(&address, rack, view),
             Request::DrainNode(node) => self.drain_node(node, view),
         }
     }
@@ -56,6 +57,15 @@ impl Leader {
             }
             _ => {}
         }
+        Ok(Progress::Pending(0))
+    }
+
+    fn label_server(&mut self, address: &str, to: Rack, view: View) -> Answer {
+        let row = &view.map.servers[&view.state.server_at(address).ok_or(Refusal::Unknown)?];
+        if row.berth.rack == Some(to) {
+            return Ok(Progress::Done);
+        }
+        self.batcher.push(Step::Label { incarnation: row.incarnation, from: row.berth.rack, to });
         Ok(Progress::Pending(0))
     }
 

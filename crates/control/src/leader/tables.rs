@@ -13,7 +13,7 @@ use hotshard_map::Tables;
 use super::{ServerWatch, View};
 use crate::clock::Awake;
 use crate::command::Step;
-use crate::pool::usable;
+use crate::pool::{sides_are_even, usable};
 use crate::state::{Homes, Kind};
 
 /// A turn rebuilds at most this many tables for each steward, and about this many bytes in all.
@@ -49,13 +49,19 @@ impl Spreader {
         let spare = supply.free.saturating_sub(supply.reserve);
         let room = spare * u64::from(view.map.settings.segment_bytes) / 2;
         let mut bytes = 0;
+        let splits = sides_are_even(view.map);
+        let is_lopsided = |kind, homes: Homes| kind == Kind::Tables && homes.on_one_side(view.map);
+        let are_split = !splits || view.state.census.count(is_lopsided) == 0;
         for (shard, row) in view.map.all_shards() {
-            if loads.are_even() || bytes >= TURN_BYTES || bytes + row.tables.bytes() > room {
+            if are_split && loads.are_even()
+                || bytes >= TURN_BYTES
+                || bytes + row.tables.bytes() > room
+            {
                 return;
             }
             let count = begun.entry(row.placement.steward).or_default();
             if *count < EACH_STEWARD
-                && let Some(homes) = loads.improve(&row.tables, view)
+                && let Some(homes) = loads.improve(&row.tables, splits, view)
             {
                 (*count, bytes) = (*count + 1, bytes + row.tables.bytes());
                 steps.push(Step::MoveTables { shard, epoch: row.epoch, homes });
@@ -72,7 +78,10 @@ impl ServerWatch {
             && (map.servers.iter())
                 .all(|(id, row)| usable(row) && self.unchanged_for(*id, view) >= SETTLED)
             && state.holdings().all(|(steward, _)| state.may_propose(steward))
-            && state.census.count(|_, homes| homes.short(map) && homes.readable(map)) == 0
+            && state
+                .census
+                .count(|_, homes| homes.short(map) && homes.readable(map) || homes.misplaced(map))
+                == 0
     }
 }
 
@@ -121,17 +130,28 @@ impl Loads {
         of(to) < EVEN * of(from) && of(to) + bytes * to.unit < of(from) - bytes * from.unit / 2.0
     }
 
-    /// Finds better homes for these tables, the primary first, and counts them as moved there.
-    fn improve(&mut self, tables: &Tables, view: View) -> Option<[ServerId; 2]> {
+    /// Finds better homes for these tables, the primary first, and counts them as moved there. If the
+    /// pool `splits` evenly, those are on different sides.
+    fn improve(&mut self, tables: &Tables, splits: bool, view: View) -> Option<[ServerId; 2]> {
         let (old, bytes) = (homes(tables), tables.bytes() as f64);
         let replicas = |id: &ServerId| self.0[id].replicas;
         let fits = |id: &ServerId| view.state.pool.has_room(*id, tables.bytes());
         let heavier = usize::from(replicas(&old[1]) > replicas(&old[0]));
-        let others = self.0.keys().copied().filter(|id| !old.contains(id) && fits(id));
-        let lightest = others.min_by(|a, b| replicas(a).total_cmp(&replicas(b)));
+        let are_split = |one, other| !splits || view.map.side_of(one) != view.map.side_of(other);
+        let better = |moved: usize| {
+            let (from, kept) = (old[moved], old[1 - moved]);
+            let suits = |id: &ServerId| {
+                *id != from && view.map.are_apart(*id, kept) && are_split(*id, kept)
+            };
+            let others = self.0.keys().copied().filter(|id| suits(id) && fits(id));
+            let to = others.min_by(|a, b| replicas(a).total_cmp(&replicas(b)))?;
+            let gains =
+                !are_split(from, kept) || self.narrows(from, to, bytes, |load| load.replicas);
+            gains.then_some((moved, to))
+        };
         let mut new = old;
-        match lightest.filter(|to| self.narrows(old[heavier], *to, bytes, |load| load.replicas)) {
-            Some(to) => new[heavier] = to,
+        match better(heavier).or_else(|| better(1 - heavier)) {
+            Some((moved, to)) => new[moved] = to,
             None if self.narrows(old[0], old[1], bytes, |load| load.primaries) => new.reverse(),
             None => return None,
         }

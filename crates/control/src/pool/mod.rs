@@ -2,6 +2,7 @@
 
 mod holes;
 mod pairs;
+mod sides;
 mod site;
 mod supply;
 
@@ -14,12 +15,13 @@ use hotshard_map::{Extent, Map, Server};
 use serde::{Deserialize, Serialize};
 
 use holes::Holes;
+pub(crate) use sides::sides_are_even;
 use site::Site;
 pub(crate) use supply::{Crew, REPAIR_SHARE, Supply};
 
 /// Whether a server gets new extents, and its replicas count.
 pub(crate) fn usable(server: &Server) -> bool {
-    server.up && !server.draining
+    server.is_usable()
 }
 
 /// What an extent holds.

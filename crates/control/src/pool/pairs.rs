@@ -3,21 +3,18 @@
 use std::cmp::Reverse;
 
 use hotshard_format::ids::ServerId;
-use hotshard_map::{Extent, Map};
+use hotshard_map::{Extent, Map, Rules};
 
+use super::sides::{sides_are_even, sides_matter};
 use super::{Pool, Supply};
 
 /// One replica of one segment, in the unit of an arena's credit.
 const ONE: i64 = 1 << 16;
 /// The most turns by which a server can be ahead of its share, or behind it.
 const MOST_TURNS: i64 = 4;
-
-/// Whether the servers form two [sides](Map::side) of the same size. The steps of an older release's
-/// log must place segments as that release did.
-fn has_two_sides(map: &Map, servers: &[ServerId]) -> bool {
-    let on_first = servers.iter().filter(|id| map.side(id.index()) == Some(0)).count();
-    map.settings.pool_format >= 2 && 2 * on_first == servers.len()
-}
+/// Where the sides are uneven, a table goes to the other one unless its server there would be ahead of the
+/// lightest by over one part in this many.
+const TABLE_LEAD: u128 = 8;
 
 impl Pool {
     /// Servers take turns in proportion to their free space. One that is far emptier than the
@@ -33,29 +30,38 @@ impl Pool {
         let supply = self.supply(map);
         let mut order = self.earn_credit(map);
         self.draws += 1;
-        // A pair without the emptiest server can cost two from the supply.
+        // A pair without the emptiest domain can cost two from the supply.
         let exact = more > 0 && supply.free < more + 2;
         let scarce = supply.surplus.is_some() && supply.free <= 2 * supply.reserve;
-        let emptiest = order.iter().copied().max_by_key(|id| self.arenas[id].holes.blocks());
+        let emptiest = self.emptiest(map).map(|(domain, _)| domain);
+        let dominant = self.dominant_rack(map);
         let low = self.low_mark(map, supply);
         let fitness = |id: &ServerId| {
-            let needed = Some(*id) == emptiest;
+            let domain = Some(map.domain_of(*id));
+            let needed = domain == emptiest;
             let is_low = self.arenas[id].holes.blocks() < low;
-            (!(needed && exact), avoid.contains(id), !(needed && scarce), is_low)
+            (
+                !(needed && exact),
+                avoid.contains(id),
+                !(needed && scarce || domain == dominant),
+                is_low,
+            )
         };
         order.sort_by_key(|id| (fitness(id), Reverse(self.arenas[id].credit + self.jitter(*id))));
-        if has_two_sides(map, &order)
-            && let [first, rest @ ..] = &mut order[..]
-        {
-            // A side that is fuller gets ahead of its share, and is then passed over.
-            let suits = |id: &ServerId| {
-                map.side(id.index()) != map.side(first.index())
-                    && fitness(id) == fitness(&rest[0])
-                    && self.arenas[id].credit > -MOST_TURNS / 2 * ONE
-            };
-            rest.iter().position(suits).into_iter().for_each(|other| rest.swap(0, other));
-        }
-        Some(order.first_chunk()?.map(|server| {
+        let first = *order.first()?;
+        let mut others = order.iter().copied().filter(|id| map.are_apart(first, *id)).peekable();
+        let best = *others.peek()?;
+        // A side that is fuller gets ahead of its share, and is then passed over. One that is smaller
+        // always would, so it gets no slack.
+        let is_even = map.before(Rules::V0_4) || sides_are_even(map);
+        let least_credit = if is_even { -MOST_TURNS / 2 * ONE } else { 0 };
+        let suits = |id: &ServerId| {
+            map.side_of(*id) != map.side_of(first)
+                && fitness(id) == fitness(&best)
+                && self.arenas[id].credit > least_credit
+        };
+        let second = others.find(suits).filter(|_| sides_matter(map, &order)).unwrap_or(best);
+        Some([first, second].map(|server| {
             let arena = self.arena(server);
             arena.credit -= ONE;
             Extent { server, offset: arena.holes.take_block().expect("it has a free block") }
@@ -121,16 +127,44 @@ impl Pool {
         order.into_iter().map(|(.., server)| server).collect()
     }
 
-    /// Takes the first two of those that have room, but sites before any other.
+    /// Takes the first of those that have room and a partner for it, but sites before any other.
     pub fn take_tables(&mut self, map: &Map, bytes: u64) -> Option<[Extent; 2]> {
         self.draws += 1;
         let mut order = self.by_table_share(map);
         order.retain(|id| self.has_room(*id, bytes));
         order.sort_by_key(|id| !self.site_has_room(*id, bytes));
-        Some(order.first_chunk()?.map(|server| self.take_table(server, bytes)))
+        let first = *order.first()?;
+        order.retain(|id| map.are_apart(first, *id));
+        let has_site = self.site_has_room(*order.first()?, bytes);
+        order.retain(|id| self.site_has_room(*id, bytes) == has_site);
+        let second = self.partner(map, first, bytes, &order)?;
+        Some([first, second].map(|server| self.take_table(server, bytes)))
     }
 
-    /// Takes one replica on any server but `beside`, in a site if there is one, and else where it leaves
+    /// The server for a table's other replica, out of some that are in the order of their tables' share.
+    fn partner(
+        &self,
+        map: &Map,
+        beside: ServerId,
+        bytes: u64,
+        all: &[ServerId],
+    ) -> Option<ServerId> {
+        let lightest = *all.first()?;
+        let share = |id: ServerId, more: u64| {
+            (u128::from(self.arenas[&id].table_bytes + more) << 32)
+                / u128::from(map.servers[&id].region_bytes)
+        };
+        let most = share(lightest, bytes) + share(lightest, bytes) / TABLE_LEAD;
+        let across = all.iter().copied().find(|id| map.side_of(*id) != map.side_of(beside));
+        let suits = |id: &ServerId| {
+            !map.before(Rules::V0_4)
+                && sides_matter(map, all)
+                && (share(*id, 0) < most || sides_are_even(map))
+        };
+        Some(across.filter(suits).unwrap_or(lightest))
+    }
+
+    /// Takes one replica apart from `beside`, in a site if there is one, and else where it leaves
     /// `least` segments free.
     pub fn take_second_table(
         &mut self,
@@ -140,12 +174,15 @@ impl Pool {
         least: u64,
     ) -> Option<Extent> {
         let mut order = self.by_table_share(map);
-        order.retain(|id| *id != beside);
-        let leaves_enough = |id| self.free_without(id, bytes, map) >= least;
-        let in_site = order.iter().find(|id| self.site_has_room(**id, bytes));
-        let elsewhere =
-            || order.iter().find(|id| self.has_room(**id, bytes) && leaves_enough(**id));
-        let server = *in_site.or_else(elsewhere)?;
+        order.retain(|id| map.are_apart(beside, *id));
+        if order.iter().any(|id| self.site_has_room(*id, bytes)) {
+            order.retain(|id| self.site_has_room(*id, bytes));
+        } else {
+            order.retain(|id| {
+                self.has_room(*id, bytes) && self.free_without(*id, bytes, map) >= least
+            });
+        }
+        let server = self.partner(map, beside, bytes, &order)?;
         self.draws += 1;
         Some(self.take_table(server, bytes))
     }

@@ -1,13 +1,14 @@
 //! How many more segments the pool can give, and how many of them are held back.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use hotshard_format::ids::ServerId;
-use hotshard_map::{LEAST_SPARES, Map, Tables};
+use hotshard_map::{Domain, LEAST_SPARES, Map, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
 use serde::{Deserialize, Serialize};
 
-use super::Pool;
+use super::{Arena, Pool};
 
 /// Repair leaves one part in this many of the pool free above the reserve.
 pub(crate) const REPAIR_SHARE: u64 = 24;
@@ -27,8 +28,8 @@ pub(crate) struct Supply {
     pub kept: u64,
     /// The part of that which rounds are not planned to use, so that deletes always have a segment.
     pub deep: u64,
-    /// A server with more room than all the others together, and by how many blocks.
-    pub surplus: Option<(ServerId, u64)>,
+    /// A domain with more room than all the others together, and by how many blocks.
+    pub surplus: Option<(Domain, u64)>,
 }
 
 impl Supply {
@@ -44,10 +45,26 @@ pub(crate) struct Crew {
     pub stewards: u64,
 }
 
-/// How many pairs of blocks on different servers can be made.
-fn pairs(blocks: impl Iterator<Item = u64>) -> u64 {
-    let (sum, most) = blocks.fold((0, 0), |(sum, most), each| (sum + each, each.max(most)));
+fn sums<K: Ord>(blocks: impl Iterator<Item = (K, u64)>) -> BTreeMap<K, u64> {
+    let mut sums = BTreeMap::new();
+    blocks.for_each(|(key, each)| *sums.entry(key).or_default() += each);
+    sums
+}
+
+/// How many pairs of blocks with different keys can be made. Every count of room goes through here.
+pub(super) fn pairs<K: Ord>(blocks: impl Iterator<Item = (K, u64)>) -> u64 {
+    let (sum, most) =
+        sums(blocks).values().fold((0, 0), |(sum, most), each| (sum + each, most.max(*each)));
     (sum / 2).min(sum - most)
+}
+
+/// The domains and sizes that these servers would have by themselves. If one rack is all that is left,
+/// its servers pair among themselves.
+fn regions(map: &Map, servers: impl Iterator<Item = ServerId>) -> Vec<(Domain, u64)> {
+    let servers = Vec::from_iter(servers);
+    let is_split = map.has_pair(servers.iter().copied());
+    let domain = |id| if is_split { map.domain_of(id) } else { Domain(id) };
+    servers.iter().map(|id| (domain(*id), map.servers[id].region_bytes)).collect()
 }
 
 /// The deep reserve and the whole one, for a pool of this capacity.
@@ -63,38 +80,45 @@ fn reserves(capacity: u64, members: u64) -> (u64, u64) {
 impl Pool {
     /// The segments for records that the other usable servers would have, beside the gaps that are too
     /// short for a table and what repair keeps free. It is negative if not even the tables would fit.
-    pub fn room_without(&self, lost: ServerId, map: &Map, crew: Crew) -> i64 {
+    pub fn room_without(&self, lost: &[ServerId], map: &Map, crew: Crew) -> i64 {
         if let homeless @ 1.. = self.homeless_bytes(lost, map) {
             return -(homeless.div_ceil(map.settings.segment_bytes.into()) as i64);
         }
-        let others = self.usable(map).filter(|(id, ..)| *id != lost);
-        let others = Vec::from_iter(others.map(|(.., size)| size));
+        let others =
+            regions(map, self.usable(map).map(|(id, ..)| id).filter(|id| !lost.contains(id)));
         let gaps = self.table_blocks(map) / map.shards.len().max(1) as u64 / 2;
-        let room = self.room_on(others.iter().copied(), map, crew);
-        let blocks = others.iter().map(|size| size / u64::from(map.settings.segment_bytes).max(1));
+        let room = self.room_on(&others, map, crew);
+        let blocks = others
+            .iter()
+            .map(|(key, size)| (key, size / u64::from(map.settings.segment_bytes).max(1)));
         let for_repair = pairs(blocks).saturating_sub(self.table_blocks(map)) / REPAIR_SHARE;
         // Segments do fit in the gaps, so the two allowances overlap.
-        let beside_gaps =
-            self.room_on(others.into_iter(), map, Crew { stewards: 0, ..crew }) - gaps as i64;
+        let beside_gaps = self.room_on(&others, map, Crew { stewards: 0, ..crew }) - gaps as i64;
         beside_gaps.min(room - (for_repair as i64).min(room.max(0) / 2))
     }
 
-    /// The bytes of this server's tables for which no other has the room, even with no segment in the way.
-    fn homeless_bytes(&self, lost: ServerId, map: &Map) -> u64 {
+    /// The bytes of these servers' tables for which no other has the room, even with no segment in the way.
+    fn homeless_bytes(&self, lost: &[ServerId], map: &Map) -> u64 {
         // Many tables are small ones, and those fit if their bytes do.
         if map.shards.len() > 32 * map.servers.len() {
             return 0;
         }
-        let others = self.usable(map).filter(|(id, ..)| *id != lost);
+        let others = || self.usable(map).filter(|(id, ..)| !lost.contains(id));
+        let is_split = map.has_pair(others().map(|(id, ..)| id));
         let mut free = Vec::from_iter(
-            others.map(|(id, it, size)| (size.saturating_sub(FIRST_EXTENT + it.table_bytes), id)),
+            others().map(|(id, it, size)| (size.saturating_sub(FIRST_EXTENT + it.table_bytes), id)),
         );
-        let is_on = |tables: &Tables, id| tables.all_replicas().any(|it| it.server == id);
+        let is_beside = |tables: &Tables, id| {
+            let mut kept =
+                tables.all_replicas().map(|it| it.server).filter(|it| !lost.contains(it));
+            kept.any(|it| it == id || is_split && !map.are_apart(it, id))
+        };
         let mut tables = Vec::from_iter(map.shards.iter().map(|row| &row.tables));
-        tables.retain(|tables| is_on(tables, lost));
+        tables.retain(|tables| tables.all_replicas().any(|it| lost.contains(&it.server)));
         tables.sort_by_key(|tables| Reverse(tables.bytes()));
         let homeless = tables.into_iter().filter(|tables| {
-            let fit = free.iter_mut().filter(|it| it.0 >= tables.bytes() && !is_on(tables, it.1));
+            let fit =
+                free.iter_mut().filter(|it| it.0 >= tables.bytes() && !is_beside(tables, it.1));
             fit.max().map(|(left, _)| *left -= tables.bytes()).is_none()
         });
         homeless.map(Tables::bytes).sum()
@@ -104,7 +128,7 @@ impl Pool {
     pub fn free_without(&self, server: ServerId, bytes: u64, map: &Map) -> u64 {
         let taken =
             |id| if id == server { bytes / u64::from(map.settings.segment_bytes) } else { 0 };
-        pairs(self.usable(map).map(|(id, it, _)| it.holes.blocks().saturating_sub(taken(id))))
+        self.pairs(map, |id, it, _| it.holes.blocks().saturating_sub(taken(id)))
     }
 
     /// The room that one replica of every table takes, in segments.
@@ -116,14 +140,20 @@ impl Pool {
     /// The segments for records that all servers have, unless they are draining. One that is down will be
     /// back, or be replaced.
     pub fn room_with_all(&self, map: &Map, crew: Crew) -> i64 {
-        let regions = map.servers.values().filter(|row| !row.draining).map(|row| row.region_bytes);
-        self.room_on(regions, map, crew)
+        let staying = map.servers.iter().filter(|(_, row)| !row.draining).map(|(id, _)| *id);
+        self.room_on(&regions(map, staying), map, crew)
+    }
+
+    /// The segments for records that the usable servers would have in these domains.
+    pub fn room_by(&self, domain: impl Fn(ServerId) -> Domain, map: &Map, crew: Crew) -> i64 {
+        let regions = Vec::from_iter(self.usable(map).map(|(id, _, size)| (domain(id), size)));
+        self.room_on(&regions, map, crew)
     }
 
     /// What these regions leave for records beside the tables, the reserve and the stewards' open segments.
-    fn room_on(&self, regions: impl Iterator<Item = u64>, map: &Map, crew: Crew) -> i64 {
+    fn room_on(&self, regions: &[(Domain, u64)], map: &Map, crew: Crew) -> i64 {
         let block = u64::from(map.settings.segment_bytes).max(1);
-        let all = pairs(regions.map(|size| size / block));
+        let all = pairs(regions.iter().map(|(domain, size)| (domain, size / block)));
         let tables = self.table_blocks(map);
         let room =
             all as i64 - (tables + reserves(all.saturating_sub(tables), crew.members).1) as i64;
@@ -133,15 +163,49 @@ impl Pool {
 
     /// The usable server whose loss would take the most room.
     pub fn largest(&self, map: &Map) -> Option<ServerId> {
-        let loss = |&(id, _, size): &(ServerId, _, u64)| (self.homeless_bytes(id, map), size);
+        let left = |lost| {
+            let others = self.usable(map).map(|(id, ..)| id).filter(|id| *id != lost);
+            Reverse(pairs(regions(map, others).into_iter()))
+        };
+        let loss =
+            |&(id, _, size): &(ServerId, _, u64)| (self.homeless_bytes(&[id], map), left(id), size);
         self.usable(map).max_by_key(loss).map(|(id, ..)| id)
+    }
+
+    /// The part of all replicas that a server can hold in an evenly filled pool. No domain has over half.
+    pub fn share(&self, server: ServerId, map: &Map) -> f64 {
+        let sizes =
+            sums(map.servers.iter().map(|(id, row)| (map.domain_of(*id), row.region_bytes)));
+        let (own, all) = (sizes[&map.domain_of(server)] as f64, sizes.values().sum::<u64>() as f64);
+        map.servers[&server].region_bytes as f64 / all.max(2.0 * own)
+    }
+
+    /// The pairs that the usable servers can make of so many blocks each.
+    fn pairs(&self, map: &Map, blocks: impl Fn(ServerId, &Arena, u64) -> u64) -> u64 {
+        pairs(
+            self.usable(map).map(|(id, arena, size)| (map.domain_of(id), blocks(id, arena, size))),
+        )
+    }
+
+    /// The domain with the most free blocks, and how many those are.
+    pub(super) fn emptiest(&self, map: &Map) -> Option<(Domain, u64)> {
+        let free = sums(self.usable(map).map(|(id, it, _)| (map.domain_of(id), it.holes.blocks())));
+        free.into_iter().max_by_key(|(_, blocks)| *blocks)
+    }
+
+    /// A rack with half of the pool or more, so that any pair without it wastes room.
+    pub(super) fn dominant_rack(&self, map: &Map) -> Option<Domain> {
+        let sizes = sums(self.usable(map).map(|(id, _, size)| (map.domain_of(id), size)));
+        let (all, (domain, most)) =
+            (sizes.values().sum::<u64>(), sizes.iter().max_by_key(|it| it.1)?);
+        let is_rack = map.servers.values().any(|row| row.berth.domain == Some(*domain));
+        (is_rack && sizes.len() > 2 && 2 * most >= all).then_some(*domain)
     }
 
     pub fn supply(&self, map: &Map) -> Supply {
         let block = u64::from(map.settings.segment_bytes).max(1);
-        let free = || self.usable(map).map(|(_, arena, _)| arena.holes.blocks());
-        let soon = self.usable(map).map(|(_, a, _)| a.holes.blocks() + a.retired_bytes / block);
-        let capacity = pairs(self.usable(map).map(|(_, a, size)| (size - a.table_bytes) / block));
+        let free: u64 = self.usable(map).map(|(_, arena, _)| arena.holes.blocks()).sum();
+        let capacity = self.pairs(map, |_, it, size| (size - it.table_bytes) / block);
         // A node with no index budget never opens a segment, but releases up to 0.2.0 kept room for it.
         let counts_all = map.settings.pool_format < 3;
         let members = map.members.values();
@@ -151,13 +215,11 @@ impl Pool {
         let kept = deep.midpoint(reserve);
         // A lost server takes free space and the members' open segments at once, and cleaning must go on.
         let deep = if map.servers.values().all(|server| server.up) { deep } else { deep / 2 };
-        let emptiest = self.usable(map).map(|(id, arena, _)| (arena.holes.blocks(), id)).max();
-        let surplus = emptiest.and_then(|(most, id)| {
-            Some((id, (2 * most).checked_sub(free().sum::<u64>() + 1)? + 1))
-        });
+        let surplus = (self.emptiest(map))
+            .and_then(|(domain, most)| Some((domain, (2 * most).checked_sub(free + 1)? + 1)));
         Supply {
-            free: pairs(free()).min(self.free_ids(map)),
-            soon_free: pairs(soon),
+            free: self.pairs(map, |_, it, _| it.holes.blocks()).min(self.free_ids(map)),
+            soon_free: self.pairs(map, |_, it, _| it.holes.blocks() + it.retired_bytes / block),
             capacity,
             reserve,
             kept,

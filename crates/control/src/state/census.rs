@@ -35,9 +35,19 @@ impl Homes {
         self.0.contains(&Some(server))
     }
 
-    /// Whether repair has something to do.
+    /// Whether both are usable but in one domain, so that repair has to move one.
+    pub fn misplaced(self, map: &Map) -> bool {
+        !self.short(map) && !map.has_pair(self.servers())
+    }
+
+    /// Whether repair has to make another replica.
     pub fn short(self, map: &Map) -> bool {
         self.servers().filter(|id| usable(&map.servers[id])).count() < 2
+    }
+
+    pub fn on_one_side(self, map: &Map) -> bool {
+        let [one, other] = self.0.map(|server| map.side_of(server?));
+        one.is_some() && one == other
     }
 
     pub fn readable(self, map: &Map) -> bool {

@@ -22,7 +22,8 @@ impl State {
         let Some(seat) = free.filter(|_| !self.has_joined(&applicant)) else { return };
         self.last_incarnation = self.last_incarnation.next();
         let state = MemberState::Active;
-        let member = Member { applicant, seat, state, trim: BatchNumber(0), allocations: 0 };
+        let member =
+            Member { applicant, seat, state, trim: BatchNumber(0), allocations: 0, rack: None };
         self.change(Change::Member(self.last_incarnation, Some(member)));
     }
 

@@ -3,6 +3,7 @@
 
 mod ageing;
 mod bequests;
+mod berths;
 mod census;
 mod crowd;
 mod deal;
@@ -24,12 +25,15 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{Change, Delta, Globals, Map, Mark, MemberState, Proposal, Segment, Shard};
+use hotshard_map::{
+    Change, Delta, Globals, Map, Mark, MemberState, Proposal, Segment, Server, Shard,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
 use crate::command::{Command, Hints, Step};
 use crate::pool::{Crew, Pool, Supply};
+pub(crate) use berths::rack_domain;
 pub(crate) use census::{Census, Homes, Kind};
 use drained::Drained;
 pub(crate) use segments::Round;
@@ -63,6 +67,8 @@ pub struct State {
     pub(crate) sightings: BTreeMap<String, u64>,
     /// The steward that last handed each shard over.
     givers: BTreeMap<ShardId, Incarnation>,
+    /// Both replicas may lie in one rack, since there is no second one or it has too little room.
+    pub(crate) racks_are_waived: bool,
     /// Empty between commands.
     #[serde(skip)]
     effects: Effects,
@@ -113,6 +119,10 @@ pub(crate) struct Tally {
 struct Effects {
     changes: Vec<Change>,
     moved: Vec<ShardId>,
+    /// A server has changed since the domains were settled.
+    regroups: bool,
+    /// A server has come, gone or been labelled.
+    redeals: bool,
 }
 
 impl State {
@@ -132,6 +142,7 @@ impl State {
         let globals = self.map.globals;
         for step in command.steps {
             self.step(step, &command.hints);
+            self.follow_servers();
         }
         self.finish_round();
         self.release_kept();
@@ -139,11 +150,15 @@ impl State {
         self.release_tails();
         self.pool.release(&self.map);
         self.remove_drained_servers();
+        self.follow_servers();
+        if self.effects.redeals {
+            self.deal_sides();
+        }
         self.staff_recoveries(&command.hints);
         self.note_crew();
         self.guard_reserve();
 
-        let Effects { mut changes, moved } = std::mem::take(&mut self.effects);
+        let Effects { mut changes, moved, .. } = std::mem::take(&mut self.effects);
         if self.map.globals != globals {
             changes.push(Change::Globals(self.map.globals));
         }
@@ -152,6 +167,13 @@ impl State {
             Delta { version: self.map.version, changes }
         });
         (delta, moved)
+    }
+
+    fn follow_servers(&mut self) {
+        if self.effects.regroups {
+            self.settle_domains();
+            self.effects.regroups = false;
+        }
     }
 
     fn step(&mut self, step: Step, hints: &Hints) {
@@ -209,6 +231,10 @@ impl State {
             Step::Pack(is_packed) => self.pack(is_packed),
             Step::Ration(is_rationed) => self.ration(is_rationed),
             Step::KeepRoomFor(crew) => self.crew = crew,
+            Step::Label { incarnation, from, to } => self.label(incarnation, from, to),
+            Step::WaiveRacks(are_waived) => {
+                (self.racks_are_waived, self.effects.regroups) = (are_waived, true);
+            }
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {
@@ -246,6 +272,7 @@ impl State {
             }
             Proposal::Recovered { evicted } => self.recovered(evicted, hints),
             Proposal::Drain => self.set_member_state(from, MemberState::Draining),
+            Proposal::Rack(rack) => self.label_member(from, rack),
             Proposal::Depart => self.depart(from),
             Proposal::LostRecords { segment, born } => self.lost_records(segment, born),
             Proposal::LostSlots { shard, epoch } => self.lost_slots(from, shard, epoch),
@@ -309,6 +336,11 @@ impl State {
 
     /// Every row changes through here, so that the delta cannot miss one. Globals change in place.
     fn change(&mut self, change: Change) {
+        if let Change::Server(id, row) = &change {
+            let rack = |row: Option<&Server>| row.map(|row| row.berth.rack);
+            self.effects.regroups = true;
+            self.effects.redeals |= rack(row.as_ref()) != rack(self.map.servers.get(id));
+        }
         self.map.change(change.clone());
         self.effects.changes.push(change);
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
-use hotshard_map::{Change, Segment, Server, Tables};
+use hotshard_map::{Berth, Change, Segment, Server, Side, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
 use serde::{Deserialize, Serialize};
 
@@ -130,8 +130,10 @@ impl State {
         let id = self.roster.last_server.next();
         self.roster.last_server = id;
         self.pool.add(id, region_bytes, self.map.settings.segment_bytes, self.next_version());
-        let swept = MapVersion(0);
-        let row = Server { address, incarnation, region_bytes, up: true, draining: false, swept };
+        let (swept, berth) =
+            (MapVersion(0), Berth { side: Side::nth(id.index()), ..Berth::default() });
+        let row =
+            Server { address, incarnation, region_bytes, up: true, draining: false, swept, berth };
         self.change(Change::Server(id, Some(row)));
     }
 

@@ -2,7 +2,7 @@
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
-use hotshard_map::{Extent, Map, Placement, Shard, Tables};
+use hotshard_map::{Extent, Map, Placement, Rules, Shard, Tables};
 
 use super::{Kind, State};
 use crate::pool::{Content, usable};
@@ -12,10 +12,10 @@ pub(crate) fn poolable(tables: &Tables, map: &Map) -> bool {
     tables.replicas.first().is_some_and(|primary| map.servers[&primary.server].up)
 }
 
-/// The table that a repair can keep, if the shard has just one on a usable server.
+/// The table that a repair can keep, if the shard has one on a usable server and needs another.
 pub(crate) fn survivor(tables: &Tables, map: &Map) -> Option<Extent> {
     let mut left = tables.replicas.iter().filter(|replica| usable(&map.servers[&replica.server]));
-    left.next().copied().filter(|_| left.next().is_none())
+    left.next().copied().filter(|_| !map.is_whole(&tables.replicas))
 }
 
 impl State {
@@ -92,7 +92,9 @@ impl State {
     fn complete(&self, draft: &mut Tables, old: &mut Tables) {
         let [new] = draft.replicas[..] else { return };
         let others = old.replicas.iter().copied().filter(|replica| replica.server != new.server);
-        let kept = others.min_by_key(|replica| !usable(&self.map.servers[&replica.server]));
+        let kept = others.min_by_key(|Extent { server, .. }| {
+            (!usable(&self.map.servers[server]), !self.map.are_apart(*server, new.server))
+        });
         let kept = kept.expect("such a draft is dropped when a current table goes");
         old.replicas.retain(|replica| *replica != kept);
         draft.replicas = self.census.order([kept, new], &[Kind::Tables]);
@@ -110,6 +112,7 @@ impl State {
         if free
             && self.may_propose(row.placement.steward)
             && homes.into_iter().all(takes)
+            && (self.map.has_pair(homes.into_iter()) || self.map.before(Rules::V0_4))
             && let Some(replicas) = self.sparing(bytes, take)
         {
             let draft = Tables::new(self.next_version(), buckets, replicas);

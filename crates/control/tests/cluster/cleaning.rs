@@ -6,7 +6,7 @@ use hotshard_map::Space;
 use crate::model::{Cluster, Node, RECORD_BYTES, STEP, Server, Shape, ms};
 
 /// A cluster of `shape` whose pool is `percent` full, and idle.
-fn filled(shape: &Shape, percent: u64) -> Cluster {
+pub fn filled(shape: &Shape, percent: u64) -> Cluster {
     let mut cluster = Cluster::formed(shape);
     cluster.load(shape.servers as u64 * shape.segments_per_server / 2 * percent / 100);
     cluster
@@ -382,7 +382,7 @@ fn status_warns_if_a_large_table_could_not_be_repaired() {
 fn each_side_of_a_large_pool_has_a_replica_of_nearly_every_segment() {
     let cluster = filled(&Shape { servers: 12, segments_per_server: 200, ..Shape::default() }, 60);
     let map = cluster.map();
-    let side = |replica: &hotshard_map::Extent| map.side(replica.server.index());
+    let side = |replica: &hotshard_map::Extent| map.side_of(replica.server);
     let split =
         map.all_segments().filter(|(_, row)| side(&row.replicas[0]) != side(&row.replicas[1]));
     let (split, all) = (split.count(), map.all_segments().count());

@@ -9,6 +9,7 @@ mod model;
 mod names;
 mod operators;
 mod placement;
+mod racks;
 mod readiness;
 mod relapses;
 mod shrinking;

@@ -23,6 +23,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::lineup::{self, Pool};
+use crate::peer::Peer;
 use crate::raft::Raft;
 use crate::shared::Shared;
 use crate::{ClusterConfig, Doubt, Status, era, leadership, stamps};
@@ -307,6 +308,13 @@ impl Desk {
     fn refresh_status(&mut self, oldest: Duration, now: Now) {
         if now.moment - self.status_at >= oldest {
             self.status_at = now.moment;
+            let own = self.shared.monitor.health();
+            let rack = |peer: Peer| match peer.id == self.shared.roster.id {
+                true => own.rack,
+                false => peer.present()?.health.rack,
+            };
+            self.control
+                .set_coordinator_racks(self.shared.roster.all().into_iter().map(rack).collect());
             let status = Arc::new(self.control.status(now));
             self.shared.monitor.edit().status = status;
         }

@@ -29,8 +29,8 @@ async fn visit(probe: &Probe, secret: Option<&Secret>) -> io::Result<Probed> {
     let is_name = probe.address.parse::<SocketAddr>().is_err();
     let resolved = is_name.then(|| connection.peer_address()).transpose()?;
     connection.send_frame(&request(probe, incarnation)).await?;
-    let reply = connection.receive_frame(1 + 4 * WORD).await?;
-    let Some((&DONE, ([claim, leaving, asked, answered], _))) =
+    let reply = connection.receive_frame(1 + 4 * WORD + region::RACK_BYTES).await?;
+    let Some((&DONE, ([claim, leaving, asked, answered, rack @ ..], _))) =
         reply.split_first().map(|(status, words)| (status, words.as_chunks::<WORD>()))
     else {
         return Err(io::Error::other("it refused the probe's verbs"));
@@ -40,11 +40,14 @@ async fn visit(probe: &Probe, secret: Option<&Secret>) -> io::Result<Probed> {
     }
     let question = (asked != answered).then_some(u64::from_le_bytes(*asked));
     let leaving = *leaving != [0; WORD];
-    Ok(Probed::Found { incarnation, region_bytes, resolved, leaving, question })
+    let rack = str::from_utf8(rack.as_flattened())
+        .ok()
+        .and_then(|it| it.trim_end_matches('\0').parse().ok());
+    Ok(Probed::Found { incarnation, region_bytes, resolved, leaving, question, rack })
 }
 
-/// Its reply has the claim word as it was, the word that says whether the server is leaving, and those
-/// of its newest question and answer.
+/// Its reply has the claim word as it was, the word that says whether the server is leaving, those
+/// of its newest question and answer, and its rack.
 fn request(probe: &Probe, incarnation: u64) -> Vec<u8> {
     let mut out = Vec::new();
     let start = frame::begin(&mut out);
@@ -67,6 +70,7 @@ fn request(probe: &Probe, incarnation: u64) -> Vec<u8> {
         Verb::Write { offset: region::ANSWER, bytes: &bytes }.encode(&mut out);
     }
     Verb::Read { offset: region::QUESTION, length: 2 * WORD as u32 }.encode(&mut out);
+    Verb::Read { offset: region::RACK, length: region::RACK_BYTES as u32 }.encode(&mut out);
     frame::end(&mut out, start);
     out
 }

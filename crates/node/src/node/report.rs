@@ -89,6 +89,12 @@ impl Node {
             self.coordinators.hurry_renewal();
         }
         self.life.told_grown.update(ctx, |news| self.coordinators.tell_all(&news));
+        let is_unlabelled = ctx.map.members.get(&ctx.me).is_some_and(|me| me.rack.is_none());
+        if let Some(rack) = ctx.config.rack.filter(|_| is_unlabelled)
+            && self.joining.proposal_due(ctx.now)
+        {
+            ctx.proposals.push(hotshard_map::Proposal::Rack(rack));
+        }
         if !ctx.proposals.is_empty() {
             self.coordinators
                 .tell_leader(&ToCoordinator::Propose(ctx.me, std::mem::take(&mut ctx.proposals)));

@@ -142,7 +142,7 @@ impl Node {
     /// Reads follow the answers, so a round is taken to use a server for each peer, up to all on its side.
     fn count_round(&mut self, peers: usize) {
         let ctx = &mut self.ctx;
-        let servers = ctx.pool.len() >> usize::from(ctx.map.side(0).is_some());
+        let servers = ctx.pool.len() >> usize::from(ctx.map.side_for(Default::default()).is_some());
         let links = peers + servers.min(peers + 1);
         ctx.scheduler.round_began(links, ctx.pool.queueing(), ctx.now);
         self.has_news = true;

@@ -340,8 +340,8 @@ mod tests {
             (ctx.lease, ctx.map.settings.segment_bytes) = (Moment::NEVER, 1 << 20);
             let row = Segment { born: MapVersion(0), replicas: replicas.into(), state };
             ctx.map.change(Change::Segment(segment, Some(row)));
-            let (address, incarnation, region_bytes, draining, swept) = Default::default();
-            let other = Server { address, incarnation, region_bytes, up, draining, swept };
+            let (address, incarnation, region_bytes, draining, swept, berth) = Default::default();
+            let other = Server { address, incarnation, region_bytes, up, draining, swept, berth };
             ctx.map.servers.insert(ServerId(2), other);
             steward.follow_shard(ctx, id);
             let shard = steward.shards.get_mut(id).unwrap();

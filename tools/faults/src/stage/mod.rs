@@ -52,6 +52,7 @@ impl Stage {
         let mut spec = Spec {
             nodes: shape.nodes,
             memory_servers: shape.memory_servers,
+            racks: shape.racks,
             memory: shape.memory_mib << 20,
             node_memory: shape.node_memory_mib << 20,
             shards: shape.shards,
@@ -149,6 +150,7 @@ impl Stage {
     /// memory server that was restarted must have a new id, and no node may be listed twice.
     pub fn settle(&mut self, filled: bool) -> Result<()> {
         let start = Instant::now();
+        let has_racks = self.cluster.process(Role::MemoryServer, 0).rack.is_some();
         loop {
             self.cluster.wait_serving(PATIENCE.saturating_sub(start.elapsed()))?;
             let status = self.cluster.status()?;
@@ -162,6 +164,7 @@ impl Stage {
             if (status["healthy"] == true || just_full)
                 && status["leading"] == true
                 && status["under_replicated"] == 0
+                && (!has_racks || status["survives_rack_loss"] == true)
                 && rows("node_list").len() == self.cluster.manifest().of(Role::Node).count()
                 && self.restarted.iter().all(|at| ids.get(at) > self.server_ids.get(at))
             {

@@ -14,7 +14,7 @@ impl Stage {
     /// The processes that `words` name, apart from those in `taken`. A word is a process
     /// (`node-2`), a role (`nodes`), one running process of a role drawn at random (`any-node`),
     /// `leader`, `follower`, `owner` (the node with the most shards), `sharer` (the one with the
-    /// fewest), or `all`.
+    /// fewest), every process in the rack of another word's (`rack-of-leader`), or `all`.
     pub fn pick(&self, words: &[String], taken: &[Id], rng: &mut Rng) -> Result<Vec<Id>> {
         let mut picked: Vec<Id> = Vec::new();
         for word in words {
@@ -35,6 +35,14 @@ impl Stage {
                 }
                 "owner" => Vec::from_iter(self.nodes_by_shards()?.last().copied()),
                 "sharer" => Vec::from_iter(self.nodes_by_shards()?.first().copied()),
+                _ if let Some(word) = word.strip_prefix("rack-of-") => {
+                    let rack = |(role, index): Id| self.cluster.process(role, index).rack.as_ref();
+                    let wanted = rack(self.pick(&[word.to_owned()], taken, rng)?[0]);
+                    free.iter()
+                        .copied()
+                        .filter(|id| wanted.is_some() && rack(*id) == wanted)
+                        .collect()
+                }
                 _ if let Some(role) = word.strip_prefix("any-") => {
                     any(&|id| id.0.to_string() == role)
                 }

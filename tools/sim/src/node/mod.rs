@@ -130,6 +130,7 @@ impl World {
             coordinators: (0..COORDINATORS).map(|c| Host::Coordinator(c).to_string()).collect(),
             memory_budget: if is_guest && !no_shards { 0 } else { self.setup.node_memory },
             no_shards,
+            rack: self.setup.label(Host::Node(n)),
             remember_ids_for: Duration::from_nanos(self.setup.id_memory),
             tuning: self.setup.tuning,
         };

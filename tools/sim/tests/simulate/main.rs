@@ -8,6 +8,7 @@ mod frozen;
 mod ids;
 mod last_index;
 mod links;
+mod racks;
 mod regressions;
 mod sabotage;
 mod script;

@@ -14,6 +14,7 @@ pub fn plan(seed: u64) -> Plan {
     let setup = Setup {
         nodes: 3,
         servers: 3,
+        racks: 0,
         shards: 1,
         first_buckets: 4,
         segment_bytes: SEGMENT as u32,

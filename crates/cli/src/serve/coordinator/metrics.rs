@@ -1,5 +1,7 @@
 //! A coordinator's health and metrics, and from the leader those of the cluster.
 
+use std::collections::BTreeSet;
+
 use hotshard_coordinator::{Monitor, Phase, Status};
 use hotshard_map::Space;
 use hotshard_metrics::{Samples, Subject};
@@ -69,6 +71,7 @@ impl Subject for Measured {
 }
 
 fn measure_cluster(status: &Status, samples: &mut Samples) {
+    let racks = BTreeSet::from_iter(status.server_list.iter().filter_map(|server| server.rack));
     for (name, help, value) in [
         ("healthy", "Whether nodes and memory servers have no problem", status.healthy.into()),
         ("nodes", "Nodes that are alive", status.nodes.into()),
@@ -84,6 +87,13 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
             "Whether new keys and longer values are refused",
             (status.space == Space::Crowded).into(),
         ),
+        ("racks", "Racks that have a memory server", racks.len() as u64),
+        (
+            "survives_rack_loss",
+            "Whether any one rack could be lost",
+            status.survives_rack_loss.into(),
+        ),
+        ("in_one_rack", "Segments and tables with both replicas in one rack", status.in_one_rack),
         ("pool_bytes", "The size of the servers that are up", status.pool_bytes),
         (
             "pool_used_bytes",

@@ -94,6 +94,7 @@ pub fn run(args: Args) -> Result<()> {
         data: args.data,
         secret: process.secret.clone(),
         vouch: args.vouch,
+        rack: args.common.rack,
         cluster: args.creation.config(args.memory_servers)?,
     };
     let monitor = Monitor::default();

@@ -59,6 +59,7 @@ impl State {
     pub(super) fn adopt(&mut self, rules: Rules) {
         if self.map.before(rules) {
             self.map.globals.rules = rules;
+            self.deal_sides();
         }
     }
 

@@ -77,7 +77,7 @@ fn convert(old: Snapshot, appended: Appended) -> state::State {
         globals: old.globals.into(),
         members: old.members.into_iter().map(|(id, row)| (id, row.into())).collect(),
         fences: old.fences,
-        servers: old.servers.into_iter().map(|(id, row)| (id, row.into())).collect(),
+        servers: old.servers.into_iter().map(|(id, row)| (id, row.convert(id))).collect(),
         shards: old.shards.into_iter().map(Into::into).collect(),
         segments: old.segments,
         recoveries: old.recoveries,
@@ -110,6 +110,7 @@ fn convert(old: Snapshot, appended: Appended) -> state::State {
         sockets: appended.sockets,
         sightings: appended.sightings,
         givers: appended.givers,
+        racks_are_waived: false,
         effects: Effects::default(),
     }
 }
@@ -155,6 +156,7 @@ impl From<Member> for today::Member {
             state: old.state,
             trim: old.trim,
             allocations: old.allocations,
+            rack: None,
         }
     }
 }
@@ -169,15 +171,16 @@ struct Server {
     swept: MapVersion,
 }
 
-impl From<Server> for today::Server {
-    fn from(old: Server) -> Self {
-        Self {
-            address: old.address,
-            incarnation: old.incarnation,
-            region_bytes: old.region_bytes,
-            up: old.up,
-            draining: old.draining,
-            swept: old.swept,
+impl Server {
+    fn convert(self, id: ServerId) -> today::Server {
+        today::Server {
+            address: self.address,
+            incarnation: self.incarnation,
+            region_bytes: self.region_bytes,
+            up: self.up,
+            draining: self.draining,
+            swept: self.swept,
+            berth: today::Berth { side: today::Side::nth(id.index()), ..Default::default() },
         }
     }
 }

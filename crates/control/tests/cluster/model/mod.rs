@@ -13,7 +13,7 @@ use hotshard_control::{
     Command, Config, Control, LinkId, Notice, Output, Policy, Probed, Seed, State, Status,
 };
 use hotshard_format::time::{Moment, Now};
-use hotshard_map::Map;
+use hotshard_map::{Map, Rack};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -33,6 +33,8 @@ pub const fn ms(millis: u64) -> Duration {
 pub struct Shape {
     pub nodes: usize,
     pub servers: usize,
+    /// A letter for each server that is labelled.
+    pub racks: &'static str,
     pub segments_per_server: u64,
     pub shards: u32,
     pub buckets: u32,
@@ -46,6 +48,7 @@ impl Default for Shape {
         Self {
             nodes: 4,
             servers: 3,
+            racks: "",
             segments_per_server: 100,
             shards: 64,
             buckets: 16,
@@ -62,6 +65,7 @@ pub struct Server {
     pub incarnation: u64,
     pub region_bytes: u64,
     pub answers: bool,
+    pub rack: Option<Rack>,
 }
 
 /// What the nodes act on.
@@ -136,6 +140,7 @@ impl Cluster {
             incarnation: 1000 + nth as u64,
             region_bytes: shape.segments_per_server * SEGMENT,
             answers: true,
+            rack: shape.racks.get(nth..=nth).and_then(|name| name.parse().ok()),
         };
         let servers: Vec<Server> = (0..shape.servers).map(server).collect();
         let config = Config {
@@ -326,6 +331,7 @@ impl Cluster {
                     region_bytes: server.region_bytes,
                     resolved: self.has_names.then(|| ([127, 0, 0, host], 7200).into()),
                     leaving: false,
+                    rack: server.rack,
                     question: self.questions.get(&server.incarnation).copied(),
                 });
                 self.coordinators[from].control.probed(probe, result, now);

@@ -38,6 +38,7 @@ pub struct Node {
     pub loads_nothing: bool,
     /// Its log has changes of each shard that are not committed.
     pub has_open_writes: bool,
+    pub rack: Option<hotshard_map::Rack>,
     /// How many times as long as a usual node it takes for any work.
     pub slowness: f64,
     /// The logarithm of how much slower than that its host makes it just now.
@@ -257,6 +258,8 @@ impl Node {
         let own = unwritten.filter(|(_, row)| row.placement.steward == id);
         let shards = Vec::from_iter(own.map(|(shard, row)| (shard, row.epoch, true)));
         proposals.extend((!shards.is_empty()).then_some(Proposal::Renewed { shards }));
+        proposals
+            .extend(self.rack.filter(|_| self.map.members[&id].rack.is_none()).map(Proposal::Rack));
         let version = self.map.globals.last_eviction;
         let unswept = self.map.servers.iter().filter(|(_, row)| row.swept < version && row.up);
         let unswept = unswept.filter(|(_, row)| !self.silent(row, now, world));

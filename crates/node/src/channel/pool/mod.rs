@@ -208,13 +208,13 @@ impl<T: Token> Pool<T> {
             return Err(Unreadable::Lost);
         }
         self.turn ^= 1;
-        let bad = self.bad_replicas.get(&at).copied();
+        let (bad, side) = (self.bad_replicas.get(&at).copied(), map.side_for(self.seat));
         let ready = replicas.iter().enumerate().filter_map(|(which, replica)| {
             let position = self.position(replica.server)?;
             let server = &self.servers[position];
             let trouble = usize::from(server.is_full(1)) + usize::from(server.slow);
             let trouble = trouble + 4 * usize::from(bad == Some(replica.server));
-            let far = usize::from(map.side(replica.server.index()) != map.side(self.seat.index()));
+            let far = usize::from(side.is_some() && side != map.side_of(replica.server));
             let cost = (trouble << 40 | far << 39 | (server.outstanding + planned(position)) << 1)
                 + (which ^ self.turn);
             let is_readable = server.ready && !map.owes(at.segment, replica.server);

@@ -116,7 +116,7 @@ impl Segments {
     /// that are footed take some.
     pub fn follow_servers(&mut self, ctx: &Context) {
         for open in &mut self.open {
-            open.closed |= !is_whole(ctx, &open.replicas);
+            open.closed |= !ctx.map.is_whole(&open.replicas);
             open.first_footers.take_if(|_| ctx.map.is_footed(open.next.segment));
         }
         self.stale = true;
@@ -317,15 +317,10 @@ impl Segments {
         };
         let usable = || ctx.map.servers.keys().copied().filter(|&server| is_usable(ctx, server));
         let mut avoid = Vec::new();
-        if ample
-            && !is_lean
-            && usable().count() > 2
-            && spares().count() > 0
-            && spares().count() < wanted + 2
-        {
-            avoid.extend(
-                usable().filter(|&server| spares().all(|open| open.is_on(server))).map(Some),
-            );
+        if ample && !is_lean && spares().count() > 0 && spares().count() < wanted + 2 {
+            let common = usable().filter(|&server| spares().all(|open| open.is_on(server)));
+            let can_avoid = |&server: &_| ctx.map.has_pair(usable().filter(|it| *it != server));
+            avoid.extend(common.filter(can_avoid).map(Some));
         }
         avoid.resize(avoid.len().max(wanted.saturating_sub(spares().count())), None);
         self.stale = !avoid.is_empty();
@@ -365,12 +360,7 @@ impl Steward {
 
 /// Whether a replica on this server counts as one of the two.
 pub fn is_usable(ctx: &Context, server: ServerId) -> bool {
-    ctx.map.servers.get(&server).is_some_and(|row| row.up && !row.draining)
-}
-
-/// Whether both replicas count.
-pub fn is_whole(ctx: &Context, replicas: &Extents) -> bool {
-    replicas.len() == 2 && replicas.iter().all(|replica| is_usable(ctx, replica.server))
+    ctx.map.servers.get(&server).is_some_and(hotshard_map::Server::is_usable)
 }
 
 /// The bytes that the pool holds, with two replicas of each.

@@ -191,13 +191,7 @@ fn stays(ctx: &Context) -> bool {
 }
 
 fn lacks_a_replica(ctx: &Context, shard: &ShardState) -> bool {
-    ctx.shard(shard.id)
-        .tables
-        .replicas
-        .iter()
-        .filter(|replica| is_usable(ctx, replica.server))
-        .count()
-        < 2
+    !ctx.map.is_whole(&ctx.shard(shard.id).tables.replicas)
 }
 
 /// The pace of the shard's rebuild, unless it is urgent and gets the full one. A shard cannot

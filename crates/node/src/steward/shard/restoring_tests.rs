@@ -22,8 +22,8 @@ fn without_tables() -> (Steward, Context) {
     (ctx.lease, ctx.map.settings.segment_bytes) = (Moment::NEVER, 1 << 20);
     (ctx.config.memory_budget, ctx.map.settings.first_buckets) = (64 << 20, 1);
     for id in [1, 2] {
-        let (address, incarnation, region_bytes, draining, swept) = Default::default();
-        let row = Server { address, incarnation, region_bytes, up: true, draining, swept };
+        let (address, incarnation, region_bytes, draining, swept, berth) = Default::default();
+        let row = Server { address, incarnation, region_bytes, up: true, draining, swept, berth };
         ctx.map.servers.insert(ServerId(id), row);
     }
     steward.follow_shard(&mut ctx, ID);

@@ -16,7 +16,6 @@ use crate::context::Context;
 use crate::pace::Every;
 use crate::steward::Waiter;
 use crate::steward::log::Log;
-use crate::steward::log::segments::is_whole;
 use crate::steward::shard::ShardState;
 use crate::steward::shard::Shards;
 use crate::steward::shard::unclaimed::Unclaimed;
@@ -282,7 +281,7 @@ impl Cleaner {
         let victims = ctx.map.all_segments().filter(|(id, _)| self.victims[id.index()]);
         let aims = victims.map(|(_, row)| match row.state {
             SegmentState::Forfeit => Aim::Forfeit,
-            _ if is_whole(ctx, &row.replicas) => Aim::Space,
+            _ if ctx.map.is_whole(&row.replicas) => Aim::Space,
             _ => Aim::Repair,
         });
         self.effort.begin(self.expected(), aims.max().unwrap_or_default(), backlog(ctx, shards));
@@ -372,7 +371,7 @@ pub fn footprint(size: u32, segment_bytes: u32) -> u32 {
 
 /// The part of the segments that are short of a replica which falls to this many shards, in bytes.
 fn backlog(ctx: &Context, shards: usize) -> u64 {
-    let short = ctx.map.all_segments().filter(|(_, row)| !is_whole(ctx, &row.replicas)).count();
+    let short = ctx.map.all_segments().filter(|(_, row)| !ctx.map.is_whole(&row.replicas)).count();
     let bytes = short as u64 * u64::from(ctx.map.settings.segment_bytes);
     bytes / ctx.map.shards.len().max(1) as u64 * shards as u64
 }

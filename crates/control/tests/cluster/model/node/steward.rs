@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion, SegmentId, ShardId};
 use hotshard_format::time::Moment;
-use hotshard_map::{Change, Counters, Extents, Map, Pacer, Proposal, SegmentState, Space, Survey};
+use hotshard_map::{Change, Counters, Map, Pacer, Proposal, SegmentState, Space, Survey};
 use rand::RngExt;
 use rand_distr::{Distribution, Poisson};
 
@@ -46,17 +46,8 @@ pub struct Steward {
     unwritten: Option<Vec<usize>>,
 }
 
-fn whole(replicas: &Extents, map: &Map) -> bool {
-    replicas
-        .iter()
-        .map(|replica| &map.servers[&replica.server])
-        .filter(|s| s.up && !s.draining)
-        .count()
-        == 2
-}
-
 fn has_room(id: SegmentId, used: u32, map: &Map, world: &World) -> bool {
-    used < world.records.per_segment() && whole(&map.segment(id).unwrap().replicas, map)
+    used < world.records.per_segment() && map.is_whole(&map.segment(id).unwrap().replicas)
 }
 
 impl Steward {
@@ -299,7 +290,7 @@ fn repair(shard: ShardId, map: &Map) -> Option<Proposal> {
     let (epoch, placement) = (row.epoch, row.placement);
     match &row.draft {
         Some(draft) => Some(Proposal::Reshape { shard, epoch, placement, adopt: Some(draft.born) }),
-        None if whole(&row.tables.replicas, map) => None,
+        None if map.is_whole(&row.tables.replicas) => None,
         None => Some(Proposal::Draft { shard, epoch, buckets: row.tables.buckets }),
     }
 }

@@ -1,0 +1,32 @@
+//! When the two replicas of something go to different sides.
+
+use hotshard_format::ids::ServerId;
+use hotshard_map::{Map, Rules, Side};
+
+use super::supply::pairs;
+use super::usable;
+
+/// Sides count as even if keeping to them leaves at most this part of the pool unmatched.
+const UNMATCHED: u64 = 32;
+
+/// Whether the usable servers could be filled with pairs that are on different sides and apart.
+pub(crate) fn sides_are_even(map: &Map) -> bool {
+    let all = || map.servers.iter().filter(|(_, row)| usable(row));
+    let by_side = pairs(all().map(|(_, row)| (row.berth.side, row.region_bytes)));
+    let by_domain = pairs(all().map(|(id, row)| (map.domain_of(*id), row.region_bytes)));
+    let half = all().map(|(_, row)| row.region_bytes).sum::<u64>() / 2;
+    by_side.min(by_domain) >= half - half / UNMATCHED
+}
+
+/// Whether sides have a say among these servers. The steps of an older release's log must place segments
+/// as that release did.
+pub(super) fn sides_matter(map: &Map, servers: &[ServerId]) -> bool {
+    let left = servers.iter().filter(|id| map.side_of(**id) == Some(Side::Left)).count();
+    if map.before(Rules::V0_4) {
+        return map.settings.pool_format >= 2
+            && map.servers.len() >= 6
+            && 2 * left == servers.len();
+    }
+    // Three servers that fill evenly have no choice: each pair of them shares a third.
+    map.servers.values().filter(|row| usable(row)).count() > 3
+}

@@ -1,0 +1,89 @@
+//! Whether the cluster would survive the loss of any one rack, and what it lacks for that.
+
+use std::collections::BTreeSet;
+
+use hotshard_format::ids::ServerId;
+use hotshard_map::Rack;
+
+use crate::Status;
+use crate::leader::{Leader, View};
+use crate::state::rack_domain;
+
+/// Empty only if it would. A process with no label may be in any rack.
+pub(crate) fn advice(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String> {
+    let unlabelled = Vec::from_iter(status.server_list.iter().filter(|it| it.rack.is_none()));
+    if let [first, ..] = unlabelled[..] {
+        let (count, address) = (unlabelled.len(), first.address.escape_debug());
+        return vec![format!(
+            "{count} memory servers have no rack, such as {address}; run `hotshard label` for them, and give them --rack"
+        )];
+    }
+    let Some(leader) = leader.filter(|_| status.formed) else {
+        return vec!["wait until the cluster has formed and has a leader".to_owned()];
+    };
+    let servers = status.server_list.iter().filter_map(|it| it.rack);
+    let nodes = status.node_list.iter().filter_map(|it| it.rack);
+    let racks = BTreeSet::from_iter(
+        servers.chain(nodes).chain(view.coordinator_racks.iter().flatten().copied()),
+    );
+    let mut advice = Vec::from_iter(for_placement(status, view, leader));
+    for rack in racks {
+        let lacks =
+            [for_pool(rack, view, leader), for_coordinators(rack, view), for_nodes(rack, status)];
+        advice
+            .extend(lacks.into_iter().flatten().map(|lack| format!("without rack {rack}, {lack}")));
+    }
+    advice
+}
+
+fn for_placement(status: &Status, view: View, leader: &Leader) -> Option<String> {
+    let (map, state) = (view.map, &view.state);
+    if state.racks_are_waived {
+        let room = state.pool.room_by(|id| rack_domain(map, id), map, state.crew);
+        let mib = leader.cleaner.excess(room, view).div_ceil(1 << 20).max(1);
+        return Some(format!(
+            "replicas are not kept in different racks; add memory servers with room for {mib} MiB more outside the largest rack"
+        ));
+    }
+    let exposed = status.in_one_rack + status.under_replicated;
+    (exposed > 0).then(|| {
+        format!("wait for repair, since {exposed} segments and tables are in only one rack")
+    })
+}
+
+fn for_pool(rack: Rack, view: View, leader: &Leader) -> Option<String> {
+    let (map, state) = (view.map, &view.state);
+    let usable = map.servers.iter().filter(|(_, row)| row.is_usable()).map(|(id, _)| *id);
+    let (lost, left): (Vec<ServerId>, Vec<ServerId>) =
+        usable.partition(|id| map.rack_of(*id) == Some(rack));
+    let room = state.pool.room_without(&lost, map, state.crew);
+    let excess = leader.cleaner.excess(room, view).div_ceil(1 << 20);
+    if left.len() < 2 {
+        Some("puts would lack two memory servers; add one elsewhere".to_owned())
+    } else if left.len() < lost.len() && view.coordinator_racks.contains(&Some(rack)) {
+        let more = lost.len() - left.len();
+        Some(format!(
+            "the other coordinators would reach under half of the memory servers; add {more} elsewhere"
+        ))
+    } else {
+        (excess > 0 && !lost.is_empty()).then(|| {
+            format!("the pool would hold {excess} MiB too much; add memory servers elsewhere, or delete keys")
+        })
+    }
+}
+
+fn for_coordinators(rack: Rack, view: View) -> Option<String> {
+    let all = &view.coordinator_racks;
+    let left = all.iter().flatten().filter(|it| **it != rack).count();
+    (2 * left <= all.len()).then(|| {
+        "no majority of coordinators is known to be left; run them all, each with --rack, in at least three racks".to_owned()
+    })
+}
+
+fn for_nodes(rack: Rack, status: &Status) -> Option<String> {
+    let mut able = status.node_list.iter().filter(|node| node.alive && node.index_budget > 0);
+    let is_left = able.any(|node| node.rack.is_some_and(|it| it != rack));
+    (!is_left).then(|| {
+        "no node that takes shards is known to be left; start one elsewhere, with --rack".to_owned()
+    })
+}
