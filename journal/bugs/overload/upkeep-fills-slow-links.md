@@ -39,6 +39,10 @@ Letting writes that had waited 50 ms take turns with upkeep left 12 of 60, and w
 Once segments had their footers, 17 of the first 120 seeds failed, none before seed 44. So `cleaning_refuses_no_update_with_any_seed` runs seeds 80 to 103, where seven do, and is expected to fail.
 The case at 20 MB/s was removed, since it showed nothing.
 
+On 2027-01-08 a change of placement failed seed 1, in the closing deletes. Those were a fault of the test: 10 MB at once is an overload on these links, which the store may refuse.
+The simulator now sends as many at once as a link carries in a quarter of a second, and any refusal still fails the run. Then 2 of the first 160 seeds failed, both under the steady load, and none of 80 to 103.
+So the test that was expected to fail became `cleaning_seldom_refuses_an_update`, which allows 2 failures in those 24 where it allowed 12.
+
 ## Cost
 
 On full links a repair takes longer, so data has one replica for longer. Where a relocation takes over 50 ms, a steward repairs only 256 KiB at a time, unless space is short.

@@ -147,9 +147,13 @@ impl World {
     fn write_again(&mut self) -> Phase {
         self.trace(format_args!("PHASE writes must succeed"));
         let load = self.workload.load;
-        if load.overfull {
+        // A delete reads its record. More at once than a link carries in a quarter of a second would be an
+        // overload, which may be refused.
+        let carried = self.setup.bandwidth.map(|rate| (rate / 4 / load.most_value_bytes).max(1));
+        let at_once = carried.map_or(load.keys, |records| records as usize);
+        for first in (0..load.keys).step_by(at_once).filter(|_| load.overfull) {
             self.until_no_error("a delete of every key", |world| {
-                for place in 0..load.keys {
+                for place in first..load.keys.min(first + at_once) {
                     let job = world.workload.write(place, Write::Delete { return_old: false });
                     world.call_any_node(job);
                 }

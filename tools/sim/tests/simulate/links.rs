@@ -49,15 +49,14 @@ fn cleaning_refuses_no_update_on_links_with_room() {
     assert_none(&tally, &["maps with no room", "UNKNOWN"]);
 }
 
-/// On links this slow, a round of cleaning can keep a write from the log for too long.
+/// On links this slow, a round of cleaning can keep a write from the log for too long. That bug is open,
+/// and shows in about one seed in eighty.
 #[test]
-#[should_panic(expected = "an open bug")]
-fn cleaning_refuses_no_update_with_any_seed() {
-    let (failed, tally) =
-        assert_passes_but_for(("ended in TryAgain", 12), 24, |seed| steady_updates(80 + seed));
+fn cleaning_seldom_refuses_an_update() {
+    let (_, tally) =
+        assert_passes_but_for(("ended in TryAgain", 2), 24, |seed| steady_updates(80 + seed));
     assert!(tally.counts["relocations"] > 2400, "{:#?}", tally.counts);
     assert_none(&tally, &["maps with no room", "UNKNOWN"]);
-    assert_eq!(failed, 0, "an open bug");
 }
 
 #[test]
