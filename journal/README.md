@@ -26,7 +26,7 @@ The [measurements](measurements/README.md) are of the whole system.
 | Log | The log of records, and its cleaning. | [design](design/log/README.md) | [bugs](bugs/log/README.md) |
 | Recovery | Noticing a failure, taking over from it, and going on after a loss. | [design](design/recovery/README.md) | [bugs](bugs/recovery/README.md) |
 | Space | Free room in the pool, and what happens when it runs short. | [design](design/space/README.md) | [bugs](bugs/space/README.md) |
-| Clocks | Wrong clocks, frozen machines and expiry. |  | [bugs](bugs/clocks/README.md) |
+| Clocks | Wrong clocks, frozen machines and expiry. | [design](design/clocks/README.md) | [bugs](bugs/clocks/README.md) |
 | Coordinators | The coordinators, their restarts and their replacement. | [design](design/coordinators/README.md) | [bugs](bugs/coordinators/README.md) |
 | Placement | Which node holds which shard, and which nodes stay when links are cut. | [design](design/placement/README.md) | [bugs](bugs/placement/README.md) |
 | Overload | What waits and what is refused when there is too much work. | [design](design/overload/README.md) | [bugs](bugs/overload/README.md) |

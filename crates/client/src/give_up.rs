@@ -1,6 +1,6 @@
 //! How a request ends by itself, if the node's thread is kept from ending it in time.
 //!
-//! A write's [limit](hotshard_format::time::LEAST_WRITE_TIME) comes from its deadline, however late the
+//! A write is stamped [well before](hotshard_format::time::FINAL_AFTER) its deadline, however late the
 //! node gets to it. So from that deadline on, `Unknown` is as final as if the node had said it.
 
 use std::collections::BTreeSet;

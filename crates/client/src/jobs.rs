@@ -18,10 +18,8 @@ const LARGE: usize = Job::LARGE_WRITE;
 /// The most bytes of large writes that the node has, and that wait for their turn.
 const MOST_RUNNING: usize = 64 << 20;
 const MOST_HELD: usize = 1 << 30;
-/// The longest wait for a turn, and the time that a write must have left after it. One that has little
-/// time keeps three fifths of that.
-const HOLD: Duration = Duration::from_secs(1);
-const LEFT: Duration = Duration::from_millis(500);
+/// The time that a write must have left after its wait for a turn.
+const LEFT: Duration = Duration::from_millis(800);
 
 /// A job on its way to the engine.
 pub(crate) struct Request {
@@ -40,10 +38,9 @@ impl Request {
         Some(write.payload()).filter(|&bytes| bytes >= LARGE).unwrap_or(0)
     }
 
-    /// When its wait for a turn ends, if that begins now.
-    fn held_until(&self, now: Moment) -> Moment {
-        let time = self.deadline.at - now;
-        now + HOLD.min(time - LEFT.min(time * 3 / 5))
+    /// When its wait for a turn ends.
+    fn held_until(&self) -> Moment {
+        self.deadline.at.before(LEFT)
     }
 
     /// Ends a request that the node never saw.
@@ -126,7 +123,7 @@ impl Jobs {
     /// It refuses them otherwise, and each refusal would give the next its turn to be refused.
     pub fn start_next(&mut self, now: Moment, is_prompt: bool) -> Option<(Ticket, Job, Deadline)> {
         let has_room = is_prompt && self.running_bytes < MOST_RUNNING;
-        let request = self.next_held(now, has_room).or_else(|| self.next_arrived(now, has_room))?;
+        let request = self.next_held(now, has_room).or_else(|| self.next_arrived(has_room))?;
         let large_bytes = request.large_bytes();
         let Request { job, began, deadline, token, mailbox } = request;
         let running =
@@ -153,7 +150,7 @@ impl Jobs {
     }
 
     #[inline]
-    fn next_arrived(&mut self, now: Moment, has_room: bool) -> Option<Request> {
+    fn next_arrived(&mut self, has_room: bool) -> Option<Request> {
         loop {
             let request = self.arrived.pop_front()?;
             let bytes = if has_room { 0 } else { request.large_bytes() };
@@ -164,7 +161,7 @@ impl Jobs {
                 request.refuse(Error::TryAgain);
                 continue;
             }
-            let until = request.held_until(now);
+            let until = request.held_until();
             (self.held_bytes, self.held_until) =
                 (self.held_bytes + bytes, self.held_until.min(until));
             self.held.push_back((request, until));
@@ -287,13 +284,14 @@ mod tests {
                 .map(|(ticket, ..)| ticket)
                 .collect::<Vec<_>>()
         };
-        jobs.arrived.extend((0..70).map(|_| put(1 << 20, HOLD + LEFT)));
+        let [short, medium, long] = [200, 500, 1000].map(|it| LEFT + Duration::from_millis(it));
+        jobs.arrived.extend((0..70).map(|_| put(1 << 20, long)));
         let first = started(&mut jobs, start);
         assert_eq!(first.len(), 64);
         jobs.finish(first[0], Done::Write(Ok(Outcome::default())));
         assert_eq!(started(&mut jobs, start).len(), 1);
 
-        jobs.arrived.extend([put(LARGE - 1, HOLD + LEFT), put(LARGE, HOLD), put(LARGE, LEFT)]);
+        jobs.arrived.extend([put(LARGE - 1, long), put(LARGE, medium), put(LARGE, short)]);
         assert_eq!(started(&mut jobs, start).len(), 1);
         jobs.finish(first[1], Done::Write(Ok(Outcome::default())));
         assert!(jobs.start_next(start, false).is_none());

@@ -10,6 +10,7 @@ pub mod footer;
 pub mod former;
 pub mod ids;
 pub mod layout;
+pub mod lease;
 pub mod peer;
 pub mod record;
 pub mod rules;

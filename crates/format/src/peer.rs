@@ -14,7 +14,7 @@ use crate::slot::{Fingerprint, Slot};
 use crate::time::{Moment, UnixMillis};
 use crate::write::{Error, Outcome, Write};
 
-/// What every frame carries for the session and the pair leases.
+/// What every frame carries for the session and the [read leases](crate::lease).
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 pub struct Head {
@@ -22,16 +22,19 @@ pub struct Head {
     pub number: U64,
     /// The sender has acted on all frames up to this number.
     pub confirmed: U64,
-    /// The sender's clock, no later than when the frame left; or zero.
+    /// The sender's clock, no later than when the frame left; or zero. It asks for leases.
     pub clock: U64,
     /// Its wall clock at that time, or zero.
     pub wall: U64,
     /// The time by which it judged expiry then, or zero.
     pub judging: U64,
-    /// The end of the receiver's pair lease, on the receiver's clock; or zero.
-    pub lease_until: U64,
-    /// The least that the sender took the receiver's clock to show when the frame first left; or zero.
+    /// The receiver's clock in the latest frame that the sender had then, or zero.
+    pub echo: U64,
+    /// The least that this clock showed by then, or zero.
     pub assumed: U64,
+    /// The receiver's clock in the asks that its two leases run from, or zero.
+    pub answers_lease: U64,
+    pub tables_lease: U64,
     /// The time between the sender's rounds in microseconds, while it paces them; else zero.
     pub period: U16,
     /// The least such time that the sender needs of those who send to it.
@@ -42,14 +45,10 @@ pub struct Head {
 impl Head {
     /// The frame has no messages, and needs no confirmation. Any bytes after the head are padding.
     pub const BARE: u8 = 1;
-    /// The sender is waiting for the next frame in the other direction.
-    pub const URGENT: u8 = 2;
-    /// The sender wants a pair lease, counted from `clock`.
-    pub const WANTS_LEASE: u8 = 4;
     /// A datagram has reached the sender since its last frame.
-    pub const GOT_DATAGRAM: u8 = 8;
+    pub const GOT_DATAGRAM: u8 = 2;
     /// The sender may have missed a datagram, and wants what it has not confirmed on the stream.
-    pub const MISSED: u8 = 16;
+    pub const MISSED: u8 = 4;
 
     #[inline]
     pub fn has(&self, flag: u8) -> bool {
@@ -78,10 +77,10 @@ pub enum Message<'a> {
         expires: Option<UnixMillis>,
         grant: Option<Fingerprint>,
     },
-    /// The steward refuses the write unless it logs it before its own clock reaches `limit`.
     Write {
         request: RequestId,
-        limit: Moment,
+        /// On the clock in the origin's heads. It may end as unknown from then on.
+        deadline: Moment,
         /// For how many milliseconds it may be held back for the sake of other requests.
         patience: u16,
         #[serde(with = "serde_bytes")]

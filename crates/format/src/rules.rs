@@ -69,34 +69,36 @@ pub enum Rule {
     CatchUpWithTails,
     /// Once a table is said to have caught up, changes wait for it and no longer go to the log.
     HoldAfterCatchUp,
-    /// A write is logged only before its limit, which is a pair lease short of its origin's deadline.
-    WriteLimit,
-    /// Limits are judged by a clock that makes up for the time in which the boot clock stood still.
+    /// A write is stamped only while it has the time left to become final.
+    TimeToBeFinal,
+    /// An origin says that a write's outcome is unknown only at the write's deadline.
+    UnknownAtDeadline,
+    /// A steward logs no write that is overdue.
+    RefuseOverdue,
+    /// A steward answers no read of a key whose logged write is overdue.
+    AwaitOverdue,
+    /// A heir logs no write that was stamped before the shard's last steward let go.
+    HeirsStamps,
+    /// A steward gives a lease for tables only once its cutoff has reached the asking.
+    GrantAfterCutoff,
+    /// It also waits until the writes that were stamped before the asking are published.
+    WithholdLease,
+    /// A steward raises its cutoff before it serves a peer whose lease has lapsed by that peer's clock.
+    CutoffForAsker,
+    /// A direct read needs a lease for tables, by the reader's clock and by the server's.
+    DirectLease,
+    /// A reader leaves a key to its steward if it may have expired by a peer's wall clock.
+    WallBound,
+    /// A steward's cutoff follows a clock that makes up for the time in which the boot clock stood still.
     MissedTime,
     /// A steward takes a write up only with a proof, and so with a reading of other clocks.
     ProofForWrites,
-    /// Memory servers that show no clock give no proof, and their tables are not read directly.
+    /// While a write is under way, a request waits for a memory server's clock even if grants are its proof.
+    TimeFromPool,
+    /// Memory servers that show no clock give no proof.
     ShownClock,
     /// Grants are a proof only once a witness from before has shown the time.
     OldWitness,
-    /// A write waits for the clock of a memory server, even if grants are its proof.
-    TimeFromPool,
-    /// So does a read that may miss a write that is under way.
-    TimeForReads,
-    /// A node's clock for limits is never behind what a peer whose frame it has read takes it to be.
-    AssumedClock,
-    /// A reader leaves a key to its steward if it has expired by a peer's time.
-    PeersTime,
-    /// A steward answers no read of a key whose logged write is past its limit.
-    AwaitOverdue,
-    /// A direct read needs a pair lease from the shard's steward.
-    DirectLease,
-    /// A pair lease ends no later than its giver's own lease.
-    PairLeaseCap,
-    /// A steward gives no pair lease while a logged write is past its limit.
-    WithholdLease,
-    /// An origin says that a write's outcome is unknown only at the write's deadline.
-    UnknownAtDeadline,
     /// A write is a repeat only if it is of the same kind as the first with its id.
     IdHasOneUse,
     /// A key that is deleted or expires leaves its ids in a tombstone.

@@ -12,6 +12,12 @@ pub struct Moment(pub u64);
 impl Moment {
     /// Later than any reading.
     pub const NEVER: Self = Self(u64::MAX);
+
+    /// The moment so much earlier, or zero.
+    #[inline]
+    pub fn before(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
+    }
 }
 
 impl Add<Duration> for Moment {
@@ -86,15 +92,26 @@ pub const RENEWAL: Duration = Duration::from_millis(100);
 /// The longest that a request waits. It leaves time to deliver the answer within 2 s.
 pub const REQUEST_LIMIT: Duration = Duration::from_millis(1800);
 
-/// The least time that a write gets, however short a deadline its caller sets. A write must be
-/// logged a pair lease before it ends, or never, and the steward's clock is known only roughly.
-pub const LEAST_WRITE_TIME: Duration = Duration::from_millis(500);
+/// A write is final this long after it was stamped, so it is stamped that long before its deadline.
+pub const FINAL_AFTER: Duration = Duration::from_secs(1);
+
+/// The least time that a write gets, however short a deadline its caller sets. With less than
+/// [`FINAL_AFTER`] it could be overdue from the start.
+pub const LEAST_WRITE_TIME: Duration = Duration::from_millis(1100);
+
+/// How long a [read lease](crate::lease) lasts from the asking.
+pub const READ_LEASE: Duration = less_drift(FINAL_AFTER);
+
+/// Two members exchange a frame at least this often, which renews their stamps and read leases.
+pub const ASK_EVERY: Duration = Duration::from_millis(100);
+
+/// How far a steward's cutoff trails its clock as a rule, and at most. A write that is not in the log by
+/// then is sent back, and a read lease is that old when it is given.
+pub const SHORT_LAG: Duration = Duration::from_millis(150);
+pub const LONG_LAG: Duration = Duration::from_millis(500);
 
 /// For how long at least the id of a write is remembered, unless a node is told otherwise.
 pub const REMEMBER_IDS_FOR: Duration = Duration::from_secs(60);
-
-/// How long a pair lease lasts, and so for how long direct reads can go on once a steward gives no more.
-pub const PAIR_LEASE: Duration = Duration::from_millis(100);
 
 /// The least that any other clock advances while one advances by `span`. So it is also what a
 /// holder may use of a lease of that length.
@@ -115,7 +132,11 @@ const _: () = {
         less_drift(LEASE).as_nanos() >= 4 * RENEWAL.as_nanos(),
         "a lease survives lost renewals"
     );
-    assert!(less_drift(LEAST_WRITE_TIME).as_nanos() >= 4 * PAIR_LEASE.as_nanos());
+    let [lease, ask] = [READ_LEASE.as_millis(), ASK_EVERY.as_millis()];
+    assert!(LEAST_WRITE_TIME.as_millis() > FINAL_AFTER.as_millis());
+    assert!(SHORT_LAG.as_millis() > ask, "a quiet origin's stamp is not overdue");
+    assert!(LONG_LAG.as_millis() + 2 * ask < lease, "a quiet reader's lease does not lapse");
+    assert!(SHORT_LAG.as_millis() + LEASE.as_millis() < lease, "it outlasts a steward's eviction");
     assert!(REQUEST_LIMIT.as_millis() * 10 / 9 <= 2000, "a request ends in 2 s on a slow clock");
 };
 

@@ -59,8 +59,7 @@ pub enum Proposal {
     Recovered { evicted: Incarnation },
     /// The member wants to leave: it turns draining.
     Drain,
-    /// The member has stopped using its lease for good, and every pair lease that it gave has run
-    /// out. It is evicted at once.
+    /// The member has stopped using its lease for good. It is evicted at once.
     Depart,
     /// A record in this victim has no good replica and cannot be moved. The segment leaves the round.
     Spare { round: MapVersion, segment: SegmentId },

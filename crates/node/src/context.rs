@@ -1,7 +1,8 @@
 //! What every part of a node works with: the time, the map, the lease, and the ways out.
 
 use hotshard_format::checksum::{Address, Checksums};
-use hotshard_format::ids::{Incarnation, MapVersion, Seat, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, Seat, ServerId, ShardId};
+use hotshard_format::lease::WallBound;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, NotAhead, NotBehind, UnixMillis};
@@ -14,12 +15,12 @@ use crate::channel::peers::Peers;
 use crate::channel::pool::{Pool, Unreadable};
 use crate::channel::scheduler::Scheduler;
 use crate::copies::Sharer;
+use crate::cutoff::Cutoff;
 use crate::damage::Damage;
 use crate::large_replies::LargeReplies;
 use crate::proof::Proofs;
 use crate::purpose::{Purpose, Reader};
 use crate::turn::Turn;
-use crate::wall::PeersTime;
 
 pub struct Context {
     pub config: Config,
@@ -34,7 +35,7 @@ pub struct Context {
     pub expiry_from: NotBehind,
     /// What this host's wall clock shows, right or wrong.
     pub own_wall: UnixMillis,
-    pub peers_time: PeersTime,
+    pub wall_bound: WallBound,
     /// Zero while the node is not a member.
     pub me: Incarnation,
     pub seat: Seat,
@@ -47,6 +48,7 @@ pub struct Context {
     pub damage: Damage,
     pub peers: Peers,
     pub proofs: Proofs,
+    pub cutoff: Cutoff,
     pub large_replies: LargeReplies,
     pub turn: Turn,
     pub sharer: Sharer,
@@ -66,7 +68,8 @@ impl Context {
     /// A reader leaves a key that has expired by this time to its steward.
     #[inline]
     pub fn doubted_from(&self) -> NotAhead {
-        NotAhead(self.wall.0.max(self.peers_time.latest()))
+        let theirs = self.wall_bound.doubted_from(self.shown());
+        if theirs.0 > self.wall.0 && upheld(Rule::WallBound) { theirs } else { self.wall }
     }
 
     pub fn new(config: Config) -> Self {
@@ -80,7 +83,7 @@ impl Context {
             wall: NotAhead::default(),
             expiry_from: NotBehind::default(),
             own_wall: UnixMillis::default(),
-            peers_time: PeersTime::default(),
+            wall_bound: WallBound::default(),
             me: Incarnation::default(),
             seat: Seat::default(),
             lease: Moment::default(),
@@ -91,6 +94,7 @@ impl Context {
             damage: Damage::default(),
             peers: Peers::default(),
             proofs: Proofs::default(),
+            cutoff: Cutoff::default(),
             large_replies: LargeReplies::default(),
             turn: Turn::UNTIMED,
             grown: 0,
@@ -102,10 +106,23 @@ impl Context {
         }
     }
 
-    /// The time on the clock that peers are shown, and that limits and held pair leases are on.
+    /// The time on the clock that peers are shown, and that stamps and read leases are on.
     #[inline]
     pub fn shown(&self) -> Moment {
         self.now + self.missed.total()
+    }
+
+    /// Whether the cutoff has passed a write with this stamp.
+    #[inline]
+    pub fn is_overdue(&self, stamp: Moment) -> bool {
+        stamp < self.cutoff.at(self.shown())
+    }
+
+    /// Whether no write that has ended can be missing from a table of this steward's on `server`.
+    #[inline]
+    pub fn holds_tables_lease(&self, steward: Incarnation, server: ServerId) -> bool {
+        self.missed.upholds(self.peers.tables_lease(steward), server, self.now)
+            || !upheld(Rule::DirectLease)
     }
 
     pub fn is_member(&self) -> bool {

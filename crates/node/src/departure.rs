@@ -24,7 +24,7 @@ pub enum Stage {
     Draining,
     /// It takes no new jobs, and finishes the rest. It began to at this time.
     Closing(Moment),
-    /// It has given up its lease, and asks to be evicted once its pair leases have run out.
+    /// It has given up its lease, and asks to be evicted.
     Departing,
     Left,
 }
@@ -106,7 +106,7 @@ impl Departure {
         }
         let proposal = match (self.stage, state) {
             (Stage::Draining, Some(MemberState::Active)) => Proposal::Drain,
-            _ if departs && ctx.now >= ctx.peers.leases_given() => Proposal::Depart,
+            _ if departs => Proposal::Depart,
             _ => return,
         };
         if self.repeat.proposal_due(ctx.now) {

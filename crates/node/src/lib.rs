@@ -11,6 +11,7 @@ mod context;
 mod coordinators;
 mod copies;
 mod credit;
+mod cutoff;
 mod damage;
 mod departure;
 mod fetcher;

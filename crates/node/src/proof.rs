@@ -6,6 +6,9 @@
 //! - Its fence word on both replicas of an open segment, which is also what commits a write. A recovery
 //!   raises at least one of them before the shards go to others.
 //! - Grants from a majority of the coordinators. They are asked only when the pool is late.
+//!
+//! The coordinators may have been frozen with this node. So with grants a request also waits for any one
+//! memory server's clock, unless every write that it could miss is [overdue](crate::cutoff) as it is.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,6 +21,7 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::table::Cell;
 use hotshard_format::time::{LEASE, Moment, less_drift};
 use hotshard_format::write::Write;
+use hotshard_map::Map;
 use smallvec::SmallVec;
 
 use crate::channel::missed_time::read_clock;
@@ -30,6 +34,8 @@ use crate::steward::{Asker, Fetch, Swap};
 const PATIENCE: Duration = Duration::from_millis(2);
 /// The least time between two such appeals.
 const BETWEEN_APPEALS: Duration = Duration::from_millis(1);
+/// The time between two rounds of asking for the servers' clocks alone.
+const BETWEEN_READINGS: Duration = Duration::from_millis(2);
 /// A renewal counts only if its moment is later than the request's.
 const INSTANT: Duration = Duration::from_micros(1);
 
@@ -45,8 +51,15 @@ pub enum Held {
     Swap(Box<(Swap, Cell)>),
 }
 
+impl Held {
+    #[inline]
+    pub fn may_write(&self) -> bool {
+        matches!(self, Self::Write(_, held) if !held.write.only_reads())
+    }
+}
+
 pub struct HeldWrite {
-    pub limit: Moment,
+    pub deadline: Moment,
     pub patience: u16,
     pub key: SmallVec<[u8; 32]>,
     pub write: Write,
@@ -71,6 +84,9 @@ pub struct Proofs {
     probe: Option<Probe>,
     probes: u64,
     appealed: Moment,
+    /// The first request lacks only a server's clock, and when those were last asked for.
+    lacks_time: bool,
+    asked_time: Moment,
 }
 
 impl Proofs {
@@ -88,12 +104,39 @@ impl Proofs {
         self.held.is_empty()
     }
 
-    /// Takes the next request that has its proof, given when the node's lease ends.
+    /// Takes the next request that has its proof, given when the node's lease ends. With grants it must
+    /// also be timed, given when it came.
     #[inline]
-    pub fn next_proven(&mut self, lease: Moment) -> Option<Held> {
-        let came = self.held.front()?.0;
-        let is_granted = came + less_drift(LEASE) < lease;
-        (self.first < self.proven || is_granted || !upheld(Rule::Proof)).then(|| self.next())?
+    pub fn next_proven(
+        &mut self,
+        lease: Moment,
+        is_timed: impl FnOnce(Moment, &Held) -> bool,
+    ) -> Option<Held> {
+        self.lacks_time = false;
+        let (came, held) = self.held.front()?;
+        if self.first < self.proven || !upheld(Rule::Proof) {
+            return self.next();
+        }
+        let is_granted = *came + less_drift(LEASE) < lease;
+        self.lacks_time = is_granted && !is_timed(*came, held);
+        (is_granted && !self.lacks_time).then(|| self.next())?
+    }
+
+    /// Whether the first request lacks only a server's clock.
+    pub fn lacks_time(&self) -> bool {
+        self.lacks_time && !self.held.is_empty()
+    }
+
+    /// Reads the clocks of the prompt servers, since any one will do, if that is due. Says whether it was.
+    pub fn ask_time(&mut self, pool: &mut Pool<Purpose>, map: &Map, now: Moment) -> bool {
+        if !self.lacks_time() || now < self.asked_time + BETWEEN_READINGS {
+            return false;
+        }
+        self.asked_time = now;
+        for &id in map.servers.keys() {
+            let _ = pool.is_healthy(id) && read_clock(pool, id, now);
+        }
+        true
     }
 
     pub fn next(&mut self) -> Option<Held> {
@@ -135,9 +178,16 @@ impl Proofs {
         }
     }
 
+    /// When there is something to ask for.
+    pub fn due(&self) -> Moment {
+        if self.lacks_time() { self.asked_time + BETWEEN_READINGS } else { self.appeal_due() }
+    }
+
     /// When to ask the coordinators.
     pub fn appeal_due(&self) -> Moment {
-        let Some(&(came, _)) = self.held.front() else { return Moment::NEVER };
+        let Some(&(came, _)) = self.held.front().filter(|_| !self.lacks_time) else {
+            return Moment::NEVER;
+        };
         (came + if self.probe.is_some() { PATIENCE } else { INSTANT })
             .max(self.appealed + BETWEEN_APPEALS)
     }

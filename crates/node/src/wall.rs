@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
-use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, NotAhead, NotBehind, Now, UnixMillis, less_drift, plus_drift};
 use hotshard_map::Grant;
 
@@ -56,30 +55,6 @@ impl Reading {
                 .0
                 .saturating_add(plus_drift(now - self.asked + self.unseen).as_millis() as u64 + 1),
         )
-    }
-}
-
-/// The latest time by which a peer has lately judged expiry.
-///
-/// A reader's own clocks may have stood still unnoticed. But each of its reads has a frame from the key's
-/// steward, who had a proof of the time.
-#[derive(Debug, Default)]
-pub struct PeersTime {
-    latest: UnixMillis,
-    heard: Moment,
-}
-
-impl PeersTime {
-    #[inline]
-    pub fn heard(&mut self, judging: UnixMillis, now: Moment) {
-        if judging >= self.latest || now - self.heard > LONGEST_DELAY {
-            (self.latest, self.heard) = (judging, now);
-        }
-    }
-
-    #[inline]
-    pub fn latest(&self) -> UnixMillis {
-        if upheld(Rule::PeersTime) { self.latest } else { UnixMillis(0) }
     }
 }
 

@@ -1,5 +1,7 @@
 # A steward that was frozen with its witnesses applied writes after `UNKNOWN` (partly open)
 
+> Replaced by [one-running-clock](../../design/clocks/one-running-clock.md): what was left is now a stated assumption.
+
 Date: 2027-01-08
 
 The fixes for [a frozen steward](frozen-steward-applies-after-unknown.md) and [restarted coordinators](restarted-coordinators-hide-a-freeze.md) left this, with no test and a weaker promise.

@@ -11,6 +11,7 @@ use hotshard_map::{Change, Delta, Extent, Recovery, Segment, SegmentState, Span}
 use hotshard_wire::verb::Verb;
 
 use crate::dice::{Dice, MILLI, SECOND};
+use crate::host::Host;
 use crate::plan::{Fault, Harm, Part, Plan, Which, Who};
 use crate::scenes::befall;
 use crate::world::World;
@@ -174,7 +175,10 @@ impl World {
     }
 
     pub(crate) fn tally_tails(&mut self, delta: &Delta) {
-        let is_down = self.map().servers.values().any(|server| !server.up);
+        // A prompt recovery can end before a paused server is marked down.
+        let is_paused = |s| self.paused_until(Host::Server(s)) > self.now();
+        let is_down = self.map().servers.values().any(|server| !server.up)
+            || (0..self.setup.servers).any(is_paused);
         for change in &delta.changes {
             if let Change::Recovery(_, Some(Recovery { tail: Some(tail), .. })) = change {
                 self.tally.add("tails lost", tail.lost.into());

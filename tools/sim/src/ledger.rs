@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hotshard_format::record::Kind;
-use hotshard_format::time::{Now, REQUEST_LIMIT};
+use hotshard_format::time::{LEAST_WRITE_TIME, Now, REQUEST_LIMIT};
 use hotshard_format::write::{Error, Write};
 use hotshard_history::{Action, FINAL_AFTER, History, Operation, Reply};
 use hotshard_node::{Answer, Deadline, Done, Job, Lookups, Page, Phase, Ticket};
@@ -18,6 +18,8 @@ use crate::world::{Event, World};
 
 /// The longest deadline.
 pub const PATIENT: Nanos = REQUEST_LIMIT.as_nanos() as Nanos;
+/// The least time with which a write is sent.
+pub const SENDABLE: Nanos = hotshard_format::time::FINAL_AFTER.as_nanos() as Nanos;
 /// With this much memory, a node has room for all the ids that a run can send.
 const ROOM_FOR_IDS: u64 = 1 << 20;
 /// How late a running node may end a job.
@@ -51,6 +53,8 @@ struct Open {
     excused: bool,
     /// Its deadline is short but its time in doubt is not, which explains only a refusal.
     may_be_refused: bool,
+    /// It is a write whose caller was held up until it had less than the least time.
+    is_late: bool,
     write: Option<Sent>,
     /// Until the caller's thread has handed it to the node.
     with_caller: Option<(Job, Now)>,
@@ -100,6 +104,7 @@ impl World {
             in_doubt: after(in_doubt),
             excused: in_doubt < PATIENT || stall > 0 || phase != Phase::Serving,
             may_be_refused: within < PATIENT,
+            is_late: write.is_some() && stall + LEAST_WRITE_TIME.as_nanos() as Nanos > within,
             write,
             with_caller: Some((job, now)),
         }));
@@ -199,6 +204,8 @@ impl World {
             _ => ("DATALOSS", false),
         };
         self.tally.add(name, 1);
+        self.tally
+            .add("TRYAGAIN in spite of time", (error == Error::TryAgain && !open.is_late).into());
         let is_bystander = || !open.excused && !self.was_cut_off(Host::Node(open.node));
         let harms_bystander = error == Error::Unknown && is_bystander();
         self.tally.add("UNKNOWN on nodes that were not cut off", harms_bystander.into());

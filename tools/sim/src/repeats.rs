@@ -9,7 +9,7 @@ use hotshard_node::Job;
 use rustc_hash::FxHashMap;
 
 use crate::dice::{MICRO, MILLI, Nanos};
-use crate::ledger::PATIENT;
+use crate::ledger::{PATIENT, SENDABLE};
 use crate::plan::Plan;
 use crate::world::{Event, World};
 
@@ -18,7 +18,7 @@ const LAST_REPEATS: usize = 40;
 /// One id in this many is also used for another kind of write, whenever it is repeated.
 const REUSED_ONE_IN: usize = 8;
 /// The least time in which a repeat is worth sending.
-const LEAST_TIME: Nanos = 300 * MILLI;
+const LEAST_TIME: Nanos = SENDABLE + 100 * MILLI;
 
 pub struct Repeats {
     /// For how long after its first call the store is sure to know an id.
@@ -82,9 +82,11 @@ impl World {
     pub(crate) fn repeat(&mut self, place: usize) {
         let (first_call, key, write) = self.repeats.first_calls[place].clone();
         let left = (first_call + self.repeats.memory).saturating_sub(self.now()) / 10 * 9;
-        if left >= LEAST_TIME {
+        if left >= LEAST_TIME
+            && let n = self.dice.below(self.setup.nodes)
+            && !self.workload.deserted_nodes.contains(&n)
+        {
             self.tally.add("repeats", 1);
-            let n = self.dice.below(self.setup.nodes);
             let is_reused = self.workload.load.reuses_ids && place.is_multiple_of(REUSED_ONE_IN);
             let undo = is_reused.then(|| undoing(&write));
             for (write, n) in [write].into_iter().chain(undo).zip(n..) {

@@ -184,7 +184,7 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
         node_memory: if tight_memory { dice.spread(4 * BUCKET_BYTES, 64 << 10) } else { 4 << 20 },
         policy: dice.pick(&policies[..if copies { 4 } else { 6 }]),
         tuning: tuning(theme, dice),
-        id_memory: dice.pick(&[1, 2, 4, 60, 60]) * SECOND,
+        id_memory: dice.pick(&[2, 3, 4, 60, 60]) * SECOND,
         latency: dice.spread(20 * MICRO, 1500 * MICRO),
         commit: dice.spread(200 * MICRO, 15 * MILLI),
         reaction: dice.spread(5 * MICRO, 500 * MICRO),

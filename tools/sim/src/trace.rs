@@ -162,8 +162,10 @@ fn describe_slot(slot: Slot) -> String {
 
 fn peer_frame(body: &[u8]) -> String {
     let (head, mut rest) = Head::ref_from_prefix(body).expect("a peer's frame has a head");
-    let mut text =
-        format!("#{} confirms {}, lease until {}", head.number, head.confirmed, head.lease_until);
+    let mut text = format!(
+        "#{} confirms {}, clock {}, leases from {} and {}",
+        head.number, head.confirmed, head.clock, head.answers_lease, head.tables_lease
+    );
     while let Some((message, after)) = Message::decode(rest).filter(|_| !head.has(Head::BARE)) {
         let _ = match message {
             Message::Write { request, key, .. } => {

@@ -1,25 +1,22 @@
 //! Finds out how much time this node's boot clock has missed, as it does while a virtual machine is frozen.
 //!
-//! A write's limit is a moment on its steward's clock, so that clock must not stand still. The memory
-//! servers and the coordinators show their own boot clocks with every [proof](crate::proof). When one of
-//! those has run further than ours, the difference is added to the clock that limits are set and judged by.
-//! That clock thus keeps up with the fastest of them, and is within the same bounds of drift.
+//! The memory servers and the coordinators show their own boot clocks with every [proof](crate::proof), and a
+//! server does with every direct read. When one of those has run further than ours, the difference is added to
+//! the clock that peers are shown, which stamps, the [cutoff](crate::cutoff) and read leases are on. That clock
+//! thus keeps up with the fastest witness, and is within the same bounds of drift.
 //!
 //! A witness shows only the freezes after its first reading. So it counts once an older one has been
 //! heard since, or no write from before can be left.
 //!
-//! The witnesses may have been frozen too. So each frame also says what its sender takes that clock to
-//! show at least, which is the reckoning by which it sets limits, and the clock is put forward to that.
-//! Whatever an origin asks after a write has ended thus finds the write past its limit.
-//!
-//! Deadlines stay on the boot clock. One that came early would end a write before its limit.
+//! Deadlines stay on the boot clock. One that came early would end a write before it is final.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
+use hotshard_format::lease::{Bearing, Lease};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, PAIR_LEASE, REQUEST_LIMIT, plus_drift};
+use hotshard_format::time::{Moment, REQUEST_LIMIT, plus_drift};
 use hotshard_map::Map;
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
@@ -33,7 +30,7 @@ const LEAST_STEP: Duration = Duration::from_millis(5);
 /// How often each server's clock is read at least.
 const WATCH: Duration = Duration::from_millis(70);
 /// Drift alone adds up to less than this between two readings.
-const FREEZE: Duration = PAIR_LEASE.checked_div(2).unwrap();
+const FREEZE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Witness {
@@ -43,8 +40,9 @@ pub enum Witness {
 }
 
 struct Lead {
-    /// The most that the mended clock is known to have been ahead of the witness's, in nanoseconds.
-    nanos: i128,
+    bearing: Option<Bearing>,
+    /// Its latest reading.
+    clock: Moment,
     /// When its first reading came, and when its last was asked for.
     first: Moment,
     last: Moment,
@@ -62,41 +60,24 @@ pub struct Stop {
 
 #[derive(Default)]
 pub struct MissedTime {
-    /// What the witnesses have shown, and what peers have. A freeze may count in both, which only brings
-    /// limits forward. A peer shows just a part of it, and the wall clock needs to know the whole.
     total: Duration,
-    put_forward: Duration,
     leads: BTreeMap<Witness, Lead>,
-    /// The memory servers of older releases.
-    clockless: BTreeSet<ServerId>,
     /// When the first reading of all came. Those that follow at once have no write before them either.
     began: Option<Moment>,
     /// When the latest reading was asked for, of any witness that counts and of a memory server that does.
     shown: Moment,
     shown_by_pool: Moment,
-    /// On the boot clock: the last step, and the end of all requests that began before the last freeze was noticed.
+    /// The last step, on the boot clock.
     stepped: Moment,
-    doubted_until: Moment,
-    /// The latest end of a lease that was dropped on a sign of a freeze.
-    pub dropped_lease: Moment,
     watching: Every,
     /// The servers whose clocks were read for the direct reads of this moment.
     guarded: (Moment, Vec<ServerId>),
 }
 
 impl MissedTime {
-    pub fn total(&self) -> Duration {
-        self.total + self.put_forward
-    }
-
-    /// Takes in the least that a peer took the mended clock to show, some time before `now`.
     #[inline]
-    pub fn assumed(&mut self, least: Moment, now: Moment) {
-        let behind = least - (now + self.total());
-        if !behind.is_zero() && upheld(Rule::AssumedClock) {
-            self.put_forward += behind;
-            self.doubted_until = now + REQUEST_LIMIT;
-        }
+    pub fn total(&self) -> Duration {
+        self.total
     }
 
     /// Every freeze up to this moment has been noticed.
@@ -109,15 +90,11 @@ impl MissedTime {
         }
     }
 
-    /// Whether a memory server has shown the time since `moment`, or one of them is known to show none.
-    #[inline]
-    pub fn was_shown_by_pool(&self, moment: Moment) -> bool {
-        moment <= self.shown_by_pool || !self.clockless.is_empty() || !upheld(Rule::TimeFromPool)
-    }
-
     /// When the latest reading of a memory server's clock was asked for.
+    #[inline]
     pub fn shown_by_pool(&self) -> Moment {
-        self.shown_by_pool
+        let is_needed = upheld(Rule::MissedTime) && upheld(Rule::TimeFromPool);
+        if is_needed { self.shown_by_pool } else { Moment::NEVER }
     }
 
     fn counts(&self, witness: Witness, now: Moment) -> bool {
@@ -128,10 +105,13 @@ impl MissedTime {
         })
     }
 
-    /// Whether a pair lease may have been given or used on the word of a clock that had stood still.
+    /// Whether a lease holds by this node's clock and by the server's latest reading.
     #[inline]
-    pub fn was_frozen_lately(&self, now: Moment) -> bool {
-        now < self.doubted_until
+    pub fn upholds(&self, lease: Lease, server: ServerId, now: Moment) -> bool {
+        let shown = now + self.total;
+        let by_server =
+            |lead: &Lead| lead.bearing.is_some_and(|it| lease.holds_by(shown, it, lead.clock));
+        self.leads.get(&Witness::Server(server)).is_some_and(by_server)
     }
 
     /// Whether a reply from this server would show a freeze. Up to release 0.2.0 a server shows no clock.
@@ -150,8 +130,9 @@ impl MissedTime {
         [asked, now]: [Moment; 2],
     ) -> Option<Stop> {
         if clock == Moment::default() || !upheld(Rule::MissedTime) {
-            if let Witness::Server(id) = witness {
-                self.clockless.insert(id);
+            // It is of no use to wait for this server's clock.
+            if let Witness::Server(_) = witness {
+                self.shown_by_pool = self.shown_by_pool.max(asked);
             }
             return None;
         }
@@ -162,14 +143,15 @@ impl MissedTime {
             self.leads
                 .retain(|it, _| !matches!(it, Witness::Coordinator(other, _) if *other == id));
         }
-        let lead_at = |moment: Moment| i128::from((moment + self.total).0) - i128::from(clock.0);
-        let (least, most) = (lead_at(asked), lead_at(now));
-        let lead =
-            self.leads.entry(witness).or_insert(Lead { nanos: i128::MIN, first: now, last: asked });
+        let first = Lead { bearing: None, clock, first: now, last: asked };
+        let lead = self.leads.entry(witness).or_insert(first);
         let since = std::mem::replace(&mut lead.last, asked);
-        let missed = Duration::from_nanos(lead.nanos.saturating_sub(most).try_into().unwrap_or(0));
+        let missed =
+            lead.bearing.map_or(Duration::ZERO, |it| it.time_at(clock) - (now + self.total));
+        lead.clock = clock;
         if asked > self.stepped {
-            lead.nanos = least.max(lead.nanos);
+            let later = Bearing::new(clock, [asked + self.total, now + self.total]);
+            lead.bearing.get_or_insert(later).follow(later);
         }
         if missed >= LEAST_STEP {
             (self.total, self.stepped) = (self.total + missed, now);
@@ -183,12 +165,11 @@ impl MissedTime {
         if missed < FREEZE {
             return None;
         }
-        self.doubted_until = now + REQUEST_LIMIT;
         let is_drift = missed < FREEZE + (plus_drift(now - since) - (now - since));
         Some(Stop { missed, frozen: if is_drift { Duration::ZERO } else { missed }, since })
     }
 
-    /// Reads a server's clock ahead of a direct read, which rests on a pair lease.
+    /// Reads a server's clock ahead of a direct read, which rests on a lease.
     #[inline]
     pub fn guard(&mut self, pool: &mut Pool<Purpose>, server: ServerId, now: Moment) {
         let (at, servers) = &mut self.guarded;
@@ -207,7 +188,6 @@ impl MissedTime {
         }
         self.leads
             .retain(|it, _| !matches!(it, Witness::Server(id) if !map.servers.contains_key(id)));
-        self.clockless.retain(|id| map.servers.contains_key(id));
         for &id in map.servers.keys() {
             // The link then needs no heartbeat of its own.
             let fence = [pool.fence_read()];
@@ -243,20 +223,6 @@ mod tests {
         assert!(missed.heard(SECOND, at(47), [at(140), at(152)]).is_none());
         assert!(missed.heard(SECOND, at(2_067), [at(160), at(161)]).is_none());
         assert_eq!(missed.total(), Duration::from_millis(1999));
-        assert!(missed.was_frozen_lately(at(1900)) && !missed.was_frozen_lately(at(2000)));
-    }
-
-    #[test]
-    fn peers_put_the_clock_forward_only_to_what_they_assume_and_hide_nothing_from_witnesses() {
-        let mut missed = MissedTime::default();
-        missed.heard(FIRST, at(100), [at(100), at(100)]);
-        missed.assumed(at(110), at(110));
-        assert!(missed.total().is_zero() && !missed.was_frozen_lately(at(110)));
-        [920, 900, 920].into_iter().for_each(|least| missed.assumed(at(least), at(120)));
-        assert_eq!(missed.total(), Duration::from_millis(800));
-        assert!(missed.was_frozen_lately(at(120)));
-        let stop = missed.heard(FIRST, at(1130), [at(130), at(130)]).unwrap();
-        assert_eq!(stop.frozen, Duration::from_secs(1));
     }
 
     #[test]

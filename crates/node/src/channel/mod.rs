@@ -8,7 +8,6 @@
 //! - Messages arrive in order and exactly once, whatever links break or datagrams are lost, until one
 //!   of the two is evicted.
 //! - A confirmation means that the member has acted on every message up to it.
-//! - A pair lease takes effect at its holder only after every message that was sent before it.
 //!
 //! To a memory server ([`pool`]):
 //!
@@ -28,9 +27,9 @@ pub mod dial;
 mod frame_cost;
 pub mod io;
 pub mod missed_time;
-pub mod pair_lease;
 pub mod peers;
 pub mod pool;
+pub mod read_leases;
 pub mod scheduler;
 pub mod session;
 pub mod window;

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, Seat};
+use hotshard_format::lease::Lease;
 use hotshard_format::peer::Message;
-use hotshard_format::time::{Moment, PAIR_LEASE};
+use hotshard_format::time::{ASK_EVERY, Moment};
 use hotshard_map::{Counters, Map, PING};
 use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
@@ -34,8 +35,8 @@ pub struct Peers {
     is_guest: bool,
     by_seat: Vec<Option<Session>>,
     seats: FxHashMap<Incarnation, Seat>,
-    /// The end of the last pair lease that was given to a peer since evicted.
-    departed_lease: Moment,
+    /// The leases for tables of evicted stewards, which serve until their shards are dealt out.
+    departed: FxHashMap<Incarnation, Lease>,
     /// Of any member that may be a steward, when `watch` last looked.
     longest_silence: Duration,
 }
@@ -86,21 +87,16 @@ impl Peers {
         (own || session.dial.open().is_some() && session.silence(now) < SILENT).then_some(session)
     }
 
-    /// The least that a member's clock will show when ours shows `moment`, if it has been heard.
     #[inline]
-    pub fn least_clock(&self, incarnation: Incarnation, moment: Moment) -> Option<Moment> {
-        if incarnation == self.me.incarnation {
-            return Some(moment);
+    pub fn tables_lease(&self, steward: Incarnation) -> Lease {
+        match self.with(steward) {
+            Some(session) => session.leases.held.tables,
+            None => self.departed.get(&steward).copied().unwrap_or_default(),
         }
-        self.with(incarnation)?.leases.least_clock(moment)
     }
 
-    #[inline]
-    pub fn allows_direct_read(&mut self, steward: Incarnation, now: Moment) -> bool {
-        self.with_mut(steward).is_some_and(|session| session.leases.allows_direct_read(now))
-    }
-
-    pub fn watch(&mut self, now: Moment) {
+    pub fn watch(&mut self, now: Moment, shown: Moment) {
+        self.departed.retain(|_, lease| lease.holds(shown));
         let silences = self
             .all()
             .filter(|session| session.may_steward)
@@ -175,11 +171,6 @@ impl Peers {
             && self.get(receipt.peer).is_some_and(|it| it.confirmed < receipt.number)
     }
 
-    /// The end of the last pair lease that this life gave.
-    pub fn leases_given(&self) -> Moment {
-        self.all().map(|session| session.leases.given).fold(self.departed_lease, Moment::max)
-    }
-
     /// Follows the map's members, and returns those that are gone.
     pub fn follow(&mut self, map: &Map, now: Moment, links: &mut Links) -> Vec<Peer> {
         let mut gone = Vec::new();
@@ -187,7 +178,7 @@ impl Peers {
             let evicted = |one: &mut Session| !map.members.contains_key(&one.peer.incarnation);
             if let Some(mut session) = seat.take_if(evicted) {
                 session.dial.close(now, links);
-                self.departed_lease = self.departed_lease.max(session.leases.given);
+                self.departed.insert(session.peer.incarnation, session.leases.held.tables);
                 self.seats.remove(&session.peer.incarnation);
                 gone.push(session.peer);
             }
@@ -208,15 +199,6 @@ impl Peers {
     pub fn close_all(&mut self, now: Moment, links: &mut Links) -> Vec<Incarnation> {
         self.by_seat.iter_mut().flatten().for_each(|session| session.dial.close(now, links));
         self.seats.keys().copied().collect()
-    }
-
-    /// Asks for each pair lease that is in use and that no recent frame has asked for.
-    pub fn renew(&mut self, now: Moment) {
-        for session in self.by_seat.iter_mut().flatten() {
-            if session.leases.reads_directly(now) && now - session.last_sent >= PAIR_LEASE / 4 {
-                session.urge();
-            }
-        }
     }
 
     /// Appends to `frames` what this node has for itself.
@@ -240,14 +222,21 @@ impl Peers {
         for session in self.by_seat.iter_mut().flatten() {
             // The younger of two members dials, since it has the older one in its map.
             let dials = session.peer.incarnation < self.me.incarnation;
-            if session.dial.open().is_none() {
+            if session.peer == self.me {
+                // It needs a lease for its own tables like any other reader.
+                if now - session.last_sent >= ASK_EVERY {
+                    session.send_alone();
+                }
+            } else if session.dial.open().is_none() {
                 if dials && (session.may_steward || !self.is_guest) {
                     let address = &map.members[&session.peer.incarnation].applicant.address;
                     session.dial.poll(now, address, local, links, io);
                 }
             } else if session.silence(now) >= BROKEN {
                 session.dial.close(now, links);
-            } else if dials && now - session.last_ping >= PING {
+            } else if dials
+                && (now - session.last_ping >= PING || now - session.last_sent >= ASK_EVERY)
+            {
                 session.ping(now);
             }
         }

@@ -25,11 +25,6 @@ impl Node {
         assert_eq!(seat, Some(ctx.seat), "a member is in its own map");
         assert_eq!(ctx.peers.len(), ctx.map.members.len(), "each member has a session");
         assert_eq!(ctx.pool.len(), ctx.map.servers.len(), "each server has a link");
-        assert!(
-            ctx.peers.leases_given() <= ctx.lease.max(ctx.missed.dropped_lease)
-                || self.departure.has_given_up(ctx.me),
-            "no pair lease outlasts the node's own"
-        );
         for (id, row) in ctx.map.all_shards() {
             let held = steward.serves(ctx, id).map(|(epoch, _)| epoch);
             let mapped = (row.placement.steward == ctx.me).then_some(row.epoch);

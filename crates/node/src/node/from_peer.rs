@@ -22,7 +22,6 @@ impl Node {
     pub(super) fn peer_frame(&mut self, peer: Peer, way: Way, body: &[u8]) -> Option<()> {
         let (head, mut messages) = Head::ref_from_prefix(body).ok()?;
         let is_next = self.ctx.peers.session(peer)?.receive(head, way, self.ctx.now)?;
-        self.ctx.missed.assumed(Moment(head.assumed.get()), self.ctx.now);
         if !is_next && upheld(Rule::VoucherInOrder) {
             return Some(());
         }
@@ -32,7 +31,7 @@ impl Node {
             let (wall, between) = (head.wall.get(), [session.confirmed_left, self.ctx.now]);
             self.wall_clocks.heard(peer.incarnation, UnixMillis(wall), between);
         }
-        self.ctx.peers_time.heard(UnixMillis(head.judging.get()), self.ctx.now);
+        self.leases_heard(peer, head);
         let periods = [head.period, head.needed_period].map(|micros| micros.get().into());
         self.ctx.scheduler.heard(periods.map(Duration::from_micros), self.ctx.now);
         let mut stride = ArrayVec::new();
@@ -42,6 +41,22 @@ impl Node {
             stride.drain(..).filter(counts).for_each(|message| self.message(peer, message));
         }
         Some(())
+    }
+
+    #[inline]
+    fn leases_heard(&mut self, peer: Peer, head: &Head) {
+        let (shown, ctx) = (self.ctx.shown(), &mut self.ctx);
+        let cutoff = ctx.cutoff.at(shown).before(ctx.missed.total());
+        let Some(session) = ctx.peers.session(peer) else { return };
+        if session.leases.receive(head, cutoff, ctx.now) && upheld(Rule::CutoffForAsker) {
+            // The writes that this makes overdue lose only a round trip.
+            ctx.cutoff.raise(shown);
+            session.send_alone();
+        }
+        if head.judging != 0 && head.assumed != 0 && peer.incarnation != ctx.me {
+            let at = Moment(head.assumed.get()).min(shown);
+            ctx.wall_bound.heard(UnixMillis(head.judging.get()), at);
+        }
     }
 
     /// Fills `stride`, starts to load what its replies will need, and returns the bytes that are left.
@@ -75,12 +90,12 @@ impl Node {
             Message::Found(request, slot) if !self.origin.is_shared(request) => {
                 self.origin.found(ctx, request, slot)
             }
-            Message::Write { request, limit, patience, key, write } => {
+            Message::Write { request, deadline, patience, key, write } => {
                 let (asker, write) = (Asker { peer, request }, write.into_owned());
                 if !upheld(Rule::ProofForWrites) {
-                    return steward.write(ctx, asker, (limit, patience), key, write);
+                    return steward.write(ctx, asker, (deadline, patience), key, write);
                 }
-                let held = HeldWrite { limit, patience, key: key.into(), write };
+                let held = HeldWrite { deadline, patience, key: key.into(), write };
                 ctx.proofs.hold(Held::Write(asker, Box::new(held)), ctx.now);
             }
             Message::Scan { request, cursor, count } => {

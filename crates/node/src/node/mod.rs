@@ -7,13 +7,11 @@ mod from_pool;
 mod proving;
 mod report;
 mod rounds;
-mod untimed;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
-use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Map;
 use hotshard_wire::{Identity, Role};
@@ -41,7 +39,6 @@ const TICK: Duration = Duration::from_millis(10);
 #[derive(Default)]
 struct Life {
     steward: Steward,
-    untimed: untimed::Untimed,
     recoverer: Recoverer,
     sweeper: Sweeper,
     /// The barrier version that the leader was last told.
@@ -242,15 +239,10 @@ impl Node {
         if steward.is_stranded(ctx) {
             self.departure.start_over(ctx);
         }
-        let is_idle = steward.is_idle()
-            && self.origin.is_idle()
-            && ctx.proofs.is_empty()
-            && self.life.untimed.is_empty();
+        let is_idle = steward.is_idle() && self.origin.is_idle() && ctx.proofs.is_empty();
         self.departure.poll(ctx, steward, is_idle);
-        if self.departure.takes_jobs() {
-            ctx.peers.renew(ctx.now);
-        }
-        ctx.peers.watch(ctx.now);
+        steward.advance_cutoff(ctx);
+        ctx.peers.watch(ctx.now, ctx.shown());
         self.stewards.watch(ctx);
         ctx.sharer.age(ctx.now, steward.copy_budget());
         self.life.sweeper.poll(ctx);
@@ -265,14 +257,16 @@ impl Node {
     }
 
     fn terms(&self) -> Terms {
-        let withheld =
-            self.life.steward.has_overdue_write(self.ctx.shown()) && upheld(Rule::WithholdLease);
         Terms {
             now: self.ctx.now,
             missed: self.ctx.missed.total(),
             wall: self.ctx.own_wall,
-            judging: self.ctx.wall,
-            lease: if withheld { Moment::default() } else { self.ctx.lease },
+            judging: if self.life.steward.has_shards() {
+                self.ctx.wall
+            } else {
+                Default::default()
+            },
+            grantable: self.life.steward.grantable(&self.ctx),
             period: self.ctx.scheduler.own_period(self.ctx.now),
             needed_period: self.ctx.scheduler.needed_period(),
             patience: self.ctx.scheduler.patience(self.ctx.now),
@@ -299,7 +293,7 @@ impl Node {
         ctx.surveys.clear();
         ctx.counters.rejoins += u64::from(self.departure.stage == Stage::Staying);
         ctx.sharer.clear();
-        (ctx.proofs, ctx.large_replies) = Default::default();
+        (ctx.proofs, ctx.cutoff, ctx.large_replies) = Default::default();
         self.coordinators.restart_lease(Moment::NEVER);
         let steward = std::mem::take(&mut self.life.steward).successor();
         (self.life, self.nonce) = (Life { steward, ..Life::default() }, next_nonce(self.nonce));

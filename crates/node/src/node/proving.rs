@@ -1,6 +1,8 @@
 //! Gets [proofs](crate::proof) for the requests that are held, and passes on those that have one.
 
-use hotshard_format::ids::{MapVersion, ServerId};
+use std::time::Duration;
+
+use hotshard_format::ids::ServerId;
 use hotshard_format::peer::Message;
 use hotshard_format::time::{LEASE, Moment, less_drift};
 
@@ -12,6 +14,10 @@ use crate::context::Context;
 use crate::proof::{Held, HeldWrite};
 use crate::steward::{Steward, Swap};
 
+/// How long requests wait for a clock while no memory server answers. The writes under way are then
+/// made overdue, and new ones are sent back.
+const POOL_PATIENCE: Duration = Duration::from_millis(100);
+
 /// Acts on a request that has its proof.
 #[inline]
 fn serve(ctx: &mut Context, steward: &mut Steward, held: Held) {
@@ -20,51 +26,63 @@ fn serve(ctx: &mut Context, steward: &mut Steward, held: Held) {
         Held::Scan(asker, cursor, count) => steward.scan(ctx, asker, cursor, count),
         Held::Survey(asker, shards) => steward.survey(ctx, asker, shards),
         Held::Vouch(peer, number) => {
-            // No reader has that version, so what it found in a table does not count.
-            let doubted = ctx.missed.was_frozen_lately(ctx.now);
-            let changed = if doubted { MapVersion(u64::MAX) } else { ctx.shards_changed };
-            let word = ctx.may_answer().then_some(changed);
+            let word = ctx.may_answer().then_some(ctx.shards_changed);
             ctx.peers.send(peer, &Message::Vouched(number, word));
         }
         Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, true),
         Held::Swap(held) => steward.send_swap_again(ctx, Swap { old: held.1, ..held.0 }),
         Held::Write(asker, held) => {
-            let HeldWrite { limit, patience, key, write } = *held;
-            steward.write(ctx, asker, (limit, patience), &key, write);
+            let HeldWrite { deadline, patience, key, write } = *held;
+            steward.write(ctx, asker, (deadline, patience), &key, write);
         }
+    }
+}
+
+fn turn_away(ctx: &mut Context, steward: &mut Steward, held: Held) {
+    match held {
+        Held::Lookup(asker, _) | Held::Scan(asker, ..) | Held::Write(asker, _) => {
+            asker.turn_away(ctx, Unreadable::ForNow);
+        }
+        Held::Vouch(peer, number) => ctx.peers.send(peer, &Message::Vouched(number, None)),
+        Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, false),
+        Held::Swap(held) => steward.send_swap_again(ctx, held.0),
+        Held::Survey(..) => {}
     }
 }
 
 impl Node {
     pub(super) fn release_proven(&mut self) {
-        let (ctx, steward, untimed) =
-            (&mut self.ctx, &mut self.life.steward, &mut self.life.untimed);
+        let (ctx, steward) = (&mut self.ctx, &mut self.life.steward);
         let granted = ctx.lease.min(ctx.missed.known_until() + less_drift(LEASE));
-        // A proof from the pool comes with a server's clock. After one from grants, that is still to be read.
-        while let Some((held, is_timed)) =
-            (ctx.proofs.next_proven(Moment::default()).map(|held| (held, true)))
-                .or_else(|| Some((ctx.proofs.next_proven(granted)?, false)))
-        {
-            if let Some(held) = untimed.pass(ctx, steward, held, is_timed) {
-                serve(ctx, steward, held);
-            }
+        let timed = ctx.missed.shown_by_pool();
+        let is_pool_away = ctx.proofs.lacks_time()
+            && ctx.now - timed >= POOL_PATIENCE
+            && !ctx.map.servers.keys().any(|id| ctx.pool.is_healthy(*id));
+        if is_pool_away {
+            ctx.cutoff.raise(ctx.shown());
         }
-        while let Some(held) = untimed.next_timed(ctx) {
-            serve(ctx, steward, held);
-        }
-        untimed.overtaking(ctx).into_iter().for_each(|held| serve(ctx, steward, held));
-        while !(ctx.may_answer() && steward.has_shards())
-            && let Some(held) = untimed.next().or_else(|| ctx.proofs.next())
-        {
-            match held {
-                Held::Lookup(asker, _) | Held::Scan(asker, ..) | Held::Write(asker, _) => {
-                    asker.turn_away(ctx, Unreadable::ForNow);
+        loop {
+            let cutoff = ctx.cutoff.at(ctx.shown());
+            let is_quiet = ctx.cutoff.newest_stamp < cutoff;
+            let is_timed = |came, held: &Held| {
+                let does_without = came > timed && is_quiet && !held.may_write();
+                if does_without {
+                    ctx.cutoff.relied_on = cutoff;
                 }
-                Held::Vouch(peer, number) => ctx.peers.send(peer, &Message::Vouched(number, None)),
-                Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, false),
-                Held::Swap(held) => steward.send_swap_again(ctx, held.0),
-                Held::Survey(..) => {}
+                came <= timed || does_without
+            };
+            match ctx.proofs.next_proven(granted, is_timed) {
+                Some(held) => serve(ctx, steward, held),
+                None if is_pool_away && is_quiet && ctx.proofs.lacks_time() => {
+                    ctx.proofs.next().into_iter().for_each(|held| turn_away(ctx, steward, held));
+                }
+                None => break,
             }
+        }
+        while !(ctx.may_answer() && steward.has_shards())
+            && let Some(held) = ctx.proofs.next()
+        {
+            turn_away(ctx, steward, held);
         }
     }
 
@@ -74,7 +92,7 @@ impl Node {
         if let Some(stop) = ctx.missed.heard(witness, clock, [asked, ctx.now]) {
             tracing::warn!(missed = ?stop.frozen, "this host's clock may have stood still");
             self.wall_clocks.stood_still(stop, ctx.now);
-            ctx.missed.dropped_lease = ctx.missed.dropped_lease.max(std::mem::take(&mut ctx.lease));
+            ctx.lease = Moment::default();
             if ctx.is_member() {
                 self.coordinators.restart_lease(ctx.now);
             }
@@ -87,7 +105,8 @@ impl Node {
         let has_clock =
             |servers: &[ServerId]| servers.iter().any(|id| ctx.missed.is_shown_by(*id, ctx.now));
         let witnesses = |pool: &_| steward.witnesses(pool).filter(|servers| has_clock(servers));
-        if ctx.proofs.probe(&mut ctx.pool, ctx.now, witnesses) | self.life.untimed.ask(ctx) {
+        let probed = ctx.proofs.probe(&mut ctx.pool, ctx.now, witnesses);
+        if probed | ctx.proofs.ask_time(&mut ctx.pool, &ctx.map, ctx.now) {
             ctx.pool.send_all(ctx.now, &mut ctx.counters, io);
         }
         if ctx.proofs.appeal_due() <= ctx.now {

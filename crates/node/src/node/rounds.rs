@@ -111,8 +111,7 @@ impl Node {
             .min(located.unwrap_or(Moment::NEVER))
             .min(self.origin.wake())
             .min(peers.due)
-            .min(self.ctx.proofs.appeal_due())
-            .min(self.life.untimed.due())
+            .min(self.ctx.proofs.due())
             .min(self.pool_round_due(peers))
     }
 

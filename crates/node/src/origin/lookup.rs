@@ -51,13 +51,11 @@ pub fn ask(
         lookups.asked(part).expect("the key is open").steward = steward;
         return true;
     }
-    let (shard, shown) = (&ctx.map.shards[of.shard().index()], ctx.shown());
+    let shard = &ctx.map.shards[of.shard().index()];
     let primary = shard.tables.replicas.first().filter(|primary| {
         !shard.placement.owned
-            && ctx.missed.is_shown_by(primary.server, ctx.now)
             && !shard.tables.is_former()
-            && (ctx.peers.allows_direct_read(shard.placement.steward, shown)
-                || !upheld(Rule::DirectLease))
+            && ctx.holds_tables_lease(shard.placement.steward, primary.server)
     });
     let Some(primary) = primary else { return ask_steward(ctx, shared, lookups, request) };
     let reads = shard.tables.shape().buckets_of(of.tag()).map(|bucket| Verb::Read {
@@ -136,7 +134,7 @@ pub fn inspect(
 ) -> Option<Incarnation> {
     let steward = ctx.shard(shard).placement.steward;
     let write = Cow::Owned(Write::Inspect);
-    let message = Message::Write { request, limit: Moment::NEVER, patience: 0, key, write };
+    let message = Message::Write { request, deadline: Moment::NEVER, patience: 0, key, write };
     ctx.peers.responsive(steward, ctx.now)?.send(&message);
     Some(steward)
 }
@@ -196,7 +194,9 @@ impl Origin {
         let counts = same && ctx.holds_lease() || !upheld(Rule::DirectReadCheck);
         let Some(buckets) = buckets.filter(|_| counts) else { return self.retry(ctx, request) };
         let slots = slots_in(ctx.map.layout(of.shard()), of.tag(), buckets);
-        let Some(slots) = slots.filter(|_| !ctx.missed.was_frozen_lately(ctx.now)) else {
+        // The server's clock came just before the buckets.
+        let is_leased = ctx.holds_tables_lease(shard.placement.steward, server);
+        let Some(slots) = slots.filter(|_| is_leased) else {
             return self.leave_to_steward(ctx, request);
         };
         if !upheld(Rule::VouchForTables) {

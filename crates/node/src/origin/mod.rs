@@ -334,12 +334,10 @@ impl Origin {
                     request,
                 )
             }
-            Work::Write(writing) => {
-                match writing.send(ctx, request, (running.arrived, running.deadline)) {
-                    Ok(sent) => sent,
-                    Err(error) => return self.written(ctx, request, Err(error)),
-                }
-            }
+            Work::Write(writing) => match writing.send(ctx, request, running.deadline) {
+                Ok(sent) => sent,
+                Err(error) => return self.written(ctx, request, Err(error)),
+            },
             Work::Scan(_) => return self.send_scan(ctx, request),
         };
         if !sent {

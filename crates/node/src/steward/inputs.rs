@@ -37,23 +37,13 @@ impl Steward {
         &mut self,
         ctx: &mut Context,
         asker: Asker,
-        (limit, patience): (Moment, u16),
+        (deadline, patience): (Moment, u16),
         key: &[u8],
         write: Write,
     ) {
         self.live_writes += u64::from(patience == 0);
         let patience = if self.spare.rate().is_some() { patience } else { 0 };
-        self.writes.accept(ctx, &self.shards, (asker, limit, patience), key, write);
-    }
-
-    /// Whether it has taken up a write that is not done, of this key or of any.
-    pub fn has_writes(&self, key: Option<Fingerprint>) -> bool {
-        let queues = &self.writes.queues;
-        key.map_or(!queues.is_empty(), |of| queues.find(of).is_some())
-    }
-
-    pub fn has_pooled_shards(&self, ctx: &Context) -> bool {
-        self.shards.ids.iter().any(|&id| !ctx.shard(id).placement.owned)
+        self.writes.accept(ctx, &self.shards, (asker, deadline, patience), key, write);
     }
 
     pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {
@@ -113,8 +103,14 @@ impl Steward {
 
     /// Follows one shard's row in the map.
     pub fn follow_shard(&mut self, ctx: &mut Context, id: ShardId) {
+        let mut was_here = self.shards.get(id).is_some();
         if self.reshaper.follow(ctx, &mut self.shards, &mut self.bequests, id) {
             self.writes.queues.forget(id);
+            ctx.cutoff.lose(id);
+            was_here = false;
+        }
+        if !was_here && self.shards.get(id).is_some() {
+            ctx.cutoff.inherit(id);
         }
         if self.shards.get(id).is_some() || !self.has_shards() {
             self.hasten_review();

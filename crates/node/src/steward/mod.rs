@@ -17,6 +17,7 @@ mod write;
 use std::time::Duration;
 
 use hotshard_format::ids::{Epoch, ShardId};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
 use hotshard_map::Report;
 
@@ -44,6 +45,7 @@ use self::upkeep::passed::Clearance;
 use self::upkeep::reap::Reaper;
 pub use self::write::queue_table::QueueId;
 use self::write::{Parts, Writes};
+use crate::channel::read_leases::Grantable;
 use crate::context::Context;
 use crate::pace::Every;
 
@@ -100,9 +102,22 @@ impl Steward {
         self.writes.queues.is_empty() && self.writes.bulk.is_empty() && self.log.is_empty()
     }
 
-    /// Whether a write that is logged and not yet published may be past its limit.
-    pub fn has_overdue_write(&self, now: Moment) -> bool {
-        now >= self.log.overdue_at()
+    pub fn advance_cutoff(&self, ctx: &mut Context) {
+        let mut cutoff = std::mem::take(&mut ctx.cutoff);
+        cutoff.advance(ctx.shown(), self.log.oldest_stamp());
+        let has_passed = |id| self.shards.get(id).is_some_and(|it| it.barriers_passed(ctx));
+        cutoff.follow_heirs(ctx.shown(), has_passed);
+        ctx.cutoff = cutoff;
+    }
+
+    /// Which asks for read leases it can meet. Time that was missed after one came only delays that.
+    pub fn grantable(&self, ctx: &Context) -> Grantable {
+        let unless_off = |rule, moment| if upheld(rule) { moment } else { Moment::NEVER };
+        let cutoff = ctx.cutoff.at(ctx.shown());
+        let tables = unless_off(Rule::GrantAfterCutoff, cutoff)
+            .min(unless_off(Rule::WithholdLease, self.log.oldest_stamp()));
+        let [answers, tables] = [cutoff, tables].map(|it| it.before(ctx.missed.total()));
+        Grantable { answers, tables }
     }
 
     /// The epoch in which this node answers for the shard, and whether it takes writes.

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::dice::{Dice, MICRO, MILLI, Nanos, SECOND};
 use crate::keys;
-use crate::ledger::PATIENT;
+use crate::ledger::{PATIENT, SENDABLE};
 use crate::plan::Load;
 use crate::world::{Event, World};
 
@@ -277,10 +277,13 @@ impl World {
 
     fn call_as_client(&mut self, n: usize, job: Job) {
         self.note_first_attempt(&job);
-        // The library gives a write at least 500 ms, but a node must be safe with any deadline.
+        // The library gives a write a least time, but a node must be safe with any deadline.
         let within = match job {
             Job::Write { .. } if self.dice.percent(self.workload.load.hurried_percent) => {
-                self.dice.between(150 * MILLI, 700 * MILLI)
+                match self.dice.percent(10) {
+                    true => self.dice.between(150 * MILLI, SENDABLE),
+                    false => self.dice.between(SENDABLE, SENDABLE + 500 * MILLI),
+                }
             }
             Job::Lookups(_) if self.dice.percent(10) => self.dice.spread(100 * MICRO, SECOND),
             _ => PATIENT,

@@ -36,7 +36,10 @@ fn writes_with_short_deadlines_learn_their_fate() {
         let mut plan = plan(seed);
         (plan.load.hurried_percent, plan.load.write_percent, plan.load.rate) = (100, 100, 2000);
         let death = Fault::Crash { down: SECOND, silent: true };
-        plan.scenes = vec![on(500, Cue::Swap, &[(0, Who::Subject, death)])];
+        let slow =
+            Hosts::COORDINATORS.iter().map(|it| (0, Who::Host(it), Fault::Lag(1300 * MILLI)));
+        let acts = Vec::from_iter(slow.chain([(0, Who::Subject, death)]));
+        plan.scenes = vec![on(500, Cue::Swap, &acts)];
         plan
     });
     assert!(tally.counts["writes answered past their deadlines"] >= 10, "{:#?}", tally.counts);

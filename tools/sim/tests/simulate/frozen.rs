@@ -6,6 +6,8 @@ use hotshard_sim::*;
 use crate::script::{assert_passes, assert_reaches, at, crash, cut, on, plan, server};
 
 const LONG: u64 = 1500;
+/// As long as a hurried write lasts.
+const HURRIED: u64 = 1500;
 
 /// The victims wake up cut off from `unreachable`, so they do not learn at once what has happened.
 fn frozen(seed: u64, policy: Policy, victims: &[Who], unreachable: Hosts, millis: u64) -> Plan {
@@ -68,15 +70,18 @@ pub fn frozen_giver(seed: u64) -> Plan {
 pub fn frozen_past_limits(seed: u64) -> Plan {
     let mut plan = plan(seed);
     plan.setup.policy = [Policy::Static, Policy::Pooled][seed as usize % 2];
-    (plan.load.keys, plan.load.rate, plan.load.span) = (6, 1500, 1500 * MILLI);
+    (plan.load.keys, plan.load.rate, plan.load.span) = (6, 1500, (HURRIED + 800) * MILLI);
     (plan.load.write_percent, plan.load.hurried_percent) = (20, 100);
-    let (stop, late) = (700 * MILLI, [0, 2, 20][seed as usize / 2 % 3] * MILLI);
+    let (stop, late) = (HURRIED * MILLI, [0, 2, 20][seed as usize / 2 % 3] * MILLI);
     let (others, way) =
         [(Hosts::NODES, Way::In), (Hosts::only(Host::Server(0)), Way::Out)][seed as usize / 6 % 2];
     let mut acts = vec![
         (0, Who::Subject, Fault::Hold { others, way, span: MILLI + stop + late }),
         (MILLI, Who::Subject, Fault::Freeze(stop)),
     ];
+    // Its peers give their links up meanwhile, and new ones would not be held.
+    let anew = Fault::Cut { others, way, span: stop / 2 + late };
+    acts.extend((way == Way::In && late > 0).then_some((stop / 2, Who::Subject, anew)));
     acts.extend(Hosts::COORDINATORS.iter().map(|host| (0, Who::Host(host), Fault::Pause(stop))));
     plan.scenes = vec![at(300, Who::Owner, &acts)];
     plan
@@ -88,8 +93,11 @@ pub fn frozen_before_own_writes(seed: u64) -> Plan {
     let mut plan = frozen_past_limits(12 * seed + 2);
     (plan.load.keys, plan.load.filled_percent) = (200, 0);
     (plan.load.write_percent, plan.load.delete_percent) = (70, 60);
-    let hold =
-        Fault::Hold { others: Hosts::ALL.without(Hosts::NODES), way: Way::In, span: 710 * MILLI };
+    let hold = Fault::Hold {
+        others: Hosts::ALL.without(Hosts::NODES),
+        way: Way::In,
+        span: (HURRIED + 10) * MILLI,
+    };
     plan.scenes[0].acts.push((0, Who::Subject, hold));
     plan
 }
@@ -111,7 +119,7 @@ pub fn frozen_while_coordinators_restart(seed: u64) -> Plan {
     let mut plan = frozen_past_limits(seed);
     plan.setup.old_servers = plan.setup.servers;
     let pauses = plan.scenes[0].acts.iter_mut().filter(|act| matches!(act.2, Fault::Pause(_)));
-    pauses.for_each(|act| act.2 = crash(450));
+    pauses.for_each(|act| act.2 = crash(HURRIED - 250));
     plan
 }
 
@@ -120,8 +128,8 @@ pub fn frozen_with_coordinators(seed: u64) -> Plan {
     let mut plan = frozen_past_limits(12 * (seed / 6) + seed % 6);
     let acts = &mut plan.scenes[0].acts;
     let pauses = acts.iter_mut().filter(|act| matches!(act.2, Fault::Pause(_)));
-    pauses.for_each(|act| (act.0, act.2) = (MILLI, Fault::Freeze(700 * MILLI)));
-    let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::In, span: 730 * MILLI };
+    pauses.for_each(|act| (act.0, act.2) = (MILLI, Fault::Freeze(HURRIED * MILLI)));
+    let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::In, span: (HURRIED + 30) * MILLI };
     acts.push((0, Who::Subject, hold));
     plan
 }
@@ -130,8 +138,8 @@ pub fn frozen_with_coordinators(seed: u64) -> Plan {
 fn a_server_that_the_steward_has_never_heard_hides_no_freeze() {
     assert_reaches(&["UNKNOWN"], 24, |seed| {
         let mut plan = frozen_with_coordinators(seed);
-        (plan.setup.servers, plan.load.span, plan.scenes[0].at) = (4, 4 * SECOND, 3 * SECOND);
-        plan.scenes.push(at(10, server(3), &[(0, Who::Subject, Fault::Pause(4 * SECOND))]));
+        (plan.setup.servers, plan.load.span, plan.scenes[0].at) = (4, 4800 * MILLI, 3 * SECOND);
+        plan.scenes.push(at(10, server(3), &[(0, Who::Subject, Fault::Pause(4800 * MILLI))]));
         let restart = |node| (0, Who::Host(Host::Node(node)), crash(10));
         plan.scenes.push(at(600, Who::Owner, &Vec::from_iter((0..plan.setup.nodes).map(restart))));
         plan
@@ -141,7 +149,7 @@ fn a_server_that_the_steward_has_never_heard_hides_no_freeze() {
 /// Every memory server and coordinator is frozen with it, so only the other nodes know the time.
 fn frozen_with_all_witnesses(seed: u64) -> Plan {
     let mut plan = frozen_past_limits(seed);
-    let (acts, stop) = (&mut plan.scenes[0].acts, Fault::Freeze(700 * MILLI));
+    let (acts, stop) = (&mut plan.scenes[0].acts, Fault::Freeze(HURRIED * MILLI));
     acts.retain(|act| !matches!(act.2, Fault::Pause(_)));
     let witnesses =
         Hosts::SERVERS.iter().take(plan.setup.servers).chain(Hosts::COORDINATORS.iter());
@@ -161,11 +169,68 @@ fn unknown_is_final_at_running_nodes_whoever_was_frozen_with_the_steward() {
     assert_reaches(&["UNKNOWN"], 96, frozen_with_all_witnesses_and_no_client);
 }
 
-/// An open bug: the steward's own clients read before it has heard any host that ran on.
+/// The steward's own clients read by its clock, and it and every memory server's stood still. With a freeze
+/// of one or the other, as in the tests above, the same plans pass.
 #[test]
 #[should_panic(expected = "Linearizable")]
-fn unknown_is_final_at_a_steward_that_was_frozen_with_all_witnesses() {
+fn unknown_is_not_final_for_a_reader_that_was_frozen_with_the_memory_servers() {
     assert_passes(300, frozen_with_all_witnesses);
+}
+
+/// The reader runs, but hears nothing of the steward from long before the freeze until it has woken.
+#[test]
+fn unknown_is_final_at_a_running_node_that_was_cut_off_from_the_frozen_steward() {
+    assert_reaches(&["UNKNOWN"], 48, |seed| {
+        let mut plan = frozen_with_all_witnesses_and_no_client(seed);
+        let (reader, span) =
+            (Who::Host(Host::Node(seed as usize / 12 % 3)), (HURRIED + 250) * MILLI);
+        let hold = Fault::Hold { others: Hosts::NODES, way: Way::Both, span };
+        plan.scenes.push(at(50, reader, &[(0, Who::Subject, hold)]));
+        plan
+    });
+}
+
+/// All nodes but one origin are frozen, and the coordinators too. Only the servers' clocks show it.
+#[test]
+fn unknown_is_final_at_frozen_nodes_while_the_memory_servers_run() {
+    assert_reaches(&["UNKNOWN"], 48, |seed| {
+        let mut plan = frozen_with_coordinators(seed);
+        let reader = Who::Host(Host::Node(seed as usize / 6 % 3));
+        plan.scenes[0].acts.push((MILLI, reader, Fault::Freeze(HURRIED * MILLI)));
+        plan
+    });
+}
+
+/// Writes wait at the heir for the giver's word. Both are then frozen with the pool and the coordinators,
+/// and wake to a reader that has not heard of the move.
+pub fn frozen_in_a_move(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.nodes, plan.setup.shards, plan.setup.tuning.no_copies) = (4, 4, true);
+    (plan.load.keys, plan.load.rate, plan.load.span) = (12, 2000, (HURRIED + 800) * MILLI);
+    (plan.load.write_percent, plan.load.hurried_percent) = (20, 100);
+    let [giver, heir, origin, reader] = [0, 1, 2, 3].map(Host::Node);
+    let (stops, stop) = (50 * MILLI, HURRIED * MILLI);
+    let deaf = |others, longer| Fault::Hold { others, way: Way::In, span: stop + longer * MILLI };
+    let mut acts = vec![
+        (0, Who::Host(giver), deaf(Hosts::COORDINATORS, 80)),
+        (0, Who::Host(reader), deaf(Hosts::COORDINATORS, 150)),
+        (stops, Who::Host(heir), deaf(Hosts::only(origin).and(Hosts::only(reader)), 100)),
+    ];
+    let stopped = Hosts::SERVERS.iter().take(plan.setup.servers).chain(Hosts::COORDINATORS.iter());
+    acts.extend(stopped.chain([giver, heir]).map(|it| (stops, Who::Host(it), Fault::Freeze(stop))));
+    let deserted = [giver, heir].map(|host| (0, Who::Host(host), Fault::Deserted));
+    let moved = Fault::Reshape { moved: Some(true), owned: Some(true) };
+    plan.scenes = vec![
+        at(0, Who::Owner, &deserted),
+        on(499, Cue::ProposeReshape, &acts),
+        at(500, Who::Host(giver), &[(0, Who::Subject, moved)]),
+    ];
+    plan
+}
+
+#[test]
+fn unknown_is_final_through_a_move() {
+    assert_reaches(&["UNKNOWN", "cued scenes"], 24, frozen_in_a_move);
 }
 
 /// Writes wait for a server's clock. Reads of cached keys that have expired, which have no limit, are among them.

@@ -47,7 +47,7 @@ fn busy_counters_in_any_weather(seed: u64) -> Plan {
     let mut plan = Plan::themed(Theme::TURNS[seed as usize % Theme::TURNS.len()], seed);
     if !plan.load.overfull {
         plan.load = Load { keys: 12, rate: 600, write_percent: 80, ..plan.load };
-        plan.setup.id_memory = SECOND;
+        plan.setup.id_memory = 2 * SECOND;
     }
     plan
 }

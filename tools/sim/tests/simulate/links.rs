@@ -155,5 +155,5 @@ fn keys_that_keep_expiring_hold_up_no_cleaning() {
     });
     assert!(tally.counts["expirations"] > 10_000, "{:#?}", tally.counts);
     assert!(tally.counts["relocations"] > 200, "{:#?}", tally.counts);
-    assert_none(&tally, &["maps with no room", "TRYAGAIN"]);
+    assert_none(&tally, &["maps with no room", "TRYAGAIN in spite of time"]);
 }

@@ -7,9 +7,9 @@ use hotshard_sim::*;
 use crate::clocks::ahead_with_no_room;
 use crate::frozen::{
     frozen_among_old_servers, frozen_before_own_writes, frozen_direct_reader, frozen_giver,
-    frozen_owner, frozen_past_expiry, frozen_past_limits, frozen_reader_of_expired_keys,
-    frozen_while_coordinators_restart, frozen_with_all_witnesses_and_no_client,
-    frozen_with_coordinators, lost_invalidation,
+    frozen_in_a_move, frozen_owner, frozen_past_expiry, frozen_past_limits,
+    frozen_reader_of_expired_keys, frozen_while_coordinators_restart,
+    frozen_with_all_witnesses_and_no_client, frozen_with_coordinators, lost_invalidation,
 };
 use crate::ids::{
     busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
@@ -24,7 +24,7 @@ fn assert_caught(rule: Rule, script: impl Fn(u64) -> Plan) {
     // The frames behind a late write mostly show a freeze too. So the proof is tried, both ways, without them.
     // Likewise, a table's memory that has been used again fails its checks too.
     let hiding = match rule {
-        Rule::ProofForWrites => Some(Rule::AssumedClock),
+        Rule::ProofForWrites => Some(Rule::CutoffForAsker),
         Rule::DirectReadCheck => Some(Rule::BoundChecks),
         _ => None,
     };
@@ -80,39 +80,63 @@ fn late_replay(seed: u64) -> Plan {
 }
 
 /// Few keys, and writes whose deadlines pass before a silent host is given up.
-fn hurried(seed: u64, policy: Policy, victim: Who, fault: Fault) -> Plan {
+fn hurried(seed: u64, policy: Policy, scenes: Vec<Scene>) -> Plan {
     let mut plan = plan(seed);
     (plan.setup.policy, plan.setup.tuning.no_copies) = (policy, true);
-    (plan.load.keys, plan.load.rate, plan.load.span) = (12, 600, SECOND);
+    (plan.load.keys, plan.load.rate, plan.load.span) = (12, 600, 1800 * MILLI);
     (plan.load.write_percent, plan.load.hurried_percent) = (20, 100);
-    plan.scenes = vec![at(300, Who::Owner, &[(0, victim, fault)])];
+    plan.scenes = scenes;
     plan
+}
+
+/// The coordinators are too slow to evict anyone for this fault.
+fn unpunished(fault: Fault) -> Vec<(Nanos, Who, Fault)> {
+    let slow = Hosts::COORDINATORS.iter().map(|it| (0, Who::Host(it), Fault::Lag(1400 * MILLI)));
+    slow.chain([(0, Who::Subject, fault)]).collect()
+}
+
+fn held(others: Hosts, millis: u64) -> Fault {
+    Fault::Hold { others, way: Way::Out, span: millis * MILLI }
+}
+
+fn one_server(seed: u64) -> Hosts {
+    Hosts::only(Host::Server(seed as usize % 3))
 }
 
 /// One origin's writes reach their steward after their deadlines.
 fn late_writes(seed: u64) -> Plan {
-    let hold = Fault::Hold { others: Hosts::NODES, way: Way::Out, span: 400 * MILLI };
-    hurried(seed, Policy::Static, Who::AnyNode, hold)
+    let late = unpunished(cut(Hosts::NODES, Way::Out, 1300));
+    hurried(seed, Policy::Static, vec![at(300, Who::AnyNode, &late)])
 }
 
 /// A steward's appends are held up past the deadlines of their writes, while reads go on.
-fn late_appends(policy: Policy) -> impl Fn(u64) -> Plan + Sync {
-    let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::Out, span: 450 * MILLI };
-    move |seed| hurried(seed, policy, Who::Subject, hold)
+fn late_appends(seed: u64) -> Plan {
+    let stuck = unpunished(held(Hosts::SERVERS, 1400));
+    hurried(seed, Policy::Static, vec![on(300, Cue::Write, &stuck)])
 }
 
-/// The lease of a pooled shard's steward runs out, while its peers go on asking for pair leases.
-fn steward_without_grants(seed: u64) -> Plan {
-    hurried(seed, Policy::Pooled, Who::Subject, cut(Hosts::COORDINATORS, Way::Both, 900))
+/// The same for its swaps in a table that the others read.
+fn late_swaps(seed: u64) -> Plan {
+    let stuck = unpunished(cut(one_server(seed), Way::Out, 1400));
+    hurried(seed, Policy::Pooled, vec![on(300, Cue::Swap, &stuck)])
+}
+
+/// Those writes were nearly overdue when they reached it. Some that were late before have made it patient.
+fn late_writes_and_swaps(seed: u64) -> Plan {
+    let mut plan = late_swaps(seed);
+    let late = [(0, Who::Host(Host::Node(seed as usize / 3 % 3)), held(Hosts::NODES, 330))];
+    (plan.scenes[0].at, plan.load.span, plan.load.rate) = (1430 * MILLI, 2700 * MILLI, 2000);
+    plan.scenes.extend([100, 1100].map(|millis| at(millis, Who::Owner, &late)));
+    plan
 }
 
 /// An origin hears that it is evicted while its writes are still on their way.
 fn evicted_with_writes_out(seed: u64) -> Plan {
-    let mut plan =
-        hurried(seed, Policy::Static, Who::AnyNode, cut(Hosts::COORDINATORS, Way::Out, 900));
-    let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::Out, span: 250 * MILLI };
+    let apart = [(0, Who::AnyNode, cut(Hosts::COORDINATORS, Way::Out, 900))];
+    let mut plan = hurried(seed, Policy::Pooled, vec![at(300, Who::Owner, &apart)]);
+    let hold = held(one_server(seed), 300);
     plan.scenes.push(at(650 + seed % 20 * 10, Who::Owner, &[(0, Who::Subject, hold)]));
-    plan.load.hurried_percent = 0;
+    (plan.load.hurried_percent, plan.load.rate) = (0, 2000);
     plan
 }
 
@@ -194,20 +218,21 @@ rules! {
     keep_log: KeepLog, themed(Theme::Away);
     catch_up_with_tails: CatchUpWithTails, themed(Theme::Away);
     hold_after_catch_up: HoldAfterCatchUp, themed(Theme::Away);
-    write_limit: WriteLimit, late_writes;
+    time_to_be_final: TimeToBeFinal, late_swaps;
+    unknown_at_deadline: UnknownAtDeadline, evicted_with_writes_out;
+    refuse_overdue: RefuseOverdue, late_writes;
+    await_overdue: AwaitOverdue, late_appends;
+    heirs_stamps: HeirsStamps, frozen_in_a_move;
+    grant_after_cutoff: GrantAfterCutoff, late_writes_and_swaps;
+    withhold_lease: WithholdLease, late_swaps;
+    cutoff_for_asker: CutoffForAsker, frozen_with_all_witnesses_and_no_client;
+    direct_lease: DirectLease, late_swaps;
+    wall_bound: WallBound, frozen_reader_of_expired_keys;
     missed_time: MissedTime, frozen_past_limits;
+    proof_for_writes: ProofForWrites, frozen_before_own_writes;
+    time_from_pool: TimeFromPool, frozen_with_coordinators;
     shown_clock: ShownClock, frozen_among_old_servers;
     old_witness: OldWitness, frozen_while_coordinators_restart;
-    time_from_pool: TimeFromPool, frozen_with_coordinators;
-    time_for_reads: TimeForReads, frozen_with_coordinators;
-    assumed_clock: AssumedClock, frozen_with_all_witnesses_and_no_client;
-    peers_time: PeersTime, frozen_reader_of_expired_keys;
-    proof_for_writes: ProofForWrites, frozen_before_own_writes;
-    await_overdue: AwaitOverdue, late_appends(Policy::Static);
-    direct_lease: DirectLease, late_appends(Policy::Pooled);
-    pair_lease_cap: PairLeaseCap, steward_without_grants;
-    withhold_lease: WithholdLease, late_appends(Policy::Pooled);
-    unknown_at_deadline: UnknownAtDeadline, evicted_with_writes_out;
     id_has_one_use: IdHasOneUse, busy_counters;
     delete_keeps_ids: DeleteKeepsIds, busy_counters;
     put_keeps_ids: PutKeepsIds, themed(Theme::Calm);

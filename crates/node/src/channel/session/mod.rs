@@ -20,7 +20,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::channel::datagram_path::{BURST, DatagramPath, WINDOW};
 use crate::channel::dial::Dial;
-use crate::channel::pair_lease::PairLeases;
+use crate::channel::read_leases::{Grantable, ReadLeases};
 
 /// How long an ordinary confirmation may wait for a frame to ride on.
 pub const CONFIRM: Duration = Duration::from_millis(20);
@@ -66,8 +66,7 @@ pub struct Terms {
     pub missed: Duration,
     pub wall: UnixMillis,
     pub judging: NotAhead,
-    /// The end of the node's own lease, or zero if it gives no pair leases.
-    pub lease: Moment,
+    pub grantable: Grantable,
     /// See [`crate::channel::scheduler::Scheduler`].
     pub period: Duration,
     pub needed_period: Duration,
@@ -79,7 +78,7 @@ pub struct Session {
     pub peer: Peer,
     pub may_steward: bool,
     pub dial: Dial,
-    pub leases: PairLeases,
+    pub leases: ReadLeases,
     /// The frame being filled; empty if it has no message. Past `full` bytes, it is ended.
     open: Vec<u8>,
     full: usize,
@@ -174,12 +173,6 @@ impl Session {
         self.push(message);
     }
 
-    /// Asks for a frame back without the usual wait for a confirmation.
-    pub fn urge(&mut self) {
-        self.next.flags |= Head::URGENT;
-        (self.next.for_copies, self.next.patient) = (true, true);
-    }
-
     /// Ends the open frame, and sends it at once.
     pub fn send_alone(&mut self) {
         if !self.open.is_empty() {
@@ -259,9 +252,6 @@ impl Session {
     }
 
     /// Gives `send` every frame that has not left, the open one included, and any that were lost.
-    ///
-    /// A pair lease is given only here, in the last frame, and so follows every invalidation that
-    /// was queued before it.
     pub fn flush(&mut self, terms: Terms, mut send: impl FnMut(Way, &[u8])) {
         let mut next = std::mem::take(&mut self.next);
         if terms.now >= self.lost_at {
@@ -284,7 +274,9 @@ impl Session {
             kept.at = kept.at.min(terms.now);
             // A frame that was ended early may be read long before the last one comes.
             let early = Head::mut_from_bytes(&mut kept.bytes[frame::PREFIX..BODY_AT]);
-            early.expect("a frame begins with its head").assumed = head.assumed;
+            let early = early.expect("a frame begins with its head");
+            let Head { number, confirmed, flags, .. } = *early;
+            *early = Head { number, confirmed, flags, ..head };
         }
         if !next.on_stream && self.fits_datagrams() {
             let frames = self.kept.range(self.sent..).map(|kept| &kept.bytes[..]).chain(bare);
@@ -303,21 +295,21 @@ impl Session {
     }
 
     fn head(&mut self, terms: Terms, mut flags: u8) -> Head {
-        let shown = terms.now + terms.missed;
-        if self.leases.reads_directly(shown) {
-            flags |= Head::WANTS_LEASE;
-        }
+        let [echo, assumed] = self.leases.peers_clock(terms.now);
+        let given = self.leases.give(terms.grantable);
         if std::mem::take(&mut self.path.got_one) {
             flags |= Head::GOT_DATAGRAM;
         }
         Head {
             number: 0.into(),
             confirmed: self.received.into(),
-            clock: shown.0.into(),
+            clock: (terms.now + terms.missed).0.into(),
             wall: terms.wall.0.into(),
             judging: terms.judging.0.0.into(),
-            lease_until: self.leases.give(terms.now, terms.lease).0.into(),
-            assumed: self.leases.least_clock(terms.now).unwrap_or_default().0.into(),
+            echo: echo.0.into(),
+            assumed: assumed.0.into(),
+            answers_lease: given.answers.asked.0.into(),
+            tables_lease: given.tables.asked.0.into(),
             period: (terms.period.as_micros() as u16).into(),
             needed_period: (terms.needed_period.as_micros() as u16).into(),
             flags,
@@ -406,10 +398,6 @@ impl Session {
             }
             self.received = number;
         }
-        if head.has(Head::URGENT) {
-            (self.next.for_copies, self.next.patient) = (true, true);
-        }
-        self.leases.receive(head, now);
         Some(true)
     }
 

@@ -25,11 +25,8 @@ fn a_peer_is_swamped_only_while_it_answers_with_much_unread() {
 #[test]
 fn each_frame_says_what_its_sender_takes_the_peers_clock_to_be_as_it_leaves() {
     let mut session = Session::new(Peer::default(), at(0));
-    session.receive(
-        &Head { clock: at(7000).0.into(), flags: Head::BARE, ..Head::default() },
-        Way::Stream,
-        at(0),
-    );
+    let head = Head { clock: at(7000).0.into(), ..Head::default() };
+    let _ = session.leases.receive(&head, at(0), at(0));
     while session.open_number() < 3 {
         session.send(&Message::Refused(RequestId(0)));
     }
@@ -76,9 +73,9 @@ impl Pair {
 
     fn say(&mut self, from: usize, bytes: usize) {
         let end = &mut self.ends[from];
-        let (request, key, limit) = (RequestId(end.sent), &vec![0; bytes], Moment::NEVER);
+        let (request, key, deadline) = (RequestId(end.sent), &vec![0; bytes], Moment::NEVER);
         let write = std::borrow::Cow::Owned(hotshard_format::write::Write::Inspect);
-        end.session.send(&Message::Write { request, limit, patience: 0, key, write });
+        end.session.send(&Message::Write { request, deadline, patience: 0, key, write });
         end.sent += 1;
     }
 
@@ -88,8 +85,7 @@ impl Pair {
         if sender.session.due(Duration::ZERO) > now {
             return;
         }
-        sender.session.leases.allows_direct_read(now);
-        let terms = Terms { now, lease: Moment::NEVER, ..Terms::default() };
+        let terms = Terms { now, ..Terms::default() };
         sender.session.flush(terms, |way, mut bytes| {
             if way == Way::Datagram {
                 assert!(bytes.len() <= LONGEST);
@@ -136,22 +132,6 @@ fn short_frames_leave_as_datagrams_and_long_ones_on_the_stream() {
         let end = &pair.ends[1];
         assert_eq!((end.datagrams.len(), end.stream.is_empty()), (datagrams, datagrams > 0));
     }
-}
-
-#[test]
-fn a_lease_does_not_overtake_a_lost_frame() {
-    let mut pair = Pair::new();
-    pair.millis = 200;
-    pair.say(1, 1);
-    pair.flush(1);
-    pair.ends[0].datagrams.clear();
-    pair.ends[0].session.urge();
-    pair.flush(0);
-    pair.deliver_all(1);
-    pair.flush(1);
-    pair.deliver_all(0);
-    assert!(pair.ends[1].session.leases.given > at(200));
-    assert!(pair.ends[0].got.is_empty() && pair.ends[0].session.leases.held < at(200));
 }
 
 proptest! {

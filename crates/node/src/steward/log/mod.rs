@@ -30,6 +30,7 @@ use hotshard_wire::verb::Verb;
 
 use crate::channel::window::Window;
 use crate::context::Context;
+use crate::cutoff::Dates;
 use crate::pace::{Every, Pace};
 use crate::purpose::Purpose;
 use crate::steward::QueueId;
@@ -68,8 +69,8 @@ struct Closed {
     committed: bool,
     queues: Vec<QueueId>,
     unpublished: usize,
-    /// No write in it has an earlier limit.
-    limit: Moment,
+    /// No write in it has earlier ones.
+    dates: Dates,
     swaps: usize,
     missed: usize,
 }
@@ -83,10 +84,10 @@ impl Closed {
 #[derive(Default)]
 pub struct Log {
     open: Streams,
-    /// The earliest limit of a write in the open batches, and a time no later than that of any
+    /// The earliest dates of the writes in the open batches, and dates no later than those of any
     /// write that is not yet published.
-    open_limit: Option<Moment>,
-    overdue_at: Option<Moment>,
+    open_dates: Dates,
+    oldest: Dates,
     /// The batches from `finished` on.
     closed: VecDeque<Closed>,
     /// The first batch that is not finished, and the first that is not committed.
@@ -153,10 +154,10 @@ impl Log {
         self.closed.get_mut(number.0.checked_sub(self.finished.0)? as usize)
     }
 
-    /// Until this time, no unpublished write is past its limit.
+    /// No write that is logged and not published has an earlier stamp.
     #[inline]
-    pub fn overdue_at(&self) -> Moment {
-        self.overdue_at.unwrap_or(Moment::NEVER)
+    pub fn oldest_stamp(&self) -> Moment {
+        self.oldest.stamp
     }
 
     /// The open batch, to which this key queue is about to add its change. Another stream's may have a
@@ -166,10 +167,9 @@ impl Log {
         &mut self,
         id: QueueId,
         stream: Stream,
-        limit: Moment,
+        dates: Dates,
     ) -> (BatchNumber, &mut Builder) {
-        self.open_limit = Some(self.open_limit.unwrap_or(limit).min(limit));
-        self.overdue_at = Some(self.overdue_at().min(limit));
+        (self.open_dates, self.oldest) = (self.open_dates.min(dates), self.oldest.min(dates));
         let first = self.open_number();
         let (batch, nth) = self.open.open(stream);
         batch.queues.push(id);
@@ -208,7 +208,7 @@ impl Log {
 
     fn close(&mut self, ctx: &Context) {
         let marks = self.marks();
-        let limit = self.open_limit.take().unwrap_or(Moment::NEVER);
+        let dates = std::mem::take(&mut self.open_dates);
         while let (number, Some((stream, open))) = (self.open_number(), self.open.next_used()) {
             let batch = open.builder.finish(number, marks, &ctx.checksums);
             let capacity = open.queues.len();
@@ -226,7 +226,7 @@ impl Log {
                 at,
                 queues,
                 unpublished,
-                limit,
+                dates,
                 ..Closed::default()
             };
             self.closed.push_back(closed);
@@ -325,8 +325,9 @@ impl Log {
     /// Whether reads wait for a change that cannot be committed, since only one server is usable, and a
     /// recovery would find all that it needs to decide it.
     pub fn is_stranded(&self, ctx: &Context) -> bool {
-        let is_overdue =
-            |closed: &Closed| ctx.shown() >= closed.limit || ctx.now >= closed.at + REQUEST_LIMIT;
+        let is_overdue = |closed: &Closed| {
+            ctx.shown() >= closed.dates.limit || ctx.now >= closed.at + REQUEST_LIMIT
+        };
         ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() < 2
             && self.closed.iter().any(|it| !it.queues.is_empty() && is_overdue(it))
             && self.segments.are_readable(ctx)
@@ -400,7 +401,7 @@ impl Log {
         }
         if self.trimming.due(ctx.now, TRIM_EVERY) {
             let unpublished = self.closed.iter().filter(|closed| closed.unpublished > 0);
-            self.overdue_at = unpublished.map(|closed| closed.limit).chain(self.open_limit).min();
+            self.oldest = unpublished.map(|closed| closed.dates).fold(self.open_dates, Dates::min);
             self.move_trim(ctx);
             self.segments.follow_trim(self.trim);
             self.come_to_rest(ctx);

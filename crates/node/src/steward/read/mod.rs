@@ -82,8 +82,8 @@ impl Reads {
             return asker.turn_away(ctx, Unreadable::ForNow);
         };
         // The origin may have said "unknown" by now, and this lookup would then be the last word.
-        if ctx.shown() >= log.overdue_at()
-            && queues.logged_mut(of).is_some_and(|logged| ctx.shown() >= logged.limit)
+        if ctx.is_overdue(log.oldest_stamp())
+            && queues.logged_mut(of).is_some_and(|logged| ctx.is_overdue(logged.stamp))
             && upheld(Rule::AwaitOverdue)
         {
             return asker.turn_away(ctx, Unreadable::ForNow);

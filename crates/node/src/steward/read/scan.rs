@@ -30,7 +30,7 @@ struct Finds {
 }
 
 fn may_list(ctx: &Context, log: &Log) -> bool {
-    ctx.may_answer() && (ctx.shown() < log.overdue_at() || !upheld(Rule::AwaitOverdue))
+    ctx.may_answer() && (!ctx.is_overdue(log.oldest_stamp()) || !upheld(Rule::AwaitOverdue))
 }
 
 /// The requests that wait for changes which a direct reader may have seen, and the index lacks.

@@ -159,7 +159,7 @@ impl ShardState {
     /// Whether everyone who could answer for the shard from an older state has stopped.
     pub fn barriers_passed(&self, ctx: &Context) -> bool {
         let (row, settled) = (ctx.shard(self.id), ctx.map.globals.settled);
-        // A direct reader relies on the pair lease of the steward that its own map names.
+        // A direct reader relies on the lease of the steward that its own map names.
         let released =
             self.released && !(ctx.has_direct_readers(self.id) && upheld(Rule::DirectLease));
         (released || row.handed_over <= settled) && row.retabled <= settled

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
-use hotshard_format::time::{LEAST_WRITE_TIME, Moment, PAIR_LEASE, less_drift};
+use hotshard_format::time::{LEAST_WRITE_TIME, Moment, less_drift};
 
 use super::work::Queued;
 use crate::context::Context;
@@ -18,7 +18,7 @@ use crate::steward::spare::Spare;
 const BYTES_FOR_WRITE: usize = 2048;
 /// A write waits for at most half of the time that it has beyond this, which is what the shortest
 /// deadline leaves until the limit. So yielding fails neither it nor a write that waits for it.
-const KEPT_TIME: Duration = less_drift(LEAST_WRITE_TIME).saturating_sub(PAIR_LEASE);
+const KEPT_TIME: Duration = less_drift(LEAST_WRITE_TIME);
 /// The most that waiting writes may add up to. Beyond it the first goes on at once.
 const MOST_BYTES: usize = 32 << 20;
 /// A node that is otherwise idle waits this long, so that its appends are worth sending.
@@ -46,7 +46,7 @@ impl BulkQueue {
     pub fn push(&mut self, ctx: &mut Context, of: Fingerprint, queued: Queued, millis: u16) {
         ctx.counters.writes_yielded += 1;
         (self.arrivals, self.bytes) = (self.arrivals + 1, self.bytes + bytes(&queued));
-        let most = (queued.limit - ctx.shown()).saturating_sub(KEPT_TIME) / 2;
+        let most = (queued.dates.limit - ctx.shown()).saturating_sub(KEPT_TIME) / 2;
         let until = ctx.now + most.min(Duration::from_millis(millis.into()));
         self.waiting.insert((until, self.arrivals), (of, queued));
     }

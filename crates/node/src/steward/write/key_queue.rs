@@ -24,14 +24,16 @@ use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::Moment;
+use hotshard_format::time::{Moment, SHORT_LAG};
 use hotshard_format::write::Error;
 use rustc_hash::FxHashSet;
 
 use super::ids::Chore;
 use super::queue_table::{QueueId, QueueTable};
 use super::work::{Kept, Logged, Queued, Task};
+use crate::channel::pool::Unreadable;
 use crate::context::Context;
+use crate::cutoff::Dates;
 use crate::pace::Every;
 use crate::steward::RECHECK;
 use crate::steward::shard::{STRIDE, ShardState};
@@ -208,18 +210,35 @@ impl KeyQueue {
         self.writes.shrink_to(8);
     }
 
-    /// Refuses the writes whose limit is no later than `due`.
+    /// Refuses the writes whose limit is no later than `due`, and sends back those that are overdue.
+    #[inline]
     pub fn refuse_due(&mut self, ctx: &mut Context, due: Moment) {
-        if !upheld(Rule::WriteLimit) || self.writes.iter().all(|queued| queued.limit > due) {
+        let stamp = ctx.cutoff.at(ctx.shown());
+        self.refuse(ctx, Dates { stamp, limit: due });
+    }
+
+    /// Refuses the writes that have no later limit, or an earlier stamp even when they are dated anew.
+    pub fn refuse(&mut self, ctx: &mut Context, Dates { stamp, limit }: Dates) {
+        let aged = ctx.shown().before(SHORT_LAG);
+        let passes = |dates: Dates, stamp| dates.stamp >= stamp && dates.limit > limit;
+        let all_pass = self.writes.iter().all(|queued| passes(queued.dates, stamp.max(aged)));
+        if all_pass || !upheld(Rule::RefuseOverdue) {
             return;
         }
-        self.writes.retain(|queued| {
-            let late = queued.limit <= due;
-            if late {
-                self.bytes -= bytes(queued);
-                queued.asker.reply(ctx, Err(Error::TryAgain));
+        self.writes.retain_mut(|queued| {
+            if queued.dates.stamp < aged {
+                ctx.cutoff.be_patient(ctx.shown());
             }
-            !late
+            let renews = queued.date(ctx);
+            if passes(queued.dates, stamp) {
+                return true;
+            }
+            self.bytes -= bytes(queued);
+            match renews && queued.dates.stamp < stamp {
+                true => queued.asker.turn_away(ctx, Unreadable::ForNow),
+                false => queued.asker.reply(ctx, Err(Error::TryAgain)),
+            }
+            false
         });
     }
 }

@@ -64,7 +64,7 @@ impl Writes {
         &mut self,
         ctx: &mut Context,
         shards: &Shards,
-        (asker, limit, patience): (Asker, Moment, u16),
+        (asker, deadline, patience): (Asker, Moment, u16),
         key: &[u8],
         write: Write,
     ) {
@@ -78,7 +78,9 @@ impl Writes {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
         let length = key.len() + write.payload();
-        let queued = Queued { asker, key: Key::from_slice(key), write, limit, length };
+        let (key, dates) = (Key::from_slice(key), Default::default());
+        let mut queued = Queued { asker, key, write, deadline, dates, length };
+        queued.date(ctx);
         match patience {
             1.. => self.bulk.push(ctx, of, queued, patience),
             0 => self.queues.push_write(of, queued),

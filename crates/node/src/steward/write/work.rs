@@ -8,6 +8,8 @@ use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Outcome, Write};
 use smallvec::SmallVec;
 
+use crate::context::Context;
+use crate::cutoff::Dates;
 use crate::owned_record::OwnedRecord;
 use crate::steward::Asker;
 
@@ -19,13 +21,33 @@ pub struct Queued {
     pub asker: Asker,
     pub key: Key,
     pub write: Write,
-    /// It is logged before this time or never.
-    pub limit: Moment,
+    /// On its origin's clock.
+    pub deadline: Moment,
+    pub dates: Dates,
     /// Of its key and all that the write carries.
     pub length: usize,
 }
 
 impl Queued {
+    /// Works its dates out from its origin's latest frames. Says whether it could be given later ones, here
+    /// or when it is sent again. One whose origin is evicted is overdue.
+    #[inline]
+    pub fn date(&mut self, ctx: &mut Context) -> bool {
+        let Some(session) = ctx.peers.session(self.asker.peer) else {
+            self.dates.stamp = Moment::default();
+            return false;
+        };
+        let (dates, renews) = session.leases.date(self.deadline);
+        if self.dates.stamp >= ctx.cutoff.relied_on && dates != Dates::NONE {
+            self.dates = dates;
+            ctx.cutoff.newest_stamp = ctx.cutoff.newest_stamp.max(dates.stamp);
+        }
+        if !renews {
+            ctx.cutoff.be_patient(ctx.shown());
+        }
+        renews
+    }
+
     #[inline]
     pub fn is_read(&self) -> bool {
         let deletes =
@@ -45,8 +67,8 @@ pub enum Change {
 /// A change that is in the log and not yet published.
 pub struct Logged {
     pub batch: BatchNumber,
-    /// The earliest limit of its writes.
-    pub limit: Moment,
+    /// The earliest stamp of its writes.
+    pub stamp: Moment,
     pub position: u32,
     pub old: Slot,
     /// Relative to the batch until that is committed.

@@ -5,12 +5,13 @@ use hotshard_format::record::{Record, Role};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::Until;
 use hotshard_format::slot::Slot;
-use hotshard_format::time::{Moment, Uptime};
+use hotshard_format::time::Uptime;
 use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_map::Space;
 
 use super::{Applied, Known, Pause, WriteStep, longest_entry};
 use crate::channel::pool::Unreadable;
+use crate::cutoff::Dates;
 use crate::large_replies::{LARGE_REPLY, large_bytes};
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
@@ -98,7 +99,7 @@ impl WriteStep<'_> {
         state.changed |= changed;
         let mut group = Group { key: &key, state, gate, has_place, lost };
         let queued = self.queue.writes().len();
-        let (replies, limit) = self.apply_queued(&mut group);
+        let (replies, dates) = self.apply_queued(&mut group);
         let Group { state, gate, .. } = group;
         self.ids.meet(state.ids.newest_until());
         let parts = (&mut self.shard.histories, &mut *self.ids);
@@ -128,7 +129,7 @@ impl WriteStep<'_> {
             let size = record.map_or(0, |record| record.length() as u32);
             self.timers.set(at, self.id.of, size, self.ctx.config.memory_budget);
         }
-        self.log(position, old, record, Change::Value(cached.map(Into::into)), (replies, limit));
+        self.log(position, old, record, Change::Value(cached.map(Into::into)), (replies, dates));
         Ok(())
     }
 
@@ -149,7 +150,7 @@ impl WriteStep<'_> {
 
     fn apply_queued(&mut self, group: &mut Group<'_>) -> Applied {
         let space = self.ctx.map.globals.space;
-        let (mut replies, mut bytes, mut limit) = (Replies::new(), 0, Moment::NEVER);
+        let (mut replies, mut bytes, mut dates) = (Replies::new(), 0, Dates::NONE);
         let (key, may_store) = (group.key, space.has_room() && group.has_place);
         let may_begin = |next: &&Queued| {
             &next.key[..] == key && (may_store || space == Space::Full || !next.write.stores())
@@ -182,13 +183,13 @@ impl WriteStep<'_> {
                 queued.asker.turn_away(self.ctx, Unreadable::ForNow);
                 continue;
             }
-            limit = limit.min(queued.limit);
+            dates = dates.min(queued.dates);
             self.ctx.counters.ids_refused += u64::from(matches!(result, Err(Error::TooManyIds)));
             bytes += MOST_REPLY
                 + result.as_ref().ok().and_then(|outcome| outcome.old.as_ref()).map_or(0, Vec::len);
             replies.push((queued.asker, result));
         }
-        (replies, limit)
+        (replies, dates)
     }
 
     /// `made` is the length of the replies that this step has made so far.

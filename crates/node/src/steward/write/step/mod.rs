@@ -11,11 +11,11 @@ use hotshard_format::batch::{Entry, USUAL_REPLY, USUAL_UPDATE, Update};
 use hotshard_format::ids::BatchNumber;
 use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
-use hotshard_format::time::Moment;
 use hotshard_map::Settings;
 
 use crate::channel::pool::{BULKY, Unreadable};
 use crate::context::Context;
+use crate::cutoff::Dates;
 use crate::owned_record::OwnedRecord;
 use crate::purpose::Reader;
 use crate::steward::log::Log;
@@ -47,8 +47,8 @@ pub enum Pause {
     TurnAway(Unreadable),
 }
 
-/// The replies to the writes of one change, and the earliest of their limits.
-type Applied = (Replies, Moment);
+/// The replies to the writes of one change, and the earliest of their dates.
+type Applied = (Replies, Dates);
 
 /// A slot of the key queue's tag: its position, its content, and its record unless that is lost.
 type Known<'a> = (u32, Slot, Option<Record<'a>>);
@@ -130,14 +130,17 @@ impl WriteStep<'_> {
         result
     }
 
-    /// Refuses the writes that would hardly be published in time. Says whether none is left.
+    /// Refuses the writes that would hardly be published in time, or that are older than the steward's
+    /// hold on the shard. Says whether none is left.
     /// Bulky records need twice as long, since a few that meet on one server double its queue.
     #[inline]
     fn refuse_late(&mut self, stored: u32) -> bool {
         let length = self.queue.writes().front().map_or(0, |queued| queued.length);
         let times = QUEUES_AHEAD.0 << u32::from(length.max(stored as usize) >= BULKY as usize);
         let ahead = (times * self.ctx.pool.backlog()).min(QUEUES_AHEAD.1);
-        self.queue.refuse_due(self.ctx, self.ctx.shown() + ahead);
+        let now = self.ctx.shown();
+        let stamp = self.ctx.cutoff.of_heir(self.shard.id, now).unwrap_or_default();
+        self.queue.refuse(self.ctx, Dates { stamp, limit: now + ahead });
         self.queue.writes().is_empty()
     }
 
@@ -176,7 +179,7 @@ impl WriteStep<'_> {
         old: Slot,
         record: Option<Record<'_>>,
         change: Change,
-        (replies, limit): Applied,
+        (replies, dates): Applied,
     ) -> BatchNumber {
         let (ctx, shard, tag) = (&mut *self.ctx, &mut *self.shard, self.id.of.tag());
         let stream = match change {
@@ -184,7 +187,7 @@ impl WriteStep<'_> {
             Change::Value(Some(_)) => Stream::Hot,
             Change::Value(None) => Stream::New,
         };
-        let (batch, builder) = self.log.open_batch(self.id, stream, limit);
+        let (batch, builder) = self.log.open_batch(self.id, stream, dates);
         let new = record
             .map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums))
             .after(old);
@@ -229,7 +232,7 @@ impl WriteStep<'_> {
         let (awaits_primary, readers) = (false, None);
         self.queue.log(Logged {
             batch,
-            limit,
+            stamp: dates.stamp,
             position,
             old,
             new,

@@ -4,12 +4,12 @@ use hotshard_format::batch::MOST_FRAMING;
 use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::Seen;
 use hotshard_format::slot::Slot;
-use hotshard_format::time::Moment;
 use hotshard_map::{SegmentState, Space};
 use zerocopy::IntoBytes;
 
 use super::{Applied, Known, Pause, WriteStep};
 use crate::channel::pool::Unreadable;
+use crate::cutoff::Dates;
 use crate::owned_record::OwnedRecord;
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
@@ -18,7 +18,7 @@ use crate::steward::write::ids::{Done, Need, Recent, forgetting_time, lost_until
 use crate::steward::write::work::{Change, Replies};
 
 fn unasked() -> Applied {
-    (Replies::new(), Moment::NEVER)
+    (Replies::new(), Dates::NONE)
 }
 
 impl WriteStep<'_> {

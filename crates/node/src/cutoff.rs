@@ -1,0 +1,133 @@
+//! A steward's side of the rule that an unknown write is final.
+//!
+//! A write's *stamp* is a reading of the steward's clock that its origin echoed while the write still had
+//! [`FINAL_AFTER`](hotshard_format::time::FINAL_AFTER) left. So it stays fresh while the write waits, until that
+//! time. The *cutoff* trails the clock, and a write with an earlier stamp is *overdue*. The steward sends such a
+//! write back, or if it is in the log already, answers no read of its key. Its
+//! [read leases](crate::channel::read_leases) say how far the cutoff has come.
+//!
+//! For a reader whose own clock runs, the steward's is only a counter. For one whose clock stood still, it is
+//! what makes the write overdue, so it [keeps up with the memory servers'](crate::channel::missed_time).
+
+use std::time::Duration;
+
+use hotshard_format::ids::ShardId;
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::{LONG_LAG, Moment, SHORT_LAG};
+use rustc_hash::FxHashMap;
+
+/// For how long the lag stays long, once a write has needed that.
+const PATIENT_FOR: Duration = Duration::from_secs(2);
+
+/// Two moments of a write, on its steward's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Dates {
+    pub stamp: Moment,
+    /// The origin waits until at least then. Only the handling of overload goes by it.
+    pub limit: Moment,
+}
+
+impl Dates {
+    /// For what changes no value, such as a relocation.
+    pub const NONE: Self = Self { stamp: Moment::NEVER, limit: Moment::NEVER };
+
+    /// The earlier of each.
+    #[inline]
+    pub fn min(self, other: Self) -> Self {
+        Self { stamp: self.stamp.min(other.stamp), limit: self.limit.min(other.limit) }
+    }
+}
+
+impl Default for Dates {
+    fn default() -> Self {
+        Self::NONE
+    }
+}
+
+/// All its moments are on the clock that peers are shown.
+#[derive(Default)]
+pub struct Cutoff {
+    raised_to: Moment,
+    patient_until: Moment,
+    /// Of the writes that the steward has taken up.
+    pub newest_stamp: Moment,
+    /// A read that had no clock has taken the writes with earlier stamps for overdue, so they get no new ones.
+    pub relied_on: Moment,
+    /// The shards that came lately, each with when its barriers were found to have passed.
+    inherited: FxHashMap<ShardId, Option<Moment>>,
+}
+
+impl Cutoff {
+    #[inline]
+    pub fn at(&self, now: Moment) -> Moment {
+        self.raised_to.max(now.before(LONG_LAG))
+    }
+
+    pub fn raise(&mut self, to: Moment) {
+        self.raised_to = self.raised_to.max(to);
+    }
+
+    /// Keeps the lag short, which leaves readers the most of their leases if this steward dies. To pass
+    /// the `oldest` stamp in the log would earn them nothing.
+    pub fn advance(&mut self, now: Moment, oldest: Moment) {
+        if now >= self.patient_until {
+            self.raise(now.before(SHORT_LAG).min(oldest));
+        }
+    }
+
+    /// Takes note that a write needs the long lag.
+    pub fn be_patient(&mut self, now: Moment) {
+        self.patient_until = now + PATIENT_FOR;
+    }
+
+    pub fn inherit(&mut self, shard: ShardId) {
+        self.inherited.insert(shard, None);
+    }
+
+    pub fn lose(&mut self, shard: ShardId) {
+        self.inherited.remove(&shard);
+    }
+
+    /// Dates the inherited shards whose barriers have passed, and forgets those that the cutoff has.
+    pub fn follow_heirs(&mut self, now: Moment, has_passed: impl Fn(ShardId) -> bool) {
+        let cutoff = self.at(now);
+        self.inherited.retain(|&shard, since| {
+            *since = since.or_else(|| has_passed(shard).then_some(now));
+            since.is_none_or(|since| cutoff < since)
+        });
+    }
+
+    /// The earliest stamp that a shard whose barriers have passed takes, if it came lately. Until then
+    /// readers may have gone by its last steward, who knew nothing of the writes that were sent here.
+    #[inline]
+    pub fn of_heir(&mut self, shard: ShardId, now: Moment) -> Option<Moment> {
+        if self.inherited.is_empty() || !upheld(Rule::HeirsStamps) {
+            return None;
+        }
+        Some(*self.inherited.get_mut(&shard)?.get_or_insert(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Moment {
+        Moment(millis * 1_000_000)
+    }
+
+    #[test]
+    fn the_lag_is_short_unless_a_write_needs_the_long_one() {
+        let mut cutoff = Cutoff::default();
+        let lag = |cutoff: &mut Cutoff, now, oldest| {
+            cutoff.advance(at(now), oldest);
+            at(now) - cutoff.at(at(now))
+        };
+        assert_eq!(lag(&mut cutoff, 1000, Moment::NEVER), SHORT_LAG);
+        assert_eq!(lag(&mut cutoff, 1300, at(1000)), Duration::from_millis(300));
+        assert_eq!(lag(&mut cutoff, 1900, at(1000)), LONG_LAG);
+        cutoff.be_patient(at(1900));
+        assert_eq!(lag(&mut cutoff, 3000, Moment::NEVER), LONG_LAG);
+        assert_eq!(lag(&mut cutoff, 3900, Moment::NEVER), SHORT_LAG);
+    }
+}
