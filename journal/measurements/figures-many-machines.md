@@ -1,5 +1,7 @@
 # Figures of 0.1.0 on many machines
 
+> Replaced by [separate-machines](separate-machines.md) and [two-hundred-million-keys](two-hundred-million-keys.md). Those have the figures of later builds.
+
 Date: 2027-01-05
 
 These figures were in the manual of release 0.1.0, and describe the code as it was then.

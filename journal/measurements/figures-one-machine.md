@@ -1,5 +1,7 @@
 # Figures of 0.1.0 on one machine
 
+> Replaced by [figures-paced-rounds](figures-paced-rounds.md). That has the figures of a later build.
+
 Date: 2027-01-06
 
 These figures were in the manual of release 0.1.0, and describe the code as it was then.

@@ -1,5 +1,7 @@
 # Figures with paced rounds
 
+> Replaced by [forty-bidders](../design/lookups/forty-bidders.md) and [cost-of-the-fixes](cost-of-the-fixes.md). Those have the figures of later builds.
+
 Date: 2027-01-06
 
 These figures are from before [the work on 40 bidders](../design/lookups/forty-bidders.md) and [shedding](../design/overload/shedding.md), and describe the code as it was then.

@@ -1,5 +1,7 @@
 # Checking the promises after shedding and bulk writes
 
+> Replaced by [promise-check-last-fixes](promise-check-last-fixes.md). That checks a later build.
+
 Date: 2027-01-06
 
 ## The question

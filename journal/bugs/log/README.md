@@ -15,7 +15,7 @@ These bugs are about the log of records, and its cleaning. The [design](../../de
 | [retries-wedged-the-log](retries-wedged-the-log.md) | 2027-01-07 | Retried appends used up the segments for good. |
 | [ruined-record-was-tryagain](ruined-record-was-tryagain.md) | 2027-01-07 | A record with no good replica was TRYAGAIN for ever, and nothing was said to be lost. |
 | [silent-origin-held-a-fast-log](silent-origin-held-a-fast-log.md) | 2027-01-07 | A silent origin still held a fast log back, and three tests had been loosened. |
-| [silent-origin-held-the-log](silent-origin-held-the-log.md) | 2027-01-07 | One cut-off node made the pool full. |
+| [silent-origin-held-the-log](silent-origin-held-the-log.md) | 2027-01-07 | One cut-off node made the pool full. Partly replaced by [silent-origin-held-a-fast-log](silent-origin-held-a-fast-log.md). |
 | [silent-origin-holds-back-twice-the-log](silent-origin-holds-back-twice-the-log.md) | 2027-01-07 | A silent origin held back twice as much of the log as it had to. |
 | [wiped-last-batch](wiped-last-batch.md) | 2027-01-07 | A wiped last batch in one replica passed for the end of the log. |
 | [wiped-segment-loses-writes](wiped-segment-loses-writes.md) | 2027-01-08 | A wiped segment lost a dead node's last writes. |

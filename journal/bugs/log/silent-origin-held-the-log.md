@@ -1,5 +1,7 @@
 # One cut-off node made the pool full
 
+> Partly replaced by [silent-origin-held-a-fast-log](silent-origin-held-a-fast-log.md). The wait also ends after four segments, and the test's bound is 32 again.
+
 Date: 2027-01-07
 
 **Found by** a tester of outages from recovery and free room.

@@ -11,7 +11,7 @@ These bugs are about free room in the pool, and what happens when it runs short.
 | [interrupted-drain](interrupted-drain.md) | 2027-01-07 | A drain that nobody waited for stopped all puts. |
 | [load-overshot-crowded](load-overshot-crowded.md) | 2027-01-07 | A bulk load overshot the limit for new keys. |
 | [moving-shard-counted-twice](moving-shard-counted-twice.md) | 2027-01-07 | A rolling restart made a pool with room `Crowded`. |
-| [node-away-fills-pool](node-away-fills-pool.md) | 2027-01-07 | A load filled a crowded pool while a node was away. |
+| [node-away-fills-pool](node-away-fills-pool.md) | 2027-01-07 | A load filled a crowded pool while a node was away. Partly replaced by [departed-nodes-keep-room](departed-nodes-keep-room.md). |
 | [restore-does-not-fit](restore-does-not-fit.md) | 2027-01-07 | A restore did not fit in the pool that had held the data. |
 | [room-after-loss](room-after-loss.md) | 2027-01-07 | Status and drain promised room that was not there. |
 | [tables-took-the-reserve](tables-took-the-reserve.md) | 2027-01-07 | Repair of tables took the room that deletes need. |

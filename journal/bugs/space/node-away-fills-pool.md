@@ -1,5 +1,7 @@
 # A load filled a crowded pool while a node was away
 
+> Partly replaced by [departed-nodes-keep-room](departed-nodes-keep-room.md). The room for absent nodes is given up after a time.
+
 Date: 2027-01-07
 
 **Found by** a tester of the fixes for a full pool.

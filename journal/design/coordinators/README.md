@@ -4,6 +4,6 @@ These decisions are about the coordinators, their restarts and their replacement
 
 | Entry | Date | Subject |
 |---|---|---|
-| [coordinator-disks](coordinator-disks.md) | 2027-01-05 | Why a coordinator does not trust its disk. |
-| [coordinator-restarts](coordinator-restarts.md) | 2027-01-06 | How many others a restarted coordinator must hear from. |
+| [coordinator-disks](coordinator-disks.md) | 2027-01-05 | Why a coordinator does not trust its disk. Partly replaced by [coordinator-restarts](coordinator-restarts.md). |
+| [coordinator-restarts](coordinator-restarts.md) | 2027-01-06 | How many others a restarted coordinator must hear from. Partly replaced by [restart-with-one-down](../../bugs/coordinators/restart-with-one-down.md). |
 | [full-map](full-map.md) | 2027-01-05 | How real coordinators carry a map of the full size. |

@@ -1,5 +1,7 @@
 # A coordinator that does not trust its disk
 
+> Partly replaced by [coordinator-restarts](coordinator-restarts.md). A restarted coordinator need not hear from all the others.
+
 Date: 2027-01-05
 
 All figures are from a 32-core Xeon VM with other work running, on loopback and one ext4 virtual disk.

@@ -1,5 +1,7 @@
 # How many others a restarted coordinator must hear from
 
+> Partly replaced by [restart-with-one-down](../../bugs/coordinators/restart-with-one-down.md). The memory servers are witnesses too, so three coordinators can be helped.
+
 Date: 2027-01-06
 
 A coordinator [does not trust its folder](coordinator-disks.md), and so waited for all the others. With one

@@ -1,8 +1,8 @@
 # What a load refuses, what it notes, and how it counts
 
-Date: 2027-01-06
+> Partly replaced by [null-empties-a-budget](../../bugs/files/null-empties-a-budget.md). Missing and doubtful values no longer get only a note.
 
-Its rule for values is replaced by [null-empties-a-budget](../../bugs/files/null-empties-a-budget.md).
+Date: 2027-01-06
 
 `hotshard load` ended with success on files that it had misread:
 

@@ -7,15 +7,15 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [main-job](main-job.md) | 2027-01-05 | The workload that the store is built for, and its target. |
 | [prior-work](prior-work.md) | 2027-01-05 | What earlier systems offer on index proxying, hot keys and coherence. |
 | [design](design.md) | 2027-01-05 | The node's design, and the designs that it rejects. |
-| [cold-lookup](cold-lookup.md) | 2027-01-05 | How a key that nobody has cached is looked up. |
-| [hot-keys](hot-keys.md) | 2027-01-05 | Which keys get copies. |
+| [cold-lookup](cold-lookup.md) | 2027-01-05 | How a key that nobody has cached is looked up. Partly replaced by [frozen-node-stale-reads](../../bugs/clocks/frozen-node-stale-reads.md). |
+| [hot-keys](hot-keys.md) | 2027-01-05 | Which keys get copies. Partly replaced by [frozen-node-stale-reads](../../bugs/clocks/frozen-node-stale-reads.md). |
 | [large-reads](large-reads.md) | 2027-01-06 | How large reads are kept within a bound of memory. |
-| [framing](framing.md) | 2027-01-05 | When a node sent its frames in 0.1.0. |
+| [framing](framing.md) | 2027-01-05 | When a node sent its frames in 0.1.0. Replaced by [paced-rounds](paced-rounds.md). |
 | [paced-rounds](paced-rounds.md) | 2027-01-06 | How a node chooses when to send. |
 | [datagrams](datagrams.md) | 2027-01-06 | Why short messages between nodes go over UDP. |
 | [cores](cores.md) | 2027-01-05 | What each of a bidder's two cores does. |
 | [cache-misses](cache-misses.md) | 2027-01-05 | Where a node's own time went. |
-| [memory-server](memory-server.md) | 2027-01-05 | How the memory server spends its one core. |
+| [memory-server](memory-server.md) | 2027-01-05 | How the memory server spends its one core. Partly replaced by [first-writes-refused](../../bugs/writes/first-writes-refused.md). |
 | [fetchers](fetchers.md) | 2027-01-06 | How a node uses more than one thread. |
 | [two-sides](two-sides.md) | 2027-01-06 | Why a node reads from half of the memory servers. |
 | [forty-bidders](forty-bidders.md) | 2027-01-06 | How the rate with 40 bidders was raised, change by change. |

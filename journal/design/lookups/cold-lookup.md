@@ -1,5 +1,7 @@
 # The cold lookup
 
+> Partly replaced by [frozen-node-stale-reads](../../bugs/clocks/frozen-node-stale-reads.md). Each lookup also waits for a proof, so it has more hops than are counted here.
+
 Date: 2027-01-05
 
 ## The problem

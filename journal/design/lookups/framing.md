@@ -1,5 +1,7 @@
 # When a node sends
 
+> Replaced by [paced-rounds](paced-rounds.md). One scheduler now decides when a node sends.
+
 Date: 2027-01-05
 
 ## The problem

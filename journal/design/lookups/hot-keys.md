@@ -1,5 +1,7 @@
 # Which keys get copies
 
+> Partly replaced by [frozen-node-stale-reads](../../bugs/clocks/frozen-node-stale-reads.md). A copy counts only once its steward has vouched for it, and a write no longer waits for sharers.
+
 Date: 2027-01-05
 
 ## The problem

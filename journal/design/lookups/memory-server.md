@@ -1,5 +1,7 @@
 # How the memory server spends its one core
 
+> Partly replaced by [first-writes-refused](../../bugs/writes/first-writes-refused.md). A region that is taken as it is used declines huge pages.
+
 Date: 2027-01-05
 
 ## The problem

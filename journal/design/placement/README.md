@@ -9,6 +9,6 @@ These decisions are about which node holds which shard, and which nodes stay whe
 | [slow-nodes](slow-nodes.md) | 2027-01-06 | Why a slow node gives up every shard, and what limits copies at 40 nodes. |
 | [fewer-stewards](fewer-stewards.md) | 2027-01-06 | Why only some nodes of a large cluster hold shards. |
 | [heavy-shards](heavy-shards.md) | 2027-01-05 | When a shard of 300 MB is worth moving. |
-| [group](group.md) | 2027-01-06 | How one rule settles the cluster under any cut links. |
+| [group](group.md) | 2027-01-06 | How one rule settles the cluster under any cut links. Partly replaced by [largest-group](largest-group.md). |
 | [largest-group](largest-group.md) | 2027-01-06 | Why the group is found by a search, and not by a rule of thumb. |
 | [racks-and-sides](racks-and-sides.md) | 2027-01-08 | How replicas are kept in different racks and on different sides. |

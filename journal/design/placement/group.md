@@ -1,5 +1,7 @@
 # One rule for cut links
 
+> Partly replaced by [largest-group](largest-group.md). The group is found by a search, and not by taking the fewest cut links first.
+
 Date: 2027-01-06
 
 **The problem.** Failure detection was a list of cases, and real clusters with a few links cut fell between them. A node

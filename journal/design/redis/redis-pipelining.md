@@ -1,5 +1,7 @@
 # Running a Redis pipeline concurrently
 
+> Partly replaced by [redis-read-order](redis-read-order.md) and [hashes](../writes/hashes.md). Reads of one key also keep their order, and `MULTI` works on one key.
+
 Date: 2027-01-05
 
 ## The problem

@@ -4,10 +4,10 @@ These decisions are about puts, spends, transactions, ids and when a write is fi
 
 | Entry | Date | Subject |
 |---|---|---|
-| [key-check](key-check.md) | 2027-01-05 | How a put makes sure of its key when a slot holds only a tag. |
+| [key-check](key-check.md) | 2027-01-05 | How a put makes sure of its key when a slot holds only a tag. Replaced by [put-believed-a-records-flags](../../bugs/writes/put-believed-a-records-flags.md). |
 | [hashes](hashes.md) | 2027-01-06 | How hashes are stored, and how atomic lists apply. |
-| [ids](ids.md) | 2027-01-06 | Where the ids of spends and increments are kept. |
+| [ids](ids.md) | 2027-01-06 | Where the ids of spends and increments are kept. Partly replaced by [clock-step-forgets-ids](../../bugs/clocks/clock-step-forgets-ids.md) and [repeat-after-loss](../../bugs/writes/repeat-after-loss.md). |
 | [strict-writes](strict-writes.md) | 2027-01-06 | How a write is made final by the time it ends. |
 | [steward-parts](steward-parts.md) | 2027-01-06 | How the steward is divided into parts that own their state. |
 | [steward-time](steward-time.md) | 2027-01-06 | What a write and a relocation cost a steward, and why there are so many relocations. |
-| [operation-gaps](operation-gaps.md) | 2027-01-05 | Why some operations were much slower than others. |
+| [operation-gaps](operation-gaps.md) | 2027-01-05 | Why some operations were much slower than others. Partly replaced by [put-believed-a-records-flags](../../bugs/writes/put-believed-a-records-flags.md). |

@@ -1,5 +1,7 @@
 # Where the ids of writes live
 
+> Partly replaced by [clock-step-forgets-ids](../../bugs/clocks/clock-step-forgets-ids.md) and [repeat-after-loss](../../bugs/writes/repeat-after-loss.md). Ids are dated by the map's count of seconds, and a key that may have lost ids refuses new ones.
+
 Date: 2027-01-06
 
 ## The problem

@@ -1,5 +1,7 @@
 # How a put checks its key
 
+> Replaced by [put-believed-a-records-flags](../../bugs/writes/put-believed-a-records-flags.md). A put reads and checks the whole old record again.
+
 Date: 2027-01-05
 
 ## The problem

@@ -1,5 +1,7 @@
 # The widest gaps between operations
 
+> Partly replaced by [put-believed-a-records-flags](../../bugs/writes/put-believed-a-records-flags.md). The short read for puts that it mentions is gone.
+
 Date: 2027-01-05
 
 The first table of operation times had several gaps, and the Redis port had reached 1.4 times Valkey where the aim is 2.
