@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs the tests of the open bugs, each of which is expected to fail, and prints the list.
 
-A case exits with 0 if the promise held, 1 if the bug showed and 2 if it could not be set up. This fails if a bug that always
-shows has stopped showing, or if the cases, expected.toml and the README's known issues disagree. It needs root.
+A case exits with 0 if the promise held, 1 if the bug showed and 2 if it could not be set up. This fails if a case could not be
+set up, if a bug that always shows has stopped showing, or if the cases, expected.toml and the README's known issues disagree. It needs root.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import sys
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from enum import Enum
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -22,30 +23,44 @@ TRIES = 3
 SECONDS = 300
 
 
-def attempt(name: str, binary: Path) -> tuple[bool, str]:
-    """Whether the bug showed, and the case's last line."""
+class Outcome(Enum):
+    SHOWED = "expected failure"
+    HELD = "did not show"
+    NOT_RUN = "SET-UP FAILED"
+
+
+def attempt(name: str, binary: Path) -> tuple[Outcome, str]:
+    """How the case ended, and its last line, or all its output if it could not be run."""
     environment = {**os.environ, "HOTSHARD": str(binary), "PYTHONPATH": str(HERE / "support"), "PYTHONDONTWRITEBYTECODE": "1"}
     command = ["timeout", str(SECONDS), sys.executable, str(HERE / "cases" / f"{name}.py")]
     done = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
-    last = (done.stdout.strip() or done.stderr.strip() or "no output").splitlines()[-1]
-    return done.returncode == 1 and last.startswith("BUG"), last
+    last = done.stdout.strip().rpartition("\n")[2]
+    # Python also exits with 1 on an error of its own, so the status alone says too little.
+    match done.returncode, last.partition(":")[0]:
+        case 1, "BUG":
+            return Outcome.SHOWED, last
+        case 0, "ok":
+            return Outcome.HELD, last
+        case _:
+            return Outcome.NOT_RUN, f"exit status {done.returncode}\n{done.stdout}{done.stderr}"
 
 
 def is_as_expected(name: str, always: bool, binary: Path) -> bool:
     began = time.monotonic()
     for _ in range(TRIES if always else 1):
-        showed, last = attempt(name, binary)
-        if showed:
+        outcome, output = attempt(name, binary)
+        if outcome is not Outcome.HELD:
             break
-    verdict = "expected failure" if showed else "UNEXPECTED" if always else "did not show"
-    print(f"{verdict:17}{name} ({time.monotonic() - began:.0f} s) {last}", flush=True)
-    return showed or not always
+    has_gone = always and outcome is Outcome.HELD
+    verdict = "NO LONGER SHOWS" if has_gone else outcome.value
+    print(f"{verdict:17}{name} ({time.monotonic() - began:.0f} s) {output}", flush=True)
+    return not has_gone and outcome is not Outcome.NOT_RUN
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the cases to run [default: all]")
-    parser.add_argument("-j", type=int, default=max(1, len(os.sched_getaffinity(0)) // 5), help="how many run at once")
+    parser.add_argument("-j", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="how many run at once")
     parser.add_argument("--binary", type=Path, default=TOP / "target/debug/hotshard", help="as `cargo build --workspace` leaves it")
     options = parser.parse_args()
 
@@ -59,7 +74,7 @@ def main() -> None:
     with ThreadPoolExecutor(options.j) as pool:
         results = list(pool.map(lambda name: is_as_expected(name, name in expected["always"], options.binary), options.names or listed))
     if not all(results):
-        sys.exit("a bug that always showed no longer does; if it is fixed, remove its case and its line in the README")
+        sys.exit("mend each case that could not be set up; if a bug is fixed, remove its case and its line in the README")
 
 
 if __name__ == "__main__":

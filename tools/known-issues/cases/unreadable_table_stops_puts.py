@@ -7,7 +7,8 @@ Right: those puts go on. --control: no zeros.
 import pool
 import rig
 
-TABLE_BYTES, VALUE = 256 << 10, b"x" * 300_000
+TABLE_BYTES = 2600 * 256  # for 10,000 keys
+VALUE = b"x" * 300_000
 
 
 def case(control):
