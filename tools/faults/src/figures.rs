@@ -20,6 +20,7 @@ pub struct Timeline {
 }
 
 /// A time in which a node's own clients cannot expect service. Their replies must still be right.
+#[derive(Clone)]
 pub struct Impairment {
     pub node: usize,
     pub span: Range<u64>,
@@ -167,7 +168,7 @@ fn duration(batch: &Batch) -> f64 {
     millis(batch.end - batch.call)
 }
 
-fn millis(nanos: u64) -> f64 {
+pub fn millis(nanos: u64) -> f64 {
     (nanos / 10_000) as f64 / 100.0
 }
 

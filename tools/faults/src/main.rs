@@ -5,7 +5,9 @@
 //! Every reply goes into a history, which must be linearizable whatever the scenario.
 
 mod clients;
+mod discount;
 mod figures;
+mod host;
 mod run;
 mod scenario;
 mod script;
@@ -31,7 +33,11 @@ use crate::summary::Summary;
 #[derive(Parser)]
 enum Command {
     /// Lists the built-in scenarios.
-    List,
+    List {
+        /// Prints only the names, of those that are not long.
+        #[arg(long)]
+        short: bool,
+    },
     /// Starts a cluster for each scenario, breaks it under load and judges the outcome.
     Run(RunArgs),
     /// Loads a running cluster while you break it, reads every key again, and checks the history.
@@ -81,7 +87,7 @@ struct RecordArgs {
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
-        Command::List => list(),
+        Command::List { short } => list(short),
         Command::Run(args) => run(&args),
         Command::Record(args) => record(&args),
         Command::Check { file } => check(&file),
@@ -95,9 +101,13 @@ fn main() -> ExitCode {
     }
 }
 
-fn list() -> Result<bool> {
+fn list(short: bool) -> Result<bool> {
     for scenario in Scenario::built_in()? {
-        println!("{:<22} {}", scenario.name, scenario.about);
+        if !short {
+            println!("{:<22} {}", scenario.name, scenario.about);
+        } else if !scenario.long {
+            println!("{}", scenario.name);
+        }
     }
     Ok(true)
 }
@@ -111,8 +121,9 @@ fn run(args: &RunArgs) -> Result<bool> {
     ensure!(program.is_file(), "{program:?} is missing; build it with `cargo build -p hotshard`");
     let mut summaries = Vec::new();
     for scenario in &scenarios {
+        let seeds = (0..args.runs).map(|n| args.seed.wrapping_add(n));
         let runs =
-            (0..args.runs).map(|n| Run::of_scenario(scenario, &program, args.seed.wrapping_add(n)));
+            seeds.map(|seed| Run::of_scenario(scenario, &program, seed, !args.ignore_timing));
         let summary = Summary::new(scenario, runs.collect::<Result<_>>()?);
         if args.json {
             eprint!("{summary}")

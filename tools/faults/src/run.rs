@@ -14,7 +14,9 @@ use hotshard_history::{History, Options, Report, Verdict};
 use serde::Serialize;
 
 use crate::clients::{self, Clients, Log, Site, Workload};
+use crate::discount::{Misses, Pauses};
 use crate::figures::{Figures, Timeline};
+use crate::host::Watch;
 use crate::scenario::{Limit, Scenario};
 use crate::script::Script;
 use crate::stage::{Monitor, Stage};
@@ -37,8 +39,11 @@ pub struct Run {
     pub seed: u64,
     /// Wrong answers, crashes, a cluster that stays broken, and missed `require` limits.
     pub failures: Vec<String>,
-    pub timing_misses: Vec<String>,
+    #[serde(flatten)]
+    pub timing: Misses,
     pub figures: Figures,
+    /// The figures without the host's pauses, if the host was watched.
+    pub discounted: Option<Figures>,
     /// Each with its time in seconds after `started`, which is in seconds since 1970.
     pub events: Vec<(f64, String)>,
     pub started: f64,
@@ -48,11 +53,17 @@ pub struct Run {
 
 impl Run {
     /// An error means that the runner could not do its own part.
-    pub fn of_scenario(scenario: &Scenario, program: &Path, seed: u64) -> Result<Self> {
+    pub fn of_scenario(
+        scenario: &Scenario,
+        program: &Path,
+        seed: u64,
+        timed: bool,
+    ) -> Result<Self> {
+        let watch = timed.then(Watch::start).transpose().context("cannot watch the host")?;
         let folder = tempfile::Builder::new().prefix("hotshard-faults-").tempdir()?;
         let mut run = Self { seed, ..Self::default() };
         // The thread may move to a private network.
-        let play = || run.play(scenario, program, folder.path());
+        let play = || run.play(scenario, program, folder.path(), watch);
         let played = thread::scope(|scope| scope.spawn(play).join().expect("no step panics"));
         let log = played.unwrap_or_else(|error| {
             run.failures.push(format!("{error:#}"));
@@ -93,7 +104,11 @@ impl Run {
     }
 
     pub fn passed(&self) -> bool {
-        self.failures.is_empty() && self.timing_misses.is_empty()
+        self.failures.is_empty() && self.timing.late.is_empty()
+    }
+
+    pub fn discounted(&self, name: &str) -> Option<f64> {
+        self.discounted.as_ref().unwrap_or(&self.figures).get(name)
     }
 
     fn site(
@@ -106,7 +121,13 @@ impl Run {
         Site::new(nodes, password, workload, self.seed)
     }
 
-    fn play(&mut self, scenario: &Scenario, program: &Path, folder: &Path) -> Result<Log> {
+    fn play(
+        &mut self,
+        scenario: &Scenario,
+        program: &Path,
+        folder: &Path,
+        watch: Option<Watch>,
+    ) -> Result<Log> {
         let stage = Stage::start(program, folder, &scenario.cluster)?;
         let manifest = stage.cluster.manifest();
         let nodes = manifest.processes.iter().filter_map(|process| process.redis).collect();
@@ -131,6 +152,15 @@ impl Run {
         self.figures = script.figures;
         self.figures.0.extend(monitor.stop().0);
         script.footprints.report(&mut self.figures);
+        drop(script.stage);
+        if let Some(watch) = watch {
+            let (pauses, others_share) = watch.stop()?;
+            let pauses = pauses.iter().map(|it| site.time_of(it.start)..site.time_of(it.end));
+            let pauses = Pauses::new(pauses.collect());
+            self.discounted = Some(pauses.discount(&script.log, &script.timeline, &self.figures));
+            pauses.report(&mut self.figures);
+            self.figures.add("host.others_share", others_share);
+        }
         self.measure(&script.log, script.timeline);
         Ok(script.log)
     }
@@ -156,24 +186,30 @@ impl Run {
         timing: &BTreeMap<String, Limit>,
     ) {
         let report = check(&log.history);
-        self.figures.add("operations", report.operations as f64);
-        self.figures.add("keys", report.keys as f64);
-        self.figures.add("keys_wrong", report.violations.len() as f64);
+        for figures in self.discounted.iter_mut().chain([&mut self.figures]) {
+            figures.add("operations", report.operations as f64);
+            figures.add("keys", report.keys as f64);
+            figures.add("keys_wrong", report.violations.len() as f64);
+        }
         if report.verdict() != Verdict::Linearizable {
             self.failures.push(report.to_string());
         }
         self.failures.extend(log.complaints.iter().cloned());
-        self.failures.extend(self.misses(&REQUIRE, require));
-        self.timing_misses = self.misses(&TIMING, timing);
+        for (name, limit) in limits(&REQUIRE, require) {
+            self.failures.extend(limit.complaint(name, self.figures.get(name)));
+        }
+        for (name, limit) in limits(&TIMING, timing) {
+            self.timing.judge(name, limit, self.figures.get(name), self.discounted(name));
+        }
     }
+}
 
-    fn misses(&self, usual: &[(&str, Limit)], own: &BTreeMap<String, Limit>) -> Vec<String> {
-        let own = own.iter().map(|(name, limit)| (name.as_str(), *limit));
-        let limits: BTreeMap<_, _> = usual.iter().copied().chain(own).collect();
-        let complaint =
-            |(name, limit): (&str, Limit)| limit.complaint(name, self.figures.get(name));
-        limits.into_iter().filter_map(complaint).collect()
-    }
+fn limits<'a>(
+    usual: &[(&'a str, Limit)],
+    own: &'a BTreeMap<String, Limit>,
+) -> BTreeMap<&'a str, Limit> {
+    let own = own.iter().map(|(name, limit)| (name.as_str(), *limit));
+    usual.iter().copied().chain(own).collect()
 }
 
 /// Checks a history on all cores.

@@ -5,8 +5,17 @@ use std::fmt;
 
 use serde::Serialize;
 
+use crate::discount::Misses;
 use crate::run::Run;
 use crate::scenario::Scenario;
+
+const ALWAYS_SHOWN: [&str; 5] = [
+    "operations",
+    "longest_request_ms",
+    "host.withheld_ms",
+    "host.longest_pause_ms",
+    "host.others_share",
+];
 
 #[derive(Debug, Serialize)]
 pub struct Summary {
@@ -15,7 +24,7 @@ pub struct Summary {
     pub correct: bool,
     /// No run and no median missed a timing limit.
     pub timely: bool,
-    pub median_misses: Vec<String>,
+    pub medians: Misses,
     /// The figures that the scenario sets limits on.
     pub figures: BTreeMap<String, Spread>,
     pub runs: Vec<Run>,
@@ -29,29 +38,36 @@ pub struct Spread {
     pub most: f64,
 }
 
+impl Spread {
+    fn of(values: impl Iterator<Item = Option<f64>>) -> Option<Self> {
+        let mut values: Vec<_> = values.flatten().collect();
+        values.sort_by(f64::total_cmp);
+        let (least, most) = (*values.first()?, *values.last()?);
+        Some(Self { least, median: values[values.len() / 2], most })
+    }
+}
+
 impl Summary {
     pub fn new(scenario: &Scenario, runs: Vec<Run>) -> Self {
         let limited = [&scenario.require, &scenario.timing, &scenario.median];
         let limited = limited.into_iter().flat_map(|limits| limits.keys().map(String::as_str));
-        let names: BTreeSet<_> = limited.chain(["operations", "longest_request_ms"]).collect();
+        let names: BTreeSet<_> = limited.chain(ALWAYS_SHOWN).collect();
         let spread = |name: &str| {
-            let mut values: Vec<_> = runs.iter().filter_map(|run| run.figures.get(name)).collect();
-            values.sort_by(f64::total_cmp);
-            let (least, most) = (*values.first()?, *values.last()?);
-            Some((name.to_owned(), Spread { least, median: values[values.len() / 2], most }))
+            Some((name.to_owned(), Spread::of(runs.iter().map(|run| run.figures.get(name)))?))
         };
         let figures: BTreeMap<_, _> = names.into_iter().filter_map(spread).collect();
-        let median_misses: Vec<_> = (scenario.median.iter())
-            .filter_map(|(name, limit)| {
-                let median = figures.get(name).map(|spread| spread.median);
-                limit.complaint(&format!("the median of {name}"), median)
-            })
-            .collect();
+        let mut medians = Misses::default();
+        for (name, limit) in &scenario.median {
+            let discounted = Spread::of(runs.iter().map(|run| run.discounted(name)));
+            let [median, discounted] =
+                [figures.get(name).copied(), discounted].map(|it| Some(it?.median));
+            medians.judge(&format!("the median of {name}"), *limit, median, discounted);
+        }
         Self {
             name: scenario.name.clone(),
             correct: runs.iter().all(|run| run.failures.is_empty()),
-            timely: median_misses.is_empty() && runs.iter().all(|run| run.timing_misses.is_empty()),
-            median_misses,
+            timely: medians.late.is_empty() && runs.iter().all(|run| run.timing.late.is_empty()),
+            medians,
             figures,
             runs,
         }
@@ -60,9 +76,13 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut misses = self.runs.iter().map(|run| &run.timing).chain([&self.medians]);
         let verdict = match (self.correct, self.timely) {
             (false, _) => "FAILED",
             (true, false) => "correct, but LATE",
+            (true, true) if misses.any(|it| !it.excused.is_empty()) => {
+                "correct, and late only by the HOST"
+            }
             (true, true) => "passed",
         };
         writeln!(f, "{}: {verdict}", self.name)?;
@@ -72,8 +92,10 @@ impl fmt::Display for Summary {
                 _ => writeln!(f, "  {name:<32} {median} ({least} to {most})")?,
             }
         }
-        self.median_misses.iter().try_for_each(|miss| writeln!(f, "  late: {miss}"))?;
-        self.runs.iter().filter(|run| !run.passed()).try_for_each(|run| run.fmt(f))
+        self.medians.fmt(f)?;
+        self.runs
+            .iter()
+            .try_for_each(|run| if run.passed() { run.timing.fmt(f) } else { run.fmt(f) })
     }
 }
 
@@ -83,6 +105,13 @@ impl fmt::Display for Run {
         self.folder.iter().try_for_each(|folder| writeln!(f, "  logs in {}", folder.display()))?;
         self.events.iter().try_for_each(|(at, what)| writeln!(f, "  {at:9.3} s {what}"))?;
         self.failures.iter().try_for_each(|failure| writeln!(f, "  failed: {failure}"))?;
-        self.timing_misses.iter().try_for_each(|miss| writeln!(f, "  late: {miss}"))
+        self.timing.fmt(f)
+    }
+}
+
+impl fmt::Display for Misses {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.late.iter().try_for_each(|miss| writeln!(f, "  late: {miss}"))?;
+        self.excused.iter().try_for_each(|miss| writeln!(f, "  excused: {miss}"))
     }
 }

@@ -17,9 +17,7 @@ use serde::Deserialize;
 
 pub use self::bulk::{audit, fill, prepare, unfill};
 pub use self::mix::{Kind, Mix};
-#[cfg(test)]
-pub use self::recorder::Sweep;
-pub use self::recorder::{Batch, Log, Recorder};
+pub use self::recorder::{Batch, Log, Recorder, Sweep};
 use self::repeats::Repeats;
 
 /// The data, and the clients that each node gets.
@@ -76,7 +74,12 @@ impl Site {
 
     /// Nanoseconds since the start.
     pub fn now(&self) -> u64 {
-        self.start.elapsed().as_nanos() as u64
+        self.time_of(Instant::now())
+    }
+
+    /// Zero for an instant before the start.
+    pub fn time_of(&self, instant: Instant) -> u64 {
+        (instant - self.start).as_nanos() as u64
     }
 
     /// A client's number ends in the two digits of its node's.
