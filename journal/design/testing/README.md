@@ -12,3 +12,4 @@ These decisions are about the simulator, the fault runner, the benchmark and CI.
 | [unsteady-tests](unsteady-tests.md) | 2027-01-06 | Why five tests failed only now and then, and what they hid. |
 | [benchmark](benchmark.md) | 2027-01-05 | How the benchmark checks every answer at full speed. |
 | [generator](generator.md) | 2027-01-06 | Why load generators sleep, and how 40 bidders fit one machine. |
+| [limits-on-time-in-ci](limits-on-time-in-ci.md) | 2027-01-08 | How CI tells a busy host from a slow store, and where the tests spend their time. |

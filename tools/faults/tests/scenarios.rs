@@ -1,9 +1,13 @@
-//! The short scenarios, judged for correctness only. They use the `hotshard` binary of the same
-//! profile, which `cargo test --workspace` builds.
+//! Some scenarios that need no root, judged for correctness only, and the runner's verdicts on time.
+//! They use the `hotshard` binary of the same profile, which `cargo test --workspace` builds.
+//! `.ci/run scenarios` runs all the short ones, with their limits on time.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::{Condvar, Mutex};
 use std::thread;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 const RUNNER: &str = env!("CARGO_BIN_EXE_hotshard-faults");
 
@@ -12,22 +16,33 @@ const CORES: usize = 8;
 static RUNNING: Mutex<usize> = Mutex::new(0);
 static ONE_ENDED: Condvar = Condvar::new();
 
-fn assert_correct(scenario: &str) {
+/// Whether the runner passed, and all that it said. `meanwhile` gets its process.
+fn run(args: &[&str], meanwhile: impl FnOnce(Pid)) -> (bool, String) {
     let most = (thread::available_parallelism().unwrap().get() / CORES).max(1);
     *ONE_ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= most).unwrap() += 1;
-    let output = Command::new(RUNNER).args(["run", "--ignore-timing", scenario]).output();
+    let mut command = Command::new(RUNNER);
+    command.arg("run").args(args).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let output = command.spawn().and_then(|child| {
+        meanwhile(Pid::from_child(&child));
+        child.wait_with_output()
+    });
     *RUNNING.lock().unwrap() -= 1;
     ONE_ENDED.notify_one();
     let output = output.unwrap();
-    let (report, errors) = (output.stdout.as_slice(), output.stderr.as_slice());
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[report, errors].concat()));
+    (
+        output.status.success(),
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into(),
+    )
+}
+
+fn assert_correct(scenario: &str) {
+    let (passed, report) = run(&["--ignore-timing", scenario], |_| {});
+    assert!(passed, "{report}");
 }
 
 macro_rules! scenarios {
-    (#[$mark:meta] $($name:ident),* $(,)?) => { scenarios![$($name #[$mark]),*]; };
-    ($($name:ident $(#[$mark:meta])?),* $(,)?) => {$(
+    ($($name:ident),* $(,)?) => {$(
         #[test]
-        $(#[$mark])?
         fn $name() {
             super::assert_correct(&stringify!($name).replace('_', "-"));
         }
@@ -53,23 +68,39 @@ mod signals {
     ];
 }
 
-/// `cargo test --workspace --test scenarios -- --ignored` runs these.
-mod namespaces {
-    scenarios![
-        #[ignore = "needs root, ip and nft"]
-        blocked_datagrams,
-        lossy_datagrams,
-        cut_off_owner,
-        cut_off_sharer,
-        cut_from_peers,
-        cut_from_a_minority,
-        cut_off_leader,
-        coordinators_cut_from_pool,
-        late_writes,
-        long_packets_dropped,
-        oldest_cut_from_pool,
-        server_returns
-    ];
+/// Runs a calm scenario with these limits. The runner's processes share its fate in a real pause, but
+/// here it is enough that its clients and its watch on the host stand still for 0.4 s in each second.
+fn run_with_pauses(limits: &str) -> (bool, String) {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("calm.toml");
+    std::fs::write(&file, format!("about = 'Calm'\nsteps = [{{ wait = 4000 }}]\n{limits}"))
+        .unwrap();
+    let (passed, report) = run(&[file.to_str().unwrap()], |runner| {
+        let if_ended = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        while waitid(WaitId::Pid(runner), if_ended).unwrap().is_none() {
+            for (signal, millis) in [(Signal::STOP, 400), (Signal::CONT, 600)] {
+                kill_process(runner, signal).unwrap();
+                thread::sleep(Duration::from_millis(millis));
+            }
+        }
+    });
+    let kept = report.lines().filter_map(|line| line.strip_prefix("  logs in "));
+    kept.for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
+    (passed, report)
+}
+
+#[test]
+fn a_miss_that_the_hosts_pauses_account_for_is_reported_and_passes() {
+    let (passed, report) = run_with_pauses("timing.longest_request_ms.max = 300");
+    assert!(passed && report.contains("excused: longest_request_ms"), "{report}");
+}
+
+#[test]
+fn no_pause_excuses_any_other_miss() {
+    let (passed, report) = run_with_pauses("timing.operations.max = 1");
+    assert!(!passed && report.contains("late: operations"), "{report}");
+    let (passed, report) = run_with_pauses("require.longest_request_ms.max = 300");
+    assert!(!passed && report.contains("failed: longest_request_ms"), "{report}");
 }
 
 #[test]
