@@ -60,7 +60,7 @@ The scenarios now check every key, hash, expiry, id and delete, a scan and the c
 Three mistakes were planted in the cells that the conversion writes to the pool, with the stewards' memory left right. Dropping hidden slots gave "an id was forgotten", dropping one slot in 5,000
 gave a wrong key, and clearing the bit for expiry left keys that were never removed.
 
-Five guesses were wrong on the way.
+Six guesses were wrong on the way.
 
 - **A paused server leaves stale tables.** With three equal servers they were all replaced within 2 s, so the upgrade met none. The scenario now has a third server that is too small for the table, and asserts that one is stale.
 - **Putting a slot back imitates a kill between the log and the table.** For 0.3.0 it lost the write, rightly: the footers said that the tables had it. They are now put back too.
@@ -68,6 +68,8 @@ Five guesses were wrong on the way.
   No answer was wrong, and with servers of 0.3.0 there was no wait. The scenario now keeps judged clients running through that time.
 - **A full pool turns healthy by itself after the upgrade.** The tables of format 4 are larger, so their conversion waits for room, and the scenario failed for all three releases.
   It now checks everything in the unconverted pool, again after deletes and a kill of all nodes, and then demands that the conversion ends once there is room.
+- **Flipping the same bits again undoes damage.** The test of a last old table found a wrong key after `accept-loss`, in four runs of six. In just those, the last node to stop had been the steward, and the replay of its log
+  had already put all 500 slots right, so the test itself damaged the table that it then accepted. It now undoes only the damage that is left, and passed 12 runs of 12, with 8 such replays.
 - **Three suites need three runs.** The limit on clusters that run at once holds within a process, so they are one run with a module for each release.
 
 `--coordinators` and `--advertise` of a memory server did nothing since 0.2.0, and are gone. A configuration file that has them is now an error, which the upgrade steps cover.

@@ -178,8 +178,11 @@ pub fn a_last_old_table_is_refused_until_it_is_accepted(release: Release) {
                 .is_ok_and(|it| it["nodes"] == NODES && it["shards_recovering"] == 0)
         });
         assert_refused(&local, &content);
-        // With the damage undone, acceptance must keep every key.
-        flip(&local, last, used.iter().map(wrong));
+        // With the damage undone, acceptance must keep every key. The last node to stop had no heir, so
+        // if it wrote the keys, the replay of its log has put some slots right already.
+        let now = cells_of::<1>(&local, last);
+        let is_left = |&(at, bits): &(usize, Cell)| now[at] == xor(cells[at], bits);
+        flip(&local, last, used.iter().map(wrong).filter(is_left));
         accept_last_table(&mut local, &content);
         local.wait_serving();
         local.assert_holds(1, &content);
