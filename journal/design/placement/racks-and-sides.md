@@ -21,7 +21,7 @@ replicas need repair. That last change is all that labelling needs: replicas in 
 | The leader moves misplaced tables, as it does to spread them | That takes two new runs for each table, and does not clear sites for large ones. Repair takes one run, and does. |
 | A rule, which the map waives when it cannot be met | Chosen. |
 
-All three were rejected on paper. The state waives racks itself when only one is usable, so that no allocation waits for the leader. Only the leader ends a waiver, since only it knows the live data.
+All three were rejected on paper. The leader waives racks when only one is usable, and ends that when the live data fits again.
 It also begins one when something needs repair and the live data has 95% of the racks' room. Growth stops at 90%, so a healthy pool never gets there, and unequal racks make it crowded instead.
 
 ## How a label arrives
@@ -44,8 +44,19 @@ The figures are from the coordinators' model, and count segments and tables with
 | The same, with sides at all times | 82 to 85 |
 | 12 in 3 racks, after one was away under overwrites, with such pairs moved afterwards | 0 of 822 |
 
+## Under faults
+
+Three runs of each scenario, on four cores of a busy machine, had no wrong answer and no `UNKNOWN`.
+
+| Scenario | Longest request | Recovery |
+|---|---|---|
+| `rack-lost`: 2 of 6 servers, with nodes and a coordinator | 549 to 627 ms | 559 to 754 ms |
+| `heavy-rack-lost`: 4 of 12, killed and then paused | 622 to 689 ms | 645 to 813 ms |
+
 ## What failed
 
+- At first the state waived racks by itself, in the very entry that left one usable, so that no allocation waited. The simulator failed seeds 2070 and 2288 with `--racks`. A rack had died, and before the map knew,
+  the others were called down or drained. New segments then went to two dead servers, and counted as lost. Now two servers of the last rack must answer first, which takes one probe.
 - At first an odd pool let the smaller side run two turns ahead, as an even one does. Filling a thirteenth server then moved 2.11 times the least, against 1.84 without sides. With no slack for an uneven pool it is 1.84 again.
 - Three servers gain nothing from sides, since each pair of them shares a third in any even filling. The preference only spread their first tables less evenly, so it is off there.
 - Moving lopsided segments goes on only while each round leaves fewer. The first version also judged the rounds that fill a new server, which make some, and stopped with 31 of 736 left.

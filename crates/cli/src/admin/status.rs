@@ -97,7 +97,7 @@ fn racks(Overview { status, coordinators, .. }: &Overview) -> Vec<String> {
 }
 
 fn in_rack(rack: Option<Rack>) -> String {
-    rack.map(|rack| format!(", rack {rack}")).unwrap_or_default()
+    rack.map(|rack| format!(", in {rack}")).unwrap_or_default()
 }
 
 /// A process's address, after its name if it has one.

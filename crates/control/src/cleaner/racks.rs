@@ -10,7 +10,7 @@ use tracing::{info, warn};
 use super::crowding::live;
 use super::{Cleaner, DENSE, needs_repair};
 use crate::command::Step;
-use crate::leader::{ServerWatch, View};
+use crate::leader::{ServerWatch, View, has_one_domain};
 use crate::state::rack_domain;
 
 /// Racks are waived when the live data has this share of their room. It is past the ceiling, where they
@@ -29,7 +29,7 @@ impl Cleaner {
         let (apart, together) = (room(&|id| rack_domain(map, id)), room(&Domain));
         let is_free = apart >= together;
         if !state.racks_are_waived {
-            (!is_free && live(view) >= apart * OVERFULL).then_some(())?;
+            (!is_free && live(view) >= apart * OVERFULL && !has_one_domain(map)).then_some(())?;
             warn!("the racks have too little room to keep replicas apart");
             return Some(Step::WaiveRacks(true));
         }

@@ -4,6 +4,7 @@
 
 mod batcher;
 pub(crate) mod group;
+mod last_rack;
 mod loss;
 mod members;
 mod muster;
@@ -30,6 +31,7 @@ use crate::planner::Planner;
 use crate::{Output, Probe, Probed};
 use batcher::Batcher;
 use group::{LASTING, OUTDONE};
+pub(crate) use last_rack::has_one_domain;
 use loss::Acceptance;
 use members::MemberWatch;
 use muster::Muster;
@@ -71,6 +73,8 @@ pub(crate) struct Leader {
     spreader: Spreader,
     acceptance: Acceptance,
     muster: Muster,
+    /// Since when the usable servers have all been in one rack.
+    one_rack_since: Option<Moment>,
     next_tick: Moment,
     next_review: Moment,
     next_form: Awake,
@@ -94,6 +98,7 @@ impl Leader {
             spreader: Spreader::default(),
             acceptance: Acceptance::default(),
             muster: Muster::default(),
+            one_rack_since: None,
             next_tick: view.now,
             next_review: view.now,
             next_form: view.awake,
@@ -226,6 +231,7 @@ impl Leader {
         self.members.decide(view, is_outdone && !given_up, steps);
         self.servers.decide(view, steps);
         if view.state.formed() {
+            steps.extend(self.go_on_in_last_rack(view));
             steps.extend(view.second.end(view, &self.reports));
             self.cleaner.decide(view, &self.reports.totals, &self.servers, steps);
             self.spreader.decide(view, &self.servers, steps);

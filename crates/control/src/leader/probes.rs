@@ -348,7 +348,7 @@ impl Probes {
     }
 
     /// Whether this server has answered a probe that began no longer than `span` ago, and no other since.
-    fn confirms(&self, id: ServerId, span: Duration, view: View) -> bool {
+    pub fn confirms(&self, id: ServerId, span: Duration, view: View) -> bool {
         let target = self.targets.get(&view.map.servers[&id].address);
         target.is_some_and(|target| target.last.is_some() && target.asked + span >= view.now)
             && !self.failing(id, view)

@@ -27,16 +27,15 @@ impl State {
         }
     }
 
-    /// Follows every step that concerns servers, so that the usable ones always have two domains if they
-    /// are two. When a second rack comes it may be small, so only the leader ends a waiver.
+    /// Follows every step that concerns servers. A pool of one rack waives racks by itself. When a second
+    /// comes it may be small, so only the leader ends a waiver.
     pub(super) fn settle_domains(&mut self) {
         if self.map.servers.values().all(|row| row.berth.rack.is_none()) {
             return;
         }
         let racks =
             Vec::from_iter(self.map.servers.keys().map(|&id| (id, rack_domain(&self.map, id))));
-        let mut usable = racks.iter().filter(|(id, _)| self.map.servers[id].is_usable());
-        let has_two = usable.next().is_some_and(|first| usable.any(|other| other.1 != first.1));
+        let has_two = racks.iter().any(|(_, rack)| *rack != racks[0].1);
         self.racks_are_waived = !has_two || self.racks_are_waived && self.formed();
         for (id, rack) in racks {
             let domain = Some(rack).filter(|it| !self.racks_are_waived && it.0 != id);

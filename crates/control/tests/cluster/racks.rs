@@ -152,6 +152,18 @@ fn writes_go_on_in_the_last_rack_and_placement_is_put_right_when_the_other_retur
     cluster.within(ms(120_000), |c| in_one_rack(c.map()) == 0 && is_repaired(c));
 }
 
+/// The second rack is only away, but the map hears of that first.
+#[test]
+fn nothing_is_opened_in_a_last_rack_that_has_died() {
+    let mut cluster = filled(&shape("aab"), 10);
+    cluster.world.records.put_rate = 200.0;
+    cluster.world.servers[2].answers = false;
+    cluster.within(ms(2000), |c| c.status().memory_servers == 2);
+    set_rack(&mut cluster, "a", false);
+    cluster.run(ms(3000));
+    assert_eq!(in_one_rack(cluster.map()), 0);
+}
+
 #[test]
 fn the_status_names_what_each_rack_would_take_with_it() {
     let advice = |racks, percent, coordinators: &str, nodes: &str| {

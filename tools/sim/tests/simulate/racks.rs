@@ -2,13 +2,32 @@
 
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, at, plan};
+use crate::script::{assert_passes, at, plan, server};
 
 #[test]
 fn the_first_seeds_with_racks_pass() {
     let tally =
         assert_passes(8 * Theme::TURNS.len() as u64, |seed| Plan::random(seed).with_racks());
     assert!(tally.counts["racks of several servers lost"] >= 20, "{:#?}", tally.counts);
+}
+
+#[test]
+fn writes_go_on_in_the_last_of_two_racks() {
+    let tally = assert_passes(24, |seed| {
+        let mut plan = plan(seed);
+        plan.setup = Setup {
+            nodes: 4,
+            servers: 4 + 2 * (seed as usize % 3),
+            racks: 2,
+            shards: 12,
+            ..plan.setup
+        };
+        plan.load = Load { hurried_percent: 0, span: 4 * SECOND, ..plan.load };
+        let fault = Fault::CrashRack { down: 6 * SECOND, silent: seed % 2 == 0 };
+        plan.scenes = vec![at(500 + seed * 7, server(1), &[(0, Who::Subject, fault)])];
+        plan
+    });
+    assert_eq!((tally.counts["racks lost"], tally.counts.get("UNKNOWN")), (24, None));
 }
 
 /// Any refusal from 2 s after the loss fails the run.

@@ -21,6 +21,7 @@ macro_rules! suite {
             scenarios::kills_in_the_middle_of_the_upgrade_lose_nothing,
             scenarios::a_pool_that_takes_no_more_keys_comes_through,
             scenarios::each_replica_has_everything_afterwards,
+            scenarios::old_servers_that_are_labelled_can_lose_a_rack,
             scenarios::keys_still_expire,
             scenarios::the_old_release_refuses_upgraded_folders_and_harms_none,
             scenarios::a_dump_loads_whole,

@@ -258,6 +258,22 @@ pub fn each_replica_has_everything_afterwards(release: Release) {
     (0..SERVERS).for_each(|server| assert_whole_without(&mut local, &stored, server));
 }
 
+pub fn old_servers_that_are_labelled_can_lose_a_rack(release: Release) {
+    let mut local = release.cluster("planner");
+    let stored = Stored::fill(&local, release);
+    upgrade(&mut local);
+    local.json("label --rack a memory-server-0 memory-server-1");
+    local.json("label --rack b memory-server-2");
+    await_status(&local, "they are apart", |it| it["in_one_rack"] == 0 && it["healthy"] == true);
+    let rack = [0, 1].map(|index| (Role::MemoryServer, index));
+    kill(&mut local, rack);
+    restart(&mut local, rack);
+    await_status(&local, "the loss shows", |it| it["server_list"][0]["rack"] == "b");
+    local.wait_serving();
+    renew_nodes(&mut local);
+    stored.assert_whole(&local);
+}
+
 /// Nothing reads these keys, so their slots alone must say that they expire.
 pub fn keys_still_expire(release: Release) {
     const KEYS: usize = 1000;
