@@ -140,6 +140,14 @@ groups:
           summary: "The 99th percentile of lookups on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
           action: Look for a busy node in `hotshard top`.
 
+      - alert: HotshardPartIsLate
+        expr: hotshard_cluster_server_late == 1 or hotshard_cluster_node_late == 1 or hotshard_coordinator_disk_late == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A memory server, a node or a coordinator's disk is far slower than its peers.
+          action: Find it in `hotshard status`, and mend its links, host or disk.
+
       - alert: HotshardNodeBusy
         expr: hotshard_cluster_node_busy > 0.6
         for: 10m

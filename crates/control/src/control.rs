@@ -1,5 +1,7 @@
 //! One coordinator's logic: routes inputs to its parts and gathers their output.
 
+use std::time::Duration;
+
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::{Change, Grant, Rack, Renewal, ToCoordinator, ToNode};
 
@@ -41,6 +43,8 @@ pub(crate) struct Shared {
     pub is_forked: bool,
     /// See [`Control::set_coordinator_racks`].
     pub coordinator_racks: Vec<Option<Rack>>,
+    /// See [`Control::set_sync_time`].
+    pub sync_time: Duration,
     clock: Clock,
 }
 
@@ -75,6 +79,7 @@ impl Control {
             stock,
             is_forked: false,
             coordinator_racks: vec![None; seed.voters.into()],
+            sync_time: Duration::ZERO,
             clock,
         };
         Self { shared, feed: Feed::default(), leader: None, outbox: Vec::new() }
@@ -92,7 +97,7 @@ impl Control {
         let (delta, moved) = state.apply_and_list_moves(command);
         stock.applied(state, awake);
         if let Some(leader) = &mut self.leader {
-            leader.applied(tag);
+            leader.applied(tag, awake);
         }
         let Some(delta) = delta else { return };
         moves.note(&moved, now.moment, leases.caught_up);
@@ -129,6 +134,11 @@ impl Control {
     /// Gives the rack of each coordinator that has one and answers, by id. Only the status uses them.
     pub fn set_coordinator_racks(&mut self, racks: Vec<Option<Rack>>) {
         self.shared.coordinator_racks = racks;
+    }
+
+    /// Says for how long an entry keeps the slowest disk busy that its commit needs.
+    pub fn set_sync_time(&mut self, time: Duration) {
+        self.shared.sync_time = time;
     }
 
     /// Says whether this coordinator leads. Repeating a value does nothing.

@@ -28,7 +28,7 @@ pub use io::{
     Gossip, LinkId, Notice, Output, Probe, Probed, Progress, Readiness, Refusal, Request, Seed,
 };
 pub use state::State;
-pub use status::{Era, HotKeyStatus, HotShard, NodeStatus, ServerStatus, Status};
+pub use status::{Era, HotKeyStatus, HotShard, Lateness, NodeStatus, ServerStatus, Status};
 
 /// The version of the encodings of [`State`] and [`Command`], which coordinators store.
 pub const STATE_FORMAT: u16 = 5;

@@ -77,6 +77,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
     status.rack_advice = crate::racks::advice(&status, view, leader);
     status.survives_rack_loss = status.rack_advice.is_empty();
     status.warnings = warnings(&status);
+    status.warnings.extend(late_parts(&status, view));
     status.healthy = status.problems.is_empty();
     status
 }
@@ -119,6 +120,7 @@ fn nodes(view: View, leader: Option<&Leader>) -> Vec<NodeStatus> {
             cache_bytes: report.cache_bytes,
             copy_bytes: report.copy_bytes,
             counters: report.counters,
+            round_trip: view.group.lateness.of_member(id).into(),
         }
     });
     list.collect()
@@ -139,6 +141,7 @@ fn servers(view: View) -> Vec<ServerStatus> {
             used_bytes: row.region_bytes - view.state.pool.arenas[&id].free_bytes(),
             segments: held(Kind::Segment),
             tables: held(Kind::Tables),
+            round_trip: view.group.lateness.of_server(id).into(),
         }
     });
     list.collect()
@@ -183,7 +186,8 @@ fn problems(status: &Status, view: View, leader: Option<&Leader>) -> Vec<String>
             reason.map(|it| format!("node {} is left out: {it}", node.address.escape_debug())),
         );
     }
-    for server in status.server_list.iter().filter(|server| !server.up) {
+    // Of one that is set aside, only the replicas that it leaves short are a problem.
+    for server in status.server_list.iter().filter(|it| !it.up && !view.group.sets_aside(it.id)) {
         problems.push(format!("memory server {} is down", server.address.escape_debug()));
     }
     if let Some(leader) = leader {
@@ -257,4 +261,20 @@ fn warnings(status: &Status) -> Vec<String> {
     });
     let crowded = "the pool is crowded: new keys and longer values are refused, so that the rest can be written";
     loss.into_iter().chain((status.space == Space::Crowded).then(|| crowded.to_owned())).collect()
+}
+
+fn late_parts(status: &Status, view: View) -> Vec<String> {
+    let nodes = status.node_list.iter().filter_map(|node| {
+        let complaint = node.round_trip.complaint()?;
+        let remedy = view.group.relieves(node.incarnation).then_some(", so it gets no shards");
+        Some(format!("node {} {complaint}{}", node.address.escape_debug(), remedy.unwrap_or("")))
+    });
+    let servers = status.server_list.iter().filter_map(|server| {
+        let (complaint, is_aside) =
+            (server.round_trip.complaint()?, view.group.sets_aside(server.id));
+        let remedy = if is_aside { "so it is set aside" } else { "but cannot be spared" };
+        let address = server.address.escape_debug();
+        (server.up || is_aside).then(|| format!("memory server {address} {complaint}, {remedy}"))
+    });
+    nodes.chain(servers).collect()
 }

@@ -1,6 +1,7 @@
 //! The cluster as an operator sees it. Only the leader knows the loads.
 
 use hotshard_format::ids::{Incarnation, MapVersion, ServerId, ShardId};
+use hotshard_format::lateness::{Reading, Verdict};
 use hotshard_map::{Counters, Map, MemberState, Rack, Side, Space};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -109,6 +110,37 @@ pub struct NodeStatus {
     pub cache_bytes: u64,
     pub copy_bytes: u64,
     pub counters: Counters,
+    /// To most memory servers.
+    #[serde(default)]
+    pub round_trip: Lateness,
+}
+
+/// How long a node, a memory server or a disk takes to answer, beside its peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lateness {
+    pub micros: Option<u64>,
+    pub peers_micros: Option<u64>,
+    /// It has been so far behind them for so long that the cluster does without it where it can.
+    pub late: bool,
+}
+
+impl Lateness {
+    pub fn new(reading: Option<Reading>, verdict: Verdict) -> Self {
+        let micros = reading.map(|it| it.own.as_micros() as u64);
+        let peers_micros = reading.map(|it| it.peers.as_micros() as u64);
+        Self { micros, peers_micros, late: verdict.is_late() }
+    }
+
+    /// What to say of the part, if it is late.
+    pub fn complaint(self) -> Option<String> {
+        let millis = |micros: u64| micros as f64 / 1e3;
+        self.late.then(|| match self.micros.map(millis).zip(self.peers_micros.map(millis)) {
+            Some((own, peers)) => {
+                format!("is late (it now takes {own:.1} ms, and its peers {peers:.1} ms)")
+            }
+            None => "is late".to_owned(),
+        })
+    }
 }
 
 /// One memory server in the map.
@@ -125,6 +157,9 @@ pub struct ServerStatus {
     /// The copies that it holds.
     pub segments: u64,
     pub tables: u64,
+    /// As most nodes see it.
+    #[serde(default)]
+    pub round_trip: Lateness,
 }
 
 /// One of the shards with the most load.

@@ -62,8 +62,14 @@ pub async fn supervise(shared: &Shared, raft: &Raft) -> Error {
         }
         led_at = led_at.max(latest.last_leader_contact).max(latest.last_quorum_acked);
         let leaderless_for = led_at.map_or(Duration::MAX, |at| at.elapsed());
+        let disk_is_late = shared.monitor.health().disk.late;
         let calm = Instant::now() < *calm_until.borrow_and_update()
-            || !shared.turns.has_come(&shared.roster, latest.current_leader, leaderless_for);
+            || !shared.turns.has_come(
+                &shared.roster,
+                latest.current_leader,
+                leaderless_for,
+                disk_is_late,
+            );
         if campaigning != (!calm && may_campaign(shared, leaderless_for)) {
             campaigning = !campaigning;
             raft.runtime_config().elect(campaigning);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hotshard_control::Lateness;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,9 @@ pub struct Health {
     pub log_entries: u64,
     pub node_links: u64,
     pub rack: Option<hotshard_map::Rack>,
+    /// How long a write to its log takes, beside the other coordinators'.
+    #[serde(default)]
+    pub disk: Lateness,
 }
 
 /// Totals since the process started.

@@ -9,6 +9,7 @@ pub mod fields;
 pub mod footer;
 pub mod former;
 pub mod ids;
+pub mod lateness;
 pub mod layout;
 pub mod lease;
 pub mod peer;

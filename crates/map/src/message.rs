@@ -68,6 +68,19 @@ pub struct Reach {
     pub writing_to: Vec<ServerId>,
     /// It is a stream of a dump or a load, for whose sake nobody is left out.
     pub is_guest: bool,
+    /// Its links to the servers that have answered, down ones too.
+    pub links: Vec<PoolLink>,
+    /// What `stall` is in most tenths of a second. Its round trips include as much of its own making.
+    pub usual_stall: Duration,
+}
+
+/// How a member's link to a memory server has lately done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolLink {
+    pub server: ServerId,
+    pub round_trip: Duration,
+    /// Both ways together.
+    pub bytes_per_s: u64,
 }
 
 /// From a coordinator.

@@ -12,3 +12,4 @@ These decisions are about which node holds which shard, and which nodes stay whe
 | [group](group.md) | 2027-01-06 | How one rule settles the cluster under any cut links. Partly replaced by [largest-group](largest-group.md). |
 | [largest-group](largest-group.md) | 2027-01-06 | Why the group is found by a search, and not by a rule of thumb. |
 | [racks-and-sides](racks-and-sides.md) | 2027-01-08 | How replicas are kept in different racks and on different sides. |
+| [late-parts](late-parts.md) | 2027-01-08 | How a slow server, node or disk is found, and why the cluster does without it. |

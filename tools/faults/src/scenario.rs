@@ -51,6 +51,8 @@ pub struct Shape {
     pub expected_keys: Option<u64>,
     /// Each process gets a network namespace, so that links can be cut. It takes root.
     pub namespaces: bool,
+    /// The coordinators' disks can be slowed. It takes a C compiler.
+    pub slow_disks: bool,
     pub flags: BTreeMap<Role, Vec<String>>,
 }
 
@@ -65,6 +67,7 @@ impl Default for Shape {
             shards: 32,
             expected_keys: None,
             namespaces: false,
+            slow_disks: false,
             flags: BTreeMap::new(),
         }
     }
@@ -100,6 +103,11 @@ pub enum Step {
     Cut(Targets, Targets),
     /// Drops only the long packets, both ways.
     Narrow(Targets, Targets),
+    /// Adds to each round trip of a node or a memory server, or to each sync of a coordinator.
+    Slow {
+        on: Targets,
+        ms: u64,
+    },
     /// These nodes' clients expect service again from now on, although a fault has touched them.
     Expect(Targets),
     /// Drops a share of the datagrams that these nodes get, and repeats a share of those that they

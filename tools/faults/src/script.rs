@@ -66,6 +66,11 @@ impl Script {
             | Step::Deafen(near, far)
             | Step::Cut(near, far)
             | Step::Narrow(near, far) => self.cut(step, near, far),
+            Step::Slow { on, ms } => {
+                let ids = self.stage.pick(on, &[], &mut self.rng)?;
+                let what = format!("slowed {} by {ms} ms", names(&ids));
+                self.fault(what, &ids, false, |stage| stage.slow(&ids, Duration::from_millis(*ms)))
+            }
             Step::Expect(targets) => {
                 let ids = self.stage.pick(targets, &[], &mut self.rng)?;
                 self.end_impairments(|node| ids.contains(&(Role::Node, node)));

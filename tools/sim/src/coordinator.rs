@@ -70,7 +70,9 @@ impl World {
     pub(crate) fn coordinator_turn(&mut self, c: usize) {
         let host = Host::Coordinator(c);
         let now = self.clock(host);
+        let sync_time = std::time::Duration::from_nanos(self.majority_sync());
         let Some(coordinator) = &mut self.coordinators[c] else { return };
+        coordinator.control.set_sync_time(sync_time);
         let (process, mut outputs) = (coordinator.process, Vec::new());
         let next = self.clocks[host.index()].when(coordinator.control.poll(now, &mut outputs));
         self.queue.wake(host, next.max(self.now() + 20 * MICRO));
@@ -127,7 +129,8 @@ impl World {
             && self.paused_until(target) <= self.now();
         let (result, delay) = match &mut self.servers[s] {
             Some(server) if answers => {
-                (server.claim(probe.cluster, self.setup.label(target)), self.latency())
+                let found = server.claim(probe.cluster, self.setup.label(target));
+                (found, self.latency() + 2 * self.detour([Host::Coordinator(c), target]))
             }
             _ => (Probed::Unreachable, if answers { self.latency() } else { SECOND }),
         };

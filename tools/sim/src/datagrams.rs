@@ -20,7 +20,8 @@ impl World {
             }
             let late = self.dice.percent(path.stray_percent);
             let extra = if late { self.dice.spread(self.setup.latency, LONGEST_DELAY) } else { 0 };
-            let delay = self.latency() + extra;
+            let ends = [from, from.other_end()].map(|end| self.net.remote(end));
+            let delay = self.latency() + extra + self.detour(ends);
             self.queue.after(delay, Event::Datagram(from.other_end(), body.clone()));
         }
     }

@@ -22,6 +22,8 @@ pub enum Trouble {
     RackCrash,
     /// A pause, or something that delays or loses messages.
     Other,
+    /// A part turns slow.
+    Onset,
     Short(Space),
     /// Callers ask for more than can be carried.
     Overload,
@@ -92,6 +94,12 @@ impl Excuses {
         }
     }
 
+    /// Whether a job ended within 2 s of a part turning slow.
+    pub fn follows_onset(&self, end: Nanos) -> bool {
+        let mut onsets = self.troubles.iter().filter(|each| each.0 == Trouble::Onset);
+        onsets.any(|&(_, from, _)| (from..=from + AFTERMATH).contains(&end))
+    }
+
     /// Whether a job with the longest deadline may end in `error`.
     pub fn explain(&self, error: Error, call: Nanos, end: Nanos) -> bool {
         let overlaps = |from: Nanos, until: Nanos| {
@@ -119,6 +127,7 @@ impl Excuses {
             Error::TryAgain => {
                 let crashed =
                     crashes(Hosts::ALL).chain(racks()).any(|each| end <= each.1 + AFTERMATH);
+                let crashed = crashed || self.follows_onset(end);
                 beyond_promise || short || crashed || any(|trouble| trouble == Trouble::Overload)
             }
             Error::Unknown => beyond_promise || short && ever_crashed,

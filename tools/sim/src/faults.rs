@@ -7,6 +7,7 @@ use crate::excuses::{Excuses, Trouble};
 use crate::host::{HOSTS, Host, Hosts, MOST_NODES};
 use crate::net::Packet;
 use crate::plan::{Cue, Fault, Scene, Start, Way, Who};
+use crate::slowness::Slowness;
 use crate::workload::Rush;
 use crate::world::{Event, World};
 
@@ -21,6 +22,10 @@ pub struct Faults {
     pub server_drain: Option<(ServerId, Nanos)>,
     /// Senders and receivers between which datagrams are dropped, and until when.
     pub blocks: Vec<(Hosts, Hosts, Nanos)>,
+    /// The parts that are or were slow, each with when that began.
+    pub slow: Vec<(Host, Nanos, Slowness)>,
+    /// The slow nodes that have shards.
+    pub slow_stewards: Hosts,
     /// The one memory server in which bits may have flipped.
     pub damaged: Option<usize>,
     /// That of the release that runs.
@@ -48,6 +53,8 @@ impl Faults {
             leaving: [false; MOST_NODES],
             server_drain: None,
             blocks: Vec::new(),
+            slow: Vec::new(),
+            slow_stewards: Hosts(0),
             damaged: None,
             lost_with_rack: Vec::new(),
             litters: false,
@@ -143,6 +150,7 @@ impl World {
                 self.clocks[host.index()].wall_error_millis += millis;
                 self.faults.excuses.wall_stepped(host, millis);
             }
+            (Fault::Slow(slowness), _) => self.slow_down(host, slowness),
             (Fault::Burst { span }, _) => self.burst(span),
             (Fault::Flood(span), _) => self.flood(span),
             (Fault::Bulk, Host::Node(n)) => self.workload.bulk_nodes.push(n),

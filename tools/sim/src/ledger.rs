@@ -213,10 +213,13 @@ impl World {
         self.judge_losses();
         let hurried = open.excused
             || open.may_be_refused && error == Error::TryAgain
+            || self.was_slow(Host::Node(open.node), open.call)
             || self.phase(open.node) != Some(Phase::Serving);
         let excused = for_lack_of_time && hurried
             || error == Error::TooManyIds && self.setup.node_memory < ROOM_FOR_IDS;
         if !excused {
+            let is_onset = self.faults.excuses.follows_onset(self.now());
+            self.tally.add("errors as a part turned slow", is_onset.into());
             let newest = self.ledger.last_failed.entry(open.node).or_default();
             *newest = open.call.max(*newest);
         }

@@ -35,6 +35,7 @@ mod scarcity;
 mod scenes;
 mod search;
 mod server;
+mod slowness;
 mod swarm;
 mod table_damage;
 mod trace;
@@ -51,4 +52,5 @@ pub use plan::{
 pub use report::{Check, Failure, Report, Tally};
 pub use run::run;
 pub use search::{Findings, search, shrink};
+pub use slowness::{Course, Slowness};
 pub use swarm::Theme;

@@ -29,6 +29,9 @@ struct Args {
     /// Stop the clocks too in half or all of the pauses
     #[arg(long)]
     freeze: bool,
+    /// Also make a server, a node or a disk slow for a while
+    #[arg(long)]
+    slow: bool,
     /// Draw small and full pools, two servers, long tails and large tables
     #[arg(long, conflicts_with = "theme")]
     scarce: bool,
@@ -62,6 +65,7 @@ fn main() -> ExitCode {
             let plan = if args.scarce { Plan::scarce(seed) } else { Plan::random(seed) };
             let plan = if args.racks { plan.with_racks() } else { plan };
             let plan = if args.freeze { plan.with_freezes() } else { plan };
+            let plan = if args.slow { plan.with_slowness() } else { plan };
             let plan = if args.damage { plan.with_damaged_logs() } else { plan };
             let plan = if args.damage_tables { plan.with_damaged_tables() } else { plan };
             let plan = if args.shrink { shrink(plan) } else { plan };

@@ -117,6 +117,7 @@ impl World {
     }
 
     fn carry(&mut self, from: SocketId, packet: Packet, extra: Nanos) {
+        let extra = extra + self.detour([from, from.other_end()].map(|end| self.net.remote(end)));
         let due = self.transmit(from, &packet) + self.latency() + extra;
         let inbound = &mut self.net.socket(from.other_end()).inbound;
         inbound.push_back((due, packet));

@@ -46,6 +46,7 @@ impl World {
         self.litter(delta);
         self.tally_tails(delta);
         self.tally_changes(delta);
+        self.tally_late_nodes(&delta.changes);
         let any_down = delta.changes.iter().any(
             |change| matches!(change, Change::Server(id, Some(row)) if !row.up && self.survives(*id)),
         );

@@ -7,6 +7,7 @@ use hotshard_node::Tuning;
 use crate::cuts::Cuts;
 use crate::dice::Nanos;
 use crate::host::{Host, Hosts};
+use crate::slowness::Slowness;
 
 /// Everything that decides a run.
 #[derive(Clone, Debug)]
@@ -267,6 +268,8 @@ pub enum Fault {
     Pause(Nanos),
     /// A pause in which the boot clock stands still too, as in a virtual machine.
     Freeze(Nanos),
+    /// A node's or a server's links are slow, or a coordinator's disk.
+    Slow(Slowness),
     /// A partition.
     Cut {
         others: Hosts,

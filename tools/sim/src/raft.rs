@@ -19,6 +19,8 @@ pub struct Raft {
     pub leader: Option<usize>,
     /// What the leader has appended and not yet committed.
     pending: Vec<Command>,
+    /// How many of those a slow disk is storing, and until when. It takes no more meanwhile.
+    syncing: Option<(usize, Nanos)>,
     /// Proposals that went astray, and will be appended after newer ones.
     strays: Vec<Command>,
     election: Option<Nanos>,
@@ -68,7 +70,8 @@ impl World {
         if self.raft.pending.is_empty() || self.working_leader().is_none() {
             return;
         }
-        for command in std::mem::take(&mut self.raft.pending) {
+        let Some(stored) = self.stored() else { return };
+        for command in Vec::from_iter(self.raft.pending.drain(..stored)) {
             self.raft.log.push(command.clone());
             if let Some(delta) = self.raft.state.apply(command) {
                 self.trace(format_args!("committed {delta:?}"));
@@ -79,6 +82,20 @@ impl World {
             let delay = if self.raft.leader == Some(c) { 0 } else { self.latency() };
             self.queue.after(delay, Event::Apply(c));
         }
+        self.commit();
+    }
+
+    /// How many of the pending entries a majority has stored, unless a sync is under way.
+    fn stored(&mut self) -> Option<usize> {
+        let (now, sync, pending) = (self.now(), self.majority_sync(), self.raft.pending.len());
+        match self.raft.syncing.take_if(|(_, until)| *until <= now) {
+            Some((count, _)) => return Some(count.min(pending)),
+            None if self.raft.syncing.is_some() => return None,
+            None if sync == 0 => return Some(pending),
+            None => self.raft.syncing = Some((pending, now + sync)),
+        }
+        self.queue.after(sync, Event::Commit);
+        None
     }
 
     /// Brings a coordinator up to date, if it hears the leader.
@@ -131,6 +148,8 @@ impl World {
     fn campaign(&mut self) {
         let first = self.raft.log.is_empty();
         let timeout = if first { 0 } else { self.dice.between(ELECTION / 4, ELECTION - HEARTBEAT) };
+        // The votes are stored, and then the winner's first entry.
+        let timeout = timeout + 2 * self.majority_sync();
         if *self.raft.election.get_or_insert(self.queue.now() + timeout) <= self.now() {
             let winner = self.dice.below(COORDINATORS);
             self.elect(winner);
@@ -144,7 +163,7 @@ impl World {
             self.tally.add("elections", 1);
             self.raft.pending.truncate(self.dice.below(self.raft.pending.len() + 1));
             self.raft.leader = Some(c);
-            self.raft.election = None;
+            (self.raft.election, self.raft.syncing) = (None, None);
             self.set_leading(c, false);
             self.set_leading(c, true);
             self.queue.after(self.setup.commit, Event::Apply(c));

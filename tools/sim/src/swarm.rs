@@ -10,9 +10,10 @@ use hotshard_wire::region::FIRST_EXTENT;
 
 use crate::cuts::Cuts;
 use crate::dice::{Dice, MICRO, MILLI, SECOND};
-use crate::host::{MOST_NODES, MOST_SERVERS};
+use crate::host::{COORDINATORS, Host, MOST_NODES, MOST_SERVERS};
 use crate::plan::{Datagrams, Fault, Load, Plan, Setup, Who};
 use crate::scenes::{self, Author, Story};
+use crate::slowness::{Course, Slowness};
 
 /// What a seed dwells on. Consecutive seeds take the themes in turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -108,6 +109,27 @@ impl Plan {
                 *fault = Fault::Freeze(span);
             }
         }
+        self
+    }
+
+    /// Makes a server, a node or a disk slow too, for a while. That has dice of its own.
+    pub fn with_slowness(mut self) -> Self {
+        let mut dice = Dice::new(self.seed.rotate_left(16));
+        // A small pool may be unable to spare the server, and then each write takes several of its round trips.
+        let of_server = if self.setup.servers > 3 { 600 * MILLI } else { 100 * MILLI };
+        let (host, most) = match dice.below(3) {
+            0 => (Host::Server(dice.below(self.setup.servers)), of_server),
+            1 => (Host::Node(dice.below(self.setup.nodes)), 150 * MILLI),
+            _ => (Host::Coordinator(dice.below(COORDINATORS)), 150 * MILLI),
+        };
+        let wavering = Course::Wavering(dice.spread(20 * MILLI, SECOND));
+        let slowness = Slowness {
+            delay: dice.spread(5 * MILLI, most),
+            course: dice.pick(&[Course::Steady, Course::Rising, wavering]),
+            span: dice.between(self.load.span / 2, 2 * self.load.span),
+        };
+        let at = dice.between(0, self.load.span / 2);
+        self.scenes.push(scenes::befall(at, Who::Host(host), Fault::Slow(slowness)));
         self
     }
 

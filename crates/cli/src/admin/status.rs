@@ -151,12 +151,14 @@ pub fn node_state(node: &NodeStatus) -> &'static str {
         MemberState::Evicting => "evicting",
         _ if !node.alive => "silent",
         MemberState::Draining => "draining",
+        MemberState::Active if node.round_trip.late => "late",
         MemberState::Active => "up",
     }
 }
 
 pub fn server_state(server: &ServerStatus) -> &'static str {
     match (server.up, server.draining) {
+        (_, false) if server.round_trip.late && server.round_trip.micros.is_some() => "late",
         (false, _) => "down",
         (true, true) => "draining",
         (true, false) => "up",
@@ -198,6 +200,7 @@ mod tests {
             cache_bytes: 0,
             copy_bytes: 0,
             counters: Default::default(),
+            round_trip: Default::default(),
         };
         let node_list: Vec<NodeStatus> = nodes.iter().map(node).collect();
         let nodes = node_list.iter().filter(|node| node.alive).count() as u32;

@@ -1,7 +1,13 @@
 //! Gathers steps into log entries: alone when the log is idle, together when it is busy.
+//!
+//! A failover is a chain of entries, each of which answers the one before. On a slow disk, an entry that
+//! is sent in between makes the next link wait for two syncs. So there, entries go one at a time, and
+//! each waits briefly for the answers to the last.
 
 use std::collections::VecDeque;
 use std::time::Duration;
+
+use hotshard_format::lateness::DISK_SLACK;
 
 use crate::clock::Awake;
 use crate::command::{Command, Step};
@@ -15,6 +21,8 @@ const LOST_AFTER: Duration = Duration::from_millis(300);
 /// Routine steps wait until this long after the last entry. An entry costs each coordinator a sync
 /// and several wake-ups, and at the peak rate of writing there would be a thousand a second.
 const ROUTINE_GAP: Duration = Duration::from_millis(5);
+/// The wait for those answers is this part of a sync, which is all that it can cost.
+const ANSWERS_WITHIN: u32 = 8;
 
 #[derive(Debug)]
 struct Flight {
@@ -30,6 +38,8 @@ pub(super) struct Batcher {
     due: Awake,
     flights: Vec<Flight>,
     last_tag: u64,
+    pub sync_time: Duration,
+    last_applied: Awake,
 }
 
 impl Batcher {
@@ -40,6 +50,8 @@ impl Batcher {
             due: Awake::default(),
             flights: Vec::new(),
             last_tag: first_tag,
+            sync_time: Duration::ZERO,
+            last_applied: Awake::default(),
         }
     }
 
@@ -55,25 +67,38 @@ impl Batcher {
         }
     }
 
-    /// How much longer routine steps are held, if any are.
+    /// How much longer steps are held, if any may be.
     pub fn held_for(&self, now: Awake) -> Option<Duration> {
-        (!self.queue.is_empty() && now < self.due).then(|| self.due - now)
+        let routine = (!self.queue.is_empty()).then_some(self.due);
+        routine.max(self.answers_due()).filter(|due| now < *due).map(|due| due - now)
     }
 
-    pub fn applied(&mut self, tag: u64) {
+    /// On a slow disk, when the wait for the answers to the last entry ends.
+    fn answers_due(&self) -> Option<Awake> {
+        (self.sync_time >= DISK_SLACK).then(|| self.last_applied + self.sync_time / ANSWERS_WITHIN)
+    }
+
+    fn spares_disk(&self, now: Awake) -> bool {
+        self.answers_due().is_some_and(|due| now < due || !self.flights.is_empty())
+    }
+
+    pub fn applied(&mut self, tag: u64, now: Awake) {
+        self.last_applied = now;
         self.flights.retain(|flight| flight.tag != tag);
     }
 
     /// Whether the leader's last decisions show in the state, so that it will not repeat them.
     pub fn may_decide(&mut self, now: Awake) -> bool {
-        self.flights.retain(|flight| now - flight.sent < LOST_AFTER);
-        !self.flights.iter().any(|flight| flight.has_decisions)
+        self.flights.retain(|flight| now - flight.sent < LOST_AFTER + 2 * self.sync_time);
+        !self.spares_disk(now) && !self.flights.iter().any(|flight| flight.has_decisions)
     }
 
     /// The next entry, if there is one. Decisions never wait behind nodes' proposals.
     pub fn next(&mut self, mut steps: Vec<Step>, now: Awake) -> Option<Command> {
         let has_decisions = !steps.is_empty();
-        if has_decisions || (now >= self.due && self.flights.len() < IN_FLIGHT) {
+        if has_decisions
+            || (now >= self.due && self.flights.len() < IN_FLIGHT && !self.spares_disk(now))
+        {
             steps.extend(self.queue.drain(..self.queue.len().min(STEPS_IN_ENTRY)));
         }
         if steps.is_empty() {
@@ -102,9 +127,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn on_a_slow_disk_an_answer_shares_the_next_sync_with_whatever_waits() {
+        let (sync_time, at) =
+            (Duration::from_millis(200), |ms| Awake::default() + Duration::from_millis(ms));
+        let mut batcher = Batcher { sync_time, ..Batcher::new(0) };
+        let first = batcher.next(vec![Step::Form], at(1000)).unwrap();
+        batcher.push(Step::Unkeep);
+        assert!(batcher.next(Vec::new(), at(1050)).is_none() && !batcher.may_decide(at(1350)));
+        batcher.applied(first.tag, at(1350));
+        assert!(batcher.next(Vec::new(), at(1350)).is_none());
+        batcher.push(Step::Form);
+        assert_eq!(batcher.held_for(at(1360)), Some(Duration::from_millis(15)));
+        assert_eq!(batcher.next(Vec::new(), at(1375)).unwrap().steps.len(), 2);
+    }
+
+    #[test]
     fn a_routine_step_waits_only_after_a_recent_entry_and_only_until_another_step_comes() {
         let next = |batcher: &mut Batcher, now| {
-            batcher.next(Vec::new(), now).inspect(|entry| batcher.applied(entry.tag))
+            batcher.next(Vec::new(), now).inspect(|entry| batcher.applied(entry.tag, now))
         };
         let (mut batcher, start) = (Batcher::new(0), Awake::default());
         batcher.push_routine(Step::Form);

@@ -119,7 +119,9 @@ impl MemberWatch {
                 >= RECOVERER_PATIENCE * (1 << stage.reassigned.min(4))
                 && view.awake - self.began >= OWN_WATCH
                 || row.recoverer.is_some_and(|id| {
-                    view.group.left_out(id).is_some() || view.group.is_cut_from_pool(id)
+                    view.group.left_out(id).is_some()
+                        || view.group.is_cut_from_pool(id)
+                        || view.group.relieves(id)
                 });
             let could_take_over = |id| {
                 let member = view.map.members.get(&id);

@@ -110,8 +110,8 @@ impl Leader {
         }
     }
 
-    pub fn applied(&mut self, tag: u64) {
-        self.batcher.applied(tag);
+    pub fn applied(&mut self, tag: u64, now: Awake) {
+        self.batcher.applied(tag, now);
         self.muster.applied(tag);
     }
 
@@ -176,6 +176,7 @@ impl Leader {
             }
         }
         let mut decisions = Vec::new();
+        self.batcher.sync_time = view.sync_time;
         if self.batcher.may_decide(view.awake) {
             self.decide(view, &mut decisions);
         }

@@ -82,6 +82,8 @@ impl ServerWatch {
             let (contrary, wait) = if !row.up {
                 // Whoever still misses it would hold up writes, so it waits for them if it can.
                 (wanted(server) && (missing == 0 || lacks_data), STEADY)
+            } else if view.group.sets_aside(server) {
+                (true, Duration::ZERO)
             } else if view.group.just_regained(server, view.awake) {
                 // It may only be working through a long queue, and answer each in turn.
                 (!wanted(server), 2 * DOUBTFUL)
@@ -95,7 +97,8 @@ impl ServerWatch {
                 (!wanted(server), DOUBTFUL)
             };
             if spell.contrary.lasted(contrary, wait, view.awake) {
-                warn!(%server, address = ?row.address, up = !row.up, "a memory server changes state");
+                let late = view.group.sets_aside(server);
+                warn!(%server, address = ?row.address, up = !row.up, late, "a memory server changes state");
                 steps.push(Step::ServerUp { server, since, up: !row.up });
             }
         }

@@ -25,6 +25,8 @@ const INTAKE: u64 = 32 << 20;
 pub(super) struct Node {
     pub id: Incarnation,
     pub draining: bool,
+    /// It gives up its shards, since its round trips are far longer than the others'.
+    pub is_late: bool,
     /// It takes shards and reports, even if it is too swamped to hear its peers.
     pub serving: bool,
     /// It is also well, so it may be given shards.
@@ -127,8 +129,12 @@ impl<'a> Board<'a> {
             .map(|(&id, member)| Node {
                 id,
                 draining: member.state == MemberState::Draining,
+                is_late: view.group.relieves(id),
                 serving: member.takes_shards() && reports.is_fresh(id, view.awake),
-                open: member.takes_shards() && view.group.has(id) && reports.last(id).is_some(),
+                open: member.takes_shards()
+                    && view.group.has(id)
+                    && !view.group.relieves(id)
+                    && reports.last(id).is_some(),
                 budget: member.applicant.index_budget,
                 last_indexes: reports.last_indexes(id).map(|last| last.shard).collect(),
                 ..Node::default()

@@ -1,4 +1,4 @@
-//! Moves that follow membership: off nodes that are leaving, and onto nodes that have too few.
+//! Moves that follow membership: off nodes that are leaving or late, and onto nodes that have too few.
 
 use std::collections::BTreeSet;
 
@@ -12,10 +12,10 @@ const FILL_TURNS: u32 = 16;
 /// the balancer may leave it somewhat under the mean.
 const SLACK: f64 = 0.75;
 
-/// Gives away the shards of draining nodes, whatever their dwell time.
+/// Gives away the shards of nodes that are draining or late, whatever their dwell time.
 pub(super) fn drain(board: &mut Board, offload: bool) {
     for from in 0..board.nodes.len() {
-        if !board.nodes[from].draining {
+        if !board.nodes[from].draining && !board.nodes[from].is_late {
             continue;
         }
         let mut pieces = std::mem::take(&mut board.nodes[from].shards);

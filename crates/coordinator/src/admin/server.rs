@@ -119,6 +119,10 @@ async fn status(shared: &Shared, more_problems: Vec<String>) -> io::Result<Answe
         };
         let name = |problem| format!("coordinator {} at {} {problem}", peer.id, peer.address);
         status.problems.extend(problem.map(name));
+        let late = health.and_then(|health| health.disk.complaint());
+        let of_disk =
+            |late| format!("the disk of coordinator {} at {} {late}", peer.id, peer.address);
+        status.warnings.extend(late.map(of_disk));
         coordinators.push(CoordinatorStatus { id: peer.id, address: peer.address, health });
     }
     let doubt = shared.monitor.doubt();

@@ -145,6 +145,9 @@ impl Desk {
         loop {
             let now = clock::now();
             self.control.set_forked(self.shared.log.takeover().is_pending());
+            // Far apart, entries gain more by overlapping on the way than they lose at the disk.
+            let sync = self.shared.fitness.majority_sync();
+            self.control.set_sync_time(sync.saturating_sub(self.shared.roster.round_trip()));
             let due = self.control.poll(now, &mut outputs);
             let doubt = era::doubt(&self.shared, now.moment);
             outputs.drain(..).for_each(|output| self.carry_out(output, doubt, now));

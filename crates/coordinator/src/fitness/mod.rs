@@ -5,6 +5,7 @@
 //! [`Flaws`] and tells them in roll calls. One that [`outranks`] the leader is given the lead, and one
 //! that the leader outranks is never offered it.
 
+mod disks;
 mod pace;
 mod reach;
 
@@ -19,12 +20,13 @@ use tokio::time::sleep;
 use crate::leadership;
 use crate::peer::{self, Account, Peer};
 use crate::shared::Shared;
+use disks::Disks;
 use pace::Pace;
 pub use reach::Reach;
 
 const REVIEW: Duration = Duration::from_millis(50);
 /// A write that takes this long has outlasted an election on a slow disk.
-const SLOWEST_WRITE: Duration = Duration::from_secs(1);
+pub const SLOWEST_WRITE: Duration = Duration::from_secs(1);
 /// Longer than it takes the others to dial again after a link has healed.
 const UNDIALLED: Duration = Duration::from_millis(800);
 /// Longer than it takes all to hear of a change, so that the lead does not move on old news.
@@ -38,6 +40,8 @@ pub struct Flaws {
     pub unreachable: bool,
     /// It is kept from running for most of the time.
     pub starved: bool,
+    /// Its disk is late, and a majority could do without it.
+    pub disk_is_late: bool,
     /// The memory servers that others reach and it does not, and those of them that the map lacks or
     /// that are told to stop. Only a leader that reaches one of the latter can add it or let it go.
     pub missed: usize,
@@ -46,8 +50,8 @@ pub struct Flaws {
 
 impl Flaws {
     /// Those that are worth a smaller group of nodes, the worst first.
-    fn grave(self) -> (bool, bool, usize) {
-        (self.unreachable, self.starved, self.missed_new)
+    fn grave(self) -> (bool, bool, usize, bool) {
+        (self.unreachable, self.starved, self.missed_new, self.disk_is_late)
     }
 
     /// What an operator has to mend.
@@ -63,11 +67,17 @@ pub struct Fitness {
     /// The coordinators that this one outranks.
     lesser: Mutex<Vec<u64>>,
     pub reach: Reach,
+    majority_sync: Mutex<Duration>,
 }
 
 impl Fitness {
     pub fn flaws(&self) -> Flaws {
         *self.flaws.lock()
+    }
+
+    /// How long the slowest disk takes that a majority of those present needs.
+    pub fn majority_sync(&self) -> Duration {
+        *self.majority_sync.lock()
     }
 
     pub fn outranks(&self, id: u64) -> bool {
@@ -102,13 +112,19 @@ pub async fn keep_fit(shared: &Shared) {
 }
 
 async fn examine(shared: &Shared, pace: &Pace) {
-    let mut undialled = None;
+    let (mut undialled, mut disks) = (None, Disks::new(clock::now().moment));
     loop {
         let (now, others) = (clock::now().moment, shared.roster.others());
         let accounts = || others.iter().filter_map(Peer::present);
         let failing = accounts().filter(|it| it.cannot_dial.contains(&shared.roster.id)).count();
         let (missed, missed_new) = shared.fitness.reach.missed(accounts(), now);
+        *shared.fitness.majority_sync.lock() = disks.review(shared, &others, now);
+        // While every commit waits for this disk anyway, a hand-over would only add an election.
+        let prompt = accounts().filter(|it| !it.health.disk.late).count();
+        let can_be_spared = prompt * 2 > shared.roster.voters().into();
+        let disk_is_late = shared.monitor.health().disk.late && can_be_spared;
         *shared.fitness.flaws.lock() = Flaws {
+            disk_is_late,
             disk_hangs: shared.log.write_time() >= SLOWEST_WRITE,
             unreachable: lasted(&mut undialled, failing * 2 > accounts().count(), now) >= UNDIALLED,
             starved: pace.is_starved(now),

@@ -118,7 +118,7 @@ impl RaftNetworkV2<Types> for Caller {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Called<VoteResponse<Types>> {
-        self.shared.turns.take_part(&self.shared.roster);
+        self.shared.turns.take_part(&self.shared.roster, Duration::ZERO);
         self.call(Call::PreVote(request), QUICK).await
     }
 
@@ -127,7 +127,7 @@ impl RaftNetworkV2<Types> for Caller {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Called<VoteResponse<Types>> {
-        self.shared.turns.take_part(&self.shared.roster);
+        self.shared.turns.take_part(&self.shared.roster, self.shared.fitness.majority_sync());
         let term = request.vote.leader_id.term;
         let (response, runs): (VoteResponse<Types>, _) =
             self.call(Call::Vote(request), WITH_SYNC).await?;

@@ -145,7 +145,7 @@ async fn dispatch(shared: &Shared, raft: &Raft, call: Call) -> Answer<Vec<u8>> {
             let stamp = in_term(&request);
             let response = raft.vote(request).await;
             if response.as_ref().is_ok_and(|it| it.vote_granted) {
-                shared.turns.take_part(&shared.roster);
+                shared.turns.take_part(&shared.roster, shared.fitness.majority_sync());
                 witness(shared, stamp).await?;
             }
             answer(response.map(|response| (response, shared.roster.runs())))

@@ -53,6 +53,8 @@ pub enum Change {
     /// Removes the entries up to and including this one.
     Purge(LogId),
     Vote(Vote),
+    /// The stored vote again, now that its candidate has won. It is worth no sync of its own.
+    Won(Vote),
     Notes(Box<Notes>),
 }
 
@@ -162,7 +164,7 @@ fn apply(change: &Change, entries: &mut Entries, values: &mut Values) -> io::Res
             entries.retain_in(..=last.index, |_, _| false).map_err(from_redb)?;
             put(values, "purged", last)
         }
-        Change::Vote(vote) => put(values, "vote", vote),
+        Change::Vote(vote) | Change::Won(vote) => put(values, "vote", vote),
         Change::Notes(notes) => {
             put(values, "notes", notes)?;
             put(values, "lineup", &notes.lineup)

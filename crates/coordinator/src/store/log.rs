@@ -5,6 +5,8 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::{io, thread};
 
+use hotshard_format::lateness::Timing;
+use hotshard_link::clock;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{LogIdOptionExt, LogState, OptionalSend, RaftLogReader};
@@ -45,6 +47,7 @@ struct Writes {
     /// When the last one began and ended.
     last: Option<(Instant, Instant)>,
     stored: Stamp,
+    timing: Timing,
 }
 
 /// Its channel closes once the thread has closed the file.
@@ -63,7 +66,12 @@ impl Log {
         let term = contents.vote.map_or(0, |vote| vote.leader_id.term);
         let stored =
             Stamp { era: contents.notes.lineup.era, term, last: position(contents.last()) };
-        let writes = Arc::new(Mutex::new(Writes { began: None, last: None, stored }));
+        let writes = Arc::new(Mutex::new(Writes {
+            began: None,
+            last: None,
+            stored,
+            timing: Timing::default(),
+        }));
         let timed = writes.clone();
         thread::Builder::new().name("hotshard-disk".into()).spawn(move || {
             write_all(&disk, queue, &timed, &monitor);
@@ -84,6 +92,15 @@ impl Log {
         let recent = last.filter(|(_, ended)| ended.elapsed() < LONGEST_CALM);
         let took = recent.map(|(began, ended)| ended - began);
         took.max(began.map(|began| began.elapsed())).unwrap_or_default()
+    }
+
+    pub fn usual_write_time(&self) -> Option<Duration> {
+        self.0.writes.lock().timing.usual()
+    }
+
+    pub fn is_idle_for(&self, span: Duration) -> bool {
+        let Writes { began, last, .. } = *self.0.writes.lock();
+        began.is_none() && last.is_none_or(|(_, ended)| ended.elapsed() >= span)
     }
 
     /// The newest vote, which may not have reached the disk yet.
@@ -159,7 +176,10 @@ fn write_all(
 ) {
     let mut jobs = Vec::new();
     while queue.blocking_recv_many(&mut jobs, BACKLOG) > 0 {
-        let began = Instant::now();
+        if jobs.iter().all(|(change, _)| matches!(change, Change::Won(_))) {
+            continue;
+        }
+        let (began, asked) = (Instant::now(), clock::now().moment);
         writes.lock().began = Some(began);
         if let Err(error) = disk.write(jobs.iter().map(|(change, _)| change)) {
             tracing::error!(%error, "cannot write the log");
@@ -169,7 +189,10 @@ fn write_all(
             return;
         }
         let stored = jobs.iter().fold(writes.lock().stored, |stored, (it, _)| after(stored, it));
-        *writes.lock() = Writes { began: None, last: Some((began, Instant::now())), stored };
+        let mut timing = writes.lock().timing;
+        timing.note(asked, clock::now().moment);
+        *writes.lock() =
+            Writes { began: None, last: Some((began, Instant::now())), stored, timing };
         jobs.drain(..).for_each(|(_, done)| done.io_completed(Ok(())));
         let counters = &mut monitor.edit().counters;
         counters.syncs += 1;
@@ -182,7 +205,7 @@ fn after(stored: Stamp, change: &Change) -> Stamp {
     stored.join(match change {
         Change::Append(entries) => ending_at(entries.last().map(|entry| entry.log_id)),
         Change::Purge(last) => ending_at(Some(*last)),
-        Change::Vote(vote) => Stamp { term: vote.leader_id.term, ..stored },
+        Change::Vote(vote) | Change::Won(vote) => Stamp { term: vote.leader_id.term, ..stored },
         Change::Notes(notes) => Stamp { era: notes.lineup.era, ..stored },
         // What is truncated was never committed, and gives way to a later term's entries.
         Change::Truncate(_) => stored,
@@ -222,9 +245,13 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        // Raft has waited for the last vote to be stored. That its candidate has won binds nobody.
+        let last = self.0.contents.lock().vote.replace(*vote);
+        if last.is_some_and(|last| last.leader_id == vote.leader_id) {
+            return self.queue(Change::Won(*vote), IOFlushed::noop()).await;
+        }
         let began = Instant::now();
         self.0.calm_until.send_replace(began + LONGEST_CALM);
-        self.0.contents.lock().vote = Some(*vote);
         let (done, written) = Types::oneshot();
         self.queue(Change::Vote(*vote), IOFlushed::signal(done)).await?;
         written.await.map_err(|_| stopped())??;

@@ -31,6 +31,10 @@ impl Group {
         fs::write(self.folder(id).with_extension("hung"), "").unwrap();
     }
 
+    pub fn slow_disk(&self, id: usize) {
+        fs::write(self.folder(id).with_extension("slow"), "").unwrap();
+    }
+
     /// For a test that times something else. A process that is killed loses nothing by it.
     pub fn skip_syncs(&self, id: usize) {
         fs::write(self.folder(id).with_extension("unsynced"), "").unwrap();
@@ -59,6 +63,9 @@ impl Group {
 extern "C" fn fdatasync(file: c_int) -> c_int {
     while holds("hung") {
         sleep(Duration::from_millis(20));
+    }
+    if holds("slow") {
+        sleep(Duration::from_millis(300));
     }
     if holds("unsynced") {
         return 0;

@@ -35,6 +35,17 @@ fn a_leader_that_cannot_be_dialled_gives_way() {
 }
 
 #[test]
+fn a_leader_whose_disk_is_late_gives_way_even_when_idle() {
+    let group = Group::serving(3);
+    let [leader, followers @ ..] = group.roles();
+    followers.iter().for_each(|id| group.skip_syncs(*id));
+    group.slow_disk(leader);
+    another_leads(&group, leader);
+    let warnings = group.client().status().unwrap().status.warnings.concat();
+    assert!(warnings.contains(&format!("the disk of coordinator {leader}")), "{warnings}");
+}
+
+#[test]
 fn a_server_that_restarts_is_used_though_the_leader_is_cut_from_it() {
     let (group, mut servers) = with_servers(3);
     let ids = || {

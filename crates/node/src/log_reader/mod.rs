@@ -150,7 +150,7 @@ impl LogReader {
     pub fn of_span(ctx: &Context, Span { segment, offset, length }: Span) -> Self {
         let born = ctx.map.segment(segment).map(|row| row.born).unwrap_or_default();
         let at = Address { segment, born, offset };
-        let reader = Self::new(&ctx.map, at, |server| !ctx.pool.is_healthy(server));
+        let reader = Self::new(&ctx.map, at, |server| ctx.pool.rank(server));
         Self { known_end: Some(offset + length), ..reader }
     }
 

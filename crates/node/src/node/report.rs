@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hotshard_format::lateness::most_within;
 use hotshard_format::time::{Moment, RENEWAL};
 use hotshard_map::{Applicant, Reach, Renewal, Report, SUSPECT, ShardLoad, Survey, ToCoordinator};
 
@@ -30,6 +31,11 @@ impl Reporter {
             self.pool_rounds[0] = self.pool_rounds[0].max(now - seen);
             self.squares += (began - seen).as_micros().pow(2);
         }
+    }
+
+    /// An idle node sleeps between its rounds, which delays nothing, so only its busy time can count.
+    fn usual_stall(&self) -> Duration {
+        most_within(self.pool_rounds).unwrap_or_default().min(self.busy - self.busy_reported)
     }
 
     /// The longest recent pool round. Each call forgets the oldest report's.
@@ -120,6 +126,8 @@ impl Node {
         Reach {
             silent_peers: silent_peers.collect(),
             silent_servers: ctx.pool.silent(ctx.now),
+            links: ctx.pool.links(ctx.now),
+            usual_stall: self.reporter.usual_stall(),
             stall: self.reporter.stall(),
             writing_to: ctx.pool.writing_to(),
             is_guest: ctx.config.is_guest(),

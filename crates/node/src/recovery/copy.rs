@@ -122,7 +122,7 @@ impl Copying {
         }
         if self.attempt != Some(attempt) || self.failed {
             let avoid: Vec<ServerId> =
-                ctx.map.servers.keys().copied().filter(|&id| !ctx.pool.is_healthy(id)).collect();
+                ctx.map.servers.keys().copied().filter(|&id| !ctx.pool.is_prompt(id)).collect();
             self.asked = Some(attempt);
             return Some(Proposal::Room { evicted, attempt, segments: segments as u32, avoid });
         }

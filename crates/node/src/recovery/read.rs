@@ -91,7 +91,7 @@ impl Reading {
         for (segment, row) in ctx.map.all_segments() {
             if row.state == SegmentState::Open(evicted) {
                 let start = Address { segment, born: row.born, offset: 0 };
-                let rank = |server| (!ctx.pool.is_healthy(server), reads.get(&server).copied());
+                let rank = |server| (ctx.pool.rank(server), reads.get(&server).copied());
                 let reader = LogReader::new(&ctx.map, start, rank).untrimmed();
                 reader.servers().take(1).for_each(|first| *reads.entry(first).or_default() += 1);
                 self.scans.push((reader, Progress::Reading, Scan::new(start)));

@@ -1,7 +1,9 @@
 //! The cluster under test, and what can be done to it.
 
+mod delay_line;
 mod monitor;
 mod network;
+mod slow_disks;
 mod targets;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +18,7 @@ use hotshard_cluster::{Cluster, Role, Signal, Spec};
 
 pub use self::monitor::{Footprints, Monitor};
 use self::network::Network;
+use self::slow_disks::SlowDisks;
 use crate::scenario::Shape;
 
 /// How long a process gets to end after SIGTERM, and the cluster to be whole again.
@@ -39,7 +42,9 @@ pub struct Stage {
     /// A process's place in this list is its host in the network.
     all: Vec<Id>,
     network: Option<Network>,
+    disks: Option<SlowDisks>,
     deaf: BTreeSet<usize>,
+    slowed: BTreeSet<Id>,
     harmed: BTreeMap<Id, Harm>,
     /// The memory servers' ids when the cluster last settled, and the servers restarted since.
     server_ids: BTreeMap<SocketAddr, u64>,
@@ -71,9 +76,15 @@ impl Stage {
                 (setup.host, setup.prefix) = (Network::address(host), network.prefix(host));
             }
         }
+        let disks = shape.slow_disks.then(SlowDisks::build).transpose()?;
+        for index in 0..spec.count(Role::Coordinator) {
+            let prefix = disks.iter().flat_map(|disks| disks.prefix(index));
+            spec.setup(Role::Coordinator, index).prefix.extend(prefix);
+        }
         let cluster = Cluster::start(spec)?;
-        let (deaf, harmed, server_ids, restarted) = Default::default();
-        let mut stage = Self { cluster, all, network, deaf, harmed, server_ids, restarted };
+        let (deaf, slowed, harmed, server_ids, restarted) = Default::default();
+        let mut stage =
+            Self { cluster, all, network, disks, deaf, slowed, harmed, server_ids, restarted };
         stage.settle(false)?;
         Ok(stage)
     }
@@ -117,12 +128,28 @@ impl Stage {
         Ok(())
     }
 
+    pub fn slow(&mut self, ids: &[Id], delay: Duration) -> Result<()> {
+        for (host, &id) in self.all.iter().enumerate().filter(|(_, id)| ids.contains(id)) {
+            if let (Role::Coordinator, index) = id {
+                self.disks.as_ref().context("that takes `slow_disks = true`")?.set(index, delay)?;
+            } else {
+                self.network
+                    .as_mut()
+                    .context("that takes `namespaces = true`")?
+                    .delay(host, delay)?;
+            }
+            self.slowed.insert(id);
+        }
+        Ok(())
+    }
+
     pub fn resume(&mut self, (role, index): Id) -> Result<()> {
         self.harmed.remove(&(role, index));
         Ok(self.cluster.signal(role, index, Signal::CONT)?)
     }
 
     pub fn mend(&mut self) -> Result<()> {
+        self.slow(&Vec::from_iter(self.slowed.iter().copied()), Duration::ZERO)?;
         if let Some(network) = &self.network {
             std::mem::take(&mut self.deaf).into_iter().try_for_each(|host| network.heal(host))?;
         }

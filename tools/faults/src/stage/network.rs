@@ -3,20 +3,25 @@
 //! No namespace has a name and none touches the machine's own network, so all of it goes away with
 //! the runner, however that ends.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr};
 use std::os::fd::AsRawFd;
 use std::process::{self, Command};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+use super::delay_line::DelayLine;
 
 /// The clients' address. They reach every host at all times.
 const HUB: &str = "10.99.0.254/24";
 
 pub struct Network {
     hosts: Vec<File>,
+    lines: BTreeMap<usize, DelayLine>,
 }
 
 impl Network {
@@ -28,7 +33,7 @@ impl Network {
         run(&[], "ip link add hub type bridge")?;
         run(&[], &format!("ip address add {HUB} dev hub"))?;
         run(&[], "ip link set hub up")?;
-        let mut network = Self { hosts: Vec::new() };
+        let mut network = Self { hosts: Vec::new(), lines: BTreeMap::new() };
         for host in 0..hosts {
             let create =
                 || leave_network().and_then(|()| Ok(File::open("/proc/thread-self/ns/net")?));
@@ -81,6 +86,20 @@ impl Network {
                 run(&self.prefix(host), &format!("nft add rule ip cuts {chain} {share} {verdict}"))
             },
         )
+    }
+
+    /// Adds to a host's round trips. From the first call on, it reaches the hub through a delay line.
+    pub fn delay(&mut self, host: usize, round_trip: Duration) -> Result<()> {
+        if let Entry::Vacant(place) = self.lines.entry(host) {
+            let (near, far) = (format!("near{host}"), format!("far{host}"));
+            place.insert(DelayLine::lay([&near, &far])?);
+            run(&[], &format!("ip link add spur{host} up type bridge"))?;
+            run(&[], &format!("ip link set {near} txqueuelen 10000 master hub up"))?;
+            run(&[], &format!("ip link set {far} txqueuelen 10000 master spur{host} up"))?;
+            run(&[], &format!("ip link set host{host} master spur{host}"))?;
+        }
+        self.lines[&host].set(round_trip);
+        Ok(())
     }
 
     pub fn heal(&self, host: usize) -> Result<()> {

@@ -13,6 +13,7 @@ mod regressions;
 mod sabotage;
 mod script;
 mod seeds;
+mod slow;
 mod space;
 mod tables;
 mod untidy;

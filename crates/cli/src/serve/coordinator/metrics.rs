@@ -37,6 +37,11 @@ impl Subject for Measured {
             ("applied", "The last log entry that it has applied", health.applied),
             ("log_entries", "The entries that its log holds", health.log_entries),
             ("node_links", "Open links from nodes", health.node_links),
+            (
+                "disk_late",
+                "Whether its disk is lastingly far slower than the others'",
+                health.disk.late.into(),
+            ),
         ] {
             samples.gauge(format!("coordinator_{name}"), help, value as f64);
         }
@@ -139,4 +144,14 @@ fn measure_processes(status: &Status, samples: &mut Samples) {
     let up = status.server_list.iter().filter(|server| server.up);
     let used = up.map(|server| (server.address.clone(), server.used_bytes as f64));
     samples.gauges("cluster_server_used_bytes", "What is allocated on a server", "server", used);
+    let nodes = status.node_list.iter().map(|it| (&it.address, it.round_trip));
+    let servers = status.server_list.iter().map(|it| (&it.address, it.round_trip));
+    for (kind, parts) in [("node", Vec::from_iter(nodes)), ("server", Vec::from_iter(servers))] {
+        let timed = parts.iter().filter_map(|(at, it)| Some(((*at).clone(), it.micros? as f64)));
+        let help = "Its usual round trip between nodes and memory servers, in microseconds";
+        samples.gauges(format!("cluster_{kind}_round_trip_micros"), help, kind, timed);
+        let late = parts.iter().map(|(at, it)| ((*at).clone(), f64::from(it.late)));
+        let help = "Whether it is lastingly far slower than its peers";
+        samples.gauges(format!("cluster_{kind}_late"), help, kind, late);
+    }
 }

@@ -5,6 +5,7 @@
 //! wait for evidence, and a leader can tell when another would do better.
 
 mod choice;
+mod lateness;
 mod probation;
 mod search;
 
@@ -23,6 +24,7 @@ use crate::clock::{Awake, Streak, TICK};
 use crate::leases::Leases;
 use crate::state::Kind;
 use choice::{Candidate, Choice, Damage, Servers, Worth};
+use lateness::Lateness;
 use probation::Failures;
 
 /// How long a member stays out of the group before it is left out.
@@ -114,6 +116,8 @@ struct Entry {
     probation: Option<(Duration, Streak)>,
     /// It is on probation, and others can do the work.
     is_passed_over: bool,
+    /// It is late, and others can do the work.
+    is_relieved: bool,
 }
 
 impl Entry {
@@ -141,6 +145,9 @@ pub(crate) struct Group {
     /// The members that are not being evicted, as of the last review.
     entries: BTreeMap<Incarnation, Entry>,
     failures: Failures,
+    pub lateness: Lateness,
+    /// The server that the group does without only because it is late.
+    set_aside: Option<ServerId>,
     choice: Choice,
     /// The servers that the group does without. `None` while there is no group.
     unused: Option<Servers>,
@@ -182,7 +189,18 @@ impl Group {
     /// The members to give work to. While there is no group, those of the last one are the best guess.
     pub fn fit(&self) -> impl Iterator<Item = Incarnation> {
         let is_fit = |entry: &Entry| entry.is_in() || !self.exists() && entry.is_incumbent;
-        self.entries.iter().filter(move |(_, entry)| is_fit(entry)).map(|(id, _)| *id)
+        let fit = self.entries.iter().filter(move |(_, entry)| is_fit(entry) && !entry.is_relieved);
+        fit.map(|(id, _)| *id)
+    }
+
+    /// Whether a member is to give up its work because it is late.
+    pub fn relieves(&self, id: Incarnation) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.is_relieved)
+    }
+
+    /// Whether the group does without a server because it is late.
+    pub fn sets_aside(&self, server: ServerId) -> bool {
+        self.set_aside == Some(server)
     }
 
     /// Why a member is out of the group, if that is beyond doubt.
@@ -265,6 +283,8 @@ impl Group {
             self.entries.keys().copied().filter(|id| !out.contains_key(id)).collect();
         ids.sort_by_key(|id| &self.entries[id].address);
         let guests = Vec::from_iter(ids.extract_if(.., |id| self.entries[id].is_guest()));
+        let reaches = ids.iter().filter_map(|id| Some((*id, &self.entries[id].reach.as_ref()?.1)));
+        self.lateness.review(&Vec::from_iter(reaches), &state.map, now);
         let places = self.select(&ids, state, now);
         out.extend(ids.iter().zip(places).filter_map(|(id, reason)| Some((*id, reason?))));
         ids.retain(|id| !out.contains_key(id) && state.map.members[id].applicant.index_budget > 0);
@@ -282,6 +302,7 @@ impl Group {
         }
         self.confirm(now);
         self.serve_probations(state, now);
+        self.relieve_late_members(state);
         self.standing.callers = leases.callers();
         self.compare(leases, now);
     }
@@ -322,6 +343,32 @@ impl Group {
         }
         let on_probation = self.entries.values().filter(|entry| entry.probation.is_some());
         self.failures.age(on_probation.map(|entry| &*entry.address), now);
+    }
+
+    fn relieve_late_members(&mut self, state: &State) {
+        let is_late = |id: &Incarnation| self.lateness.of_member(*id).verdict.is_late();
+        let has_stand_in = (self.entries.iter())
+            .any(|(id, it)| it.is_in() && !is_late(id) && state.map.members[id].takes_shards());
+        for (id, entry) in &mut self.entries {
+            entry.is_relieved = has_stand_in && is_late(id);
+        }
+    }
+
+    /// A late server that can be done without, beside those that are `unused`. It is only ever one,
+    /// since the pool need not have room for the loss of more.
+    fn late_server(&self, unused: &Servers, state: &State) -> Option<ServerId> {
+        let can_spare = |late: &ServerId| {
+            let without = unused | &Servers::from([*late]);
+            let left = state.map.servers.iter().filter(|(id, _)| !without.contains(id));
+            // The first shards wait for every server.
+            state.formed()
+                && left.filter(|(_, row)| row.up && !row.draining).count() >= 2
+                && state.last_replicas(*late) == 0
+                && damage(&without, state) == damage(unused, state)
+        };
+        let late = self.lateness.late_servers().filter(|id| !unused.contains(id)).filter(can_spare);
+        let time = |id| self.lateness.of_server(id).reading.map(|it| it.own);
+        late.max_by_key(|id| (self.down.contains(id), self.sets_aside(*id), time(*id)))
     }
 
     /// A guest has no say in the choice. It is in if it reaches the `stewards` and servers chosen.
@@ -369,9 +416,10 @@ impl Group {
         self.choice.update(self.candidates(ids, state));
         let servers = &state.map.servers;
         self.down = servers.iter().filter(|(_, row)| !row.up).map(|(id, _)| *id).collect();
-        let Some((unused, largest)) = self.choice.choose(&self.down, |down| damage(down, state))
+        let Some((mut unused, mut largest)) =
+            self.choice.choose(&self.down, |down| damage(down, state))
         else {
-            (self.unused, self.standing.service) = Default::default();
+            (self.unused, self.standing.service, self.set_aside) = Default::default();
             self.healing_until = now + LASTING;
             return vec![Some(Reason::NoSteward); ids.len()];
         };
@@ -381,6 +429,13 @@ impl Group {
         // A search that was cut short may have found fewer than the incumbents.
         let worth = Worth::of(&largest, &unused).max(Worth::of(&group, &unused));
         self.standing.service = Some((Reverse(damage(&unused, state)), worth));
+        // This has no part in the standing, or a coordinator that has yet to find it out would seem better.
+        self.set_aside = self.late_server(&unused, state);
+        if let Some(late) = self.set_aside {
+            unused.insert(late);
+            (group, largest) =
+                (self.choice.gather(&unused, true), self.choice.gather(&unused, false));
+        }
         // Those that it displaces are left out only after their confirmation, which counts towards this.
         let lasting = LASTING - CONFIRM_STALL;
         if self.could_be_larger.lasted(largest.len() > group.len(), lasting, now) {

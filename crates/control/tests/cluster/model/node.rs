@@ -212,6 +212,7 @@ impl Node {
             stall: self.stall,
             writing_to: Vec::new(),
             is_guest: self.is_guest,
+            ..Reach::default()
         }
     }
 

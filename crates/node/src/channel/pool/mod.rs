@@ -10,9 +10,10 @@ use std::time::Duration;
 use hotshard_format::MAX_VALUE;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, ServerId};
+use hotshard_format::lateness::{LINK_SLACK, Reading};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
-use hotshard_map::{Counters, Map};
+use hotshard_map::{Counters, Map, PoolLink};
 use hotshard_wire::verb::{self, DONE, Verb};
 use hotshard_wire::{Identity, Role, handshake, region};
 use rustc_hash::FxHashMap;
@@ -20,6 +21,7 @@ use rustc_hash::FxHashMap;
 pub use self::server::Tokens;
 use self::server::{LEAST_WINDOW, Server};
 use crate::channel::dial::Links;
+use crate::pace::Every;
 use crate::{Io, LinkId};
 
 /// An idle link carries a read of the fence word this often.
@@ -45,6 +47,9 @@ const HEDGE_EVERY: Duration = Duration::from_millis(2);
 /// Hedged reads may be one part in this many of what the pool sends, and may run this many bytes ahead.
 const HEDGE_SHARE: usize = 32;
 const HEDGE_AHEAD: usize = 4 << 20;
+
+/// The servers' round trips are compared this often.
+const COMPARE_EVERY: Duration = Duration::from_millis(20);
 
 /// The most bad replicas that are remembered. One that is forgotten is just read again.
 const BAD_REPLICAS: usize = 1 << 14;
@@ -91,6 +96,7 @@ pub struct Pool<T> {
     hedged: usize,
     /// Replicas that did not hold the record that was expected there.
     bad_replicas: FxHashMap<Address, ServerId>,
+    comparing: Every,
 }
 
 impl<T: Token> Pool<T> {
@@ -119,10 +125,21 @@ impl<T: Token> Pool<T> {
         self.servers[at].ready
     }
 
-    /// Whether the server is ready and answers promptly.
+    /// Whether the server is ready and no reply is overdue.
     #[inline]
     pub fn is_healthy(&self, id: ServerId) -> bool {
         self.position(id).is_some_and(|at| self.servers[at].is_healthy())
+    }
+
+    /// Whether the server is healthy, and not far later than the others.
+    #[inline]
+    pub fn is_prompt(&self, id: ServerId) -> bool {
+        self.position(id).is_some_and(|at| self.servers[at].is_prompt())
+    }
+
+    /// Orders servers for a read, the best first.
+    pub fn rank(&self, id: ServerId) -> (bool, bool) {
+        (!self.is_prompt(id), !self.is_healthy(id))
     }
 
     /// Whether what waits on the server would be better sent to another.
@@ -213,7 +230,8 @@ impl<T: Token> Pool<T> {
             let position = self.position(replica.server)?;
             let server = &self.servers[position];
             let trouble = usize::from(server.is_full(1)) + usize::from(server.slow);
-            let trouble = trouble + 4 * usize::from(bad == Some(replica.server));
+            let trouble =
+                trouble + usize::from(server.late) + 4 * usize::from(bad == Some(replica.server));
             let far = usize::from(side.is_some() && side != map.side_of(replica.server));
             let cost = (trouble << 40 | far << 39 | (server.outstanding + planned(position)) << 1)
                 + (which ^ self.turn);
@@ -308,9 +326,9 @@ impl<T: Token> Pool<T> {
         let server = &mut self.servers[at];
         server.dial.close(now, links);
         if server.ready {
-            self.broken.push((server.id, server.abandon().collect()));
+            self.broken.push((server.id, server.abandon(now).collect()));
         } else {
-            server.abandon().for_each(drop);
+            server.abandon(now).for_each(drop);
         }
     }
 
@@ -330,6 +348,7 @@ impl<T: Token> Pool<T> {
         let server = &mut self.servers[at];
         let (&DONE, results) = body.split_first()? else { return None };
         server.sent.front().filter(|sent| sent.reply_bytes == results.len())?;
+        server.carried += if server.ready { results.len() } else { 0 };
         server.ready = true;
         self.hedged = self.hedged.saturating_sub(results.len() / HEDGE_SHARE);
         Some((server.id, server.answered(now)?, results))
@@ -370,8 +389,35 @@ impl<T: Token> Pool<T> {
         self.servers.iter().filter(silent).map(|server| server.id).collect()
     }
 
-    /// Notices servers that are slow or whose links are broken.
+    /// The links that have carried an answer.
+    pub fn links(&self, now: Moment) -> Vec<PoolLink> {
+        let link = |server: &Server<T>| {
+            let (round_trip, bytes_per_s) =
+                (server.usual_round_trip(now)?, server.traffic.per_second());
+            Some(PoolLink { server: server.id, round_trip, bytes_per_s })
+        };
+        self.servers.iter().filter_map(link).collect()
+    }
+
+    fn compare(&mut self, now: Moment) {
+        for server in &mut self.servers {
+            server.traffic.count(std::mem::take(&mut server.carried) as u64, now);
+        }
+        let timed = self
+            .servers
+            .iter_mut()
+            .filter_map(|it| Some((it.usual_round_trip(now)?, &mut it.late)));
+        let (times, flags): (Vec<_>, Vec<_>) = timed.unzip();
+        for (late, reading) in flags.into_iter().zip(Reading::of_each(&times)) {
+            *late = reading.is_late(LINK_SLACK);
+        }
+    }
+
+    /// Notices servers that are late or slow, or whose links are broken.
     pub fn watch(&mut self, map: &Map, now: Moment, counters: &mut Counters, links: &mut Links) {
+        if self.comparing.due(now, COMPARE_EVERY) {
+            self.compare(now);
+        }
         for at in 0..self.servers.len() {
             let server = &mut self.servers[at];
             if server.overdue_at() > now {
@@ -433,18 +479,18 @@ impl<T: Token> Pool<T> {
         self.servers.iter().any(|server| server.out.len() >= LADEN)
     }
 
-    /// By how much round trips lately exceed the shortest, on average over the servers that answer.
+    /// By how much round trips lately exceed the shortest, on average over the prompt servers.
     pub fn queueing(&self) -> Duration {
-        let healthy = self.servers.iter().filter(|server| server.is_healthy());
+        let healthy = self.servers.iter().filter(|server| server.is_prompt());
         let (sum, count) = healthy
             .fold((Duration::ZERO, 0), |(sum, count), server| (sum + server.queueing(), count + 1));
         sum / count.max(1)
     }
 
-    /// The longest that frames have kept standing in the queue of a server.
+    /// The longest that frames have kept standing in the queue of a server that is in use.
     #[inline]
     pub fn backlog(&self) -> Duration {
-        let ready = self.servers.iter().filter(|server| server.ready);
+        let ready = self.servers.iter().filter(|server| server.ready && server.up);
         ready.map(|server| server.backlog.standing()).max().unwrap_or_default()
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use hotshard_format::ids::{MapVersion, ServerId};
+use hotshard_format::lateness::Timing;
 use hotshard_format::time::Moment;
 use hotshard_wire::frame;
 use hotshard_wire::verb::Verb;
@@ -12,7 +13,7 @@ use super::Token;
 use super::backlog::Backlog;
 use crate::channel::dial::Dial;
 use crate::channel::window::Window;
-use crate::pace::Every;
+use crate::pace::{Every, Rate};
 
 /// A frame is ended once it, or its reply, is this long.
 const FRAME_BYTES: usize = 256 << 10;
@@ -43,6 +44,12 @@ pub struct Server<T> {
     pub ready: bool,
     /// A reply is overdue.
     pub slow: bool,
+    /// It answers, but far later than the other servers.
+    pub late: bool,
+    timing: Timing,
+    /// The bytes that the link has carried since `traffic` last took them in, its padded first frame aside.
+    pub carried: usize,
+    pub traffic: Rate,
     /// It is so long overdue that the server is reported.
     pub silent: bool,
     /// When its reads may next be moved to other replicas.
@@ -85,6 +92,11 @@ impl<T: Token> Server<T> {
     #[inline]
     pub fn is_healthy(&self) -> bool {
         self.ready && !self.slow
+    }
+
+    #[inline]
+    pub fn is_prompt(&self) -> bool {
+        self.is_healthy() && !self.late
     }
 
     /// Whether the replies that it owes are `times` what it should be asked for at once.
@@ -130,6 +142,7 @@ impl<T: Token> Server<T> {
             self.end_frame();
         }
         (self.last_sent, self.hurried) = (now, false);
+        self.carried += if self.ready { self.out.len() } else { 0 };
         let leaving = self.sent.iter_mut().rev().take_while(|sent| sent.at == Moment::NEVER);
         leaving.map(|sent| sent.at = now).count() as u64
     }
@@ -149,6 +162,7 @@ impl<T: Token> Server<T> {
         self.least_round_trip = self.least_round_trip.into_iter().chain([now - sent.at]).min();
         let wait = (now - sent.at).saturating_sub(self.least_round_trip.unwrap_or_default());
         self.backlog.note(wait, sent.at, now);
+        self.timing.note(sent.at, now);
         // The server closed any older connection before it answered on this one.
         self.abandoned_from = None;
         self.outstanding -= sent.tokens.len();
@@ -157,6 +171,12 @@ impl<T: Token> Server<T> {
         (self.slow, self.silent) = (false, false);
         self.dial.works();
         Some(sent.tokens)
+    }
+
+    /// How long its answers have lately taken, if it has a connection.
+    pub fn usual_round_trip(&self, now: Moment) -> Option<Duration> {
+        self.dial.open()?;
+        self.timing.usual_by(now, self.sent.iter().map(|sent| sent.at))
     }
 
     pub fn queueing(&self) -> Duration {
@@ -202,7 +222,11 @@ impl<T: Token> Server<T> {
     }
 
     /// Forgets the connection, and returns the tokens that it leaves unanswered, in order.
-    pub fn abandon(&mut self) -> impl Iterator<Item = T> {
+    pub fn abandon(&mut self, now: Moment) -> impl Iterator<Item = T> {
+        // Otherwise one that is so late that it keeps being taken for dead would never be timed.
+        if let Some(oldest) = self.sent.front().filter(|sent| sent.at < now) {
+            self.timing.note(oldest.at, now);
+        }
         (self.ready, self.slow, self.outstanding, self.open_reply) = (false, false, 0, 0);
         (self.abandoned_from, self.open_changes_from) = (self.changing_from(), None);
         (self.replies, self.least_round_trip, self.hurried) = (Window::default(), None, false);

@@ -123,7 +123,7 @@ impl CatchUp {
                 return None;
             }
             let start = Address { segment, born: row.born, offset: 0 };
-            let reader = LogReader::new(&ctx.map, start, |server| !ctx.pool.is_healthy(server));
+            let reader = LogReader::new(&ctx.map, start, |server| ctx.pool.rank(server));
             Some((reader, writer))
         });
         let tails = ctx.map.tails_in_place.iter();

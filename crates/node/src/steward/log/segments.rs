@@ -135,7 +135,7 @@ impl Segments {
         self.stale = true;
     }
 
-    /// Finds room for a batch on two prompt servers, or unless it is a `hedge`, on any two. Streams
+    /// Finds room for a batch on two prompt servers, or else two healthy ones, or unless it is a `hedge`, on any two. Streams
     /// share a segment only if there is no other.
     pub fn place(
         &mut self,
@@ -155,8 +155,9 @@ impl Segments {
                 };
                 fit.min_by_key(|(_, open)| rank(open)).map(|(at, _)| at)
             };
-            let prompt = first(&|server| ctx.pool.is_healthy(server));
-            let at = prompt.or_else(|| first(&|server| !hedge && ctx.pool.is_ready(server)))?;
+            let at = first(&|server| ctx.pool.is_prompt(server))
+                .or_else(|| first(&|server| ctx.pool.is_healthy(server)))
+                .or_else(|| first(&|server| !hedge && ctx.pool.is_ready(server)))?;
             let open = &mut self.open[at];
             let address = open.next;
             if length as usize <= open.room(ctx) {
@@ -331,11 +332,12 @@ impl Segments {
 }
 
 impl Steward {
-    /// The servers of an open segment, if both are prompt. A recovery of this node fences one of them.
+    /// The servers of an open segment, if both are healthy. A recovery of this node fences one of them.
     pub fn witnesses(&self, pool: &Pool<Purpose>) -> Option<SmallVec<[ServerId; 2]>> {
         let open = self.log.segments.open.iter().filter(|open| !open.closed);
-        open.map(|open| SmallVec::from_iter(open.replicas.iter().map(|replica| replica.server)))
-            .find(|servers| servers.iter().all(|server| pool.is_healthy(*server)))
+        let pairs = open.map(|open| SmallVec::from_iter(open.replicas.iter().map(|it| it.server)));
+        let prompt = pairs.clone().find(|pair| pair.iter().all(|server| pool.is_prompt(*server)));
+        prompt.or_else(|| pairs.clone().find(|pair| pair.iter().all(|it| pool.is_healthy(*it))))
     }
 
     /// Whether its shards would be better served after a recovery. That is not so if only its memory

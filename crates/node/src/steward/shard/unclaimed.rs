@@ -126,7 +126,7 @@ impl Unclaimed {
         while let Some(&segment) = self.unread.last() {
             let born = ctx.map.segment(segment).map(|row| row.born).unwrap_or_default();
             let start = Address { segment, born, offset: 0 };
-            let begin = || LogReader::new(&ctx.map, start, |server| !ctx.pool.is_healthy(server));
+            let begin = || LogReader::new(&ctx.map, start, |server| ctx.pool.rank(server));
             match self.reader.get_or_insert_with(begin).next(ctx)? {
                 Found::Batch(batch) => {
                     for entry in &batch.stored.entries {

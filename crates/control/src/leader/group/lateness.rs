@@ -1,0 +1,99 @@
+//! Which servers and members are late, from each member's round trips to each server.
+//!
+//! A server's time is what most members see, and a member's is what it sees of most servers. So a slow
+//! observer condemns only itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hotshard_format::ids::{Incarnation, ServerId};
+use hotshard_format::lateness::{LINK_SLACK, Reading, Verdict, most_within};
+use hotshard_map::{Map, Reach};
+
+use crate::clock::Awake;
+
+/// Fewer bytes a second than this fill no link.
+const TRICKLE: u64 = 256 << 10;
+
+/// What is known of one server or member.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Part {
+    pub reading: Option<Reading>,
+    pub verdict: Verdict,
+}
+
+impl From<Part> for crate::Lateness {
+    fn from(part: Part) -> Self {
+        Self::new(part.reading, part.verdict)
+    }
+}
+
+/// A part's round trip, its traffic in bytes a second, and how much delay its own work explains.
+type Sample = (Duration, u64, Duration);
+
+#[derive(Debug, Default)]
+pub(crate) struct Lateness {
+    servers: BTreeMap<ServerId, Part>,
+    members: BTreeMap<Incarnation, Part>,
+    reviewed: Awake,
+}
+
+impl Lateness {
+    pub fn of_server(&self, id: ServerId) -> Part {
+        self.servers.get(&id).copied().unwrap_or_default()
+    }
+
+    pub fn of_member(&self, id: Incarnation) -> Part {
+        self.members.get(&id).copied().unwrap_or_default()
+    }
+
+    /// The servers that are condemned.
+    pub fn late_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.servers.iter().filter(|(_, part)| part.verdict.is_late()).map(|(id, _)| *id)
+    }
+
+    pub fn review(&mut self, reaches: &[(Incarnation, &Reach)], map: &Map, now: Awake) {
+        let span = now - std::mem::replace(&mut self.reviewed, now);
+        self.servers.retain(|id, _| map.servers.contains_key(id));
+        self.members.retain(|id, _| map.members.contains_key(id));
+        let mut seen = BTreeMap::<ServerId, (Vec<Duration>, u64)>::new();
+        for link in reaches.iter().flat_map(|(_, reach)| &reach.links) {
+            let (round_trips, bytes) = seen.entry(link.server).or_default();
+            round_trips.push(link.round_trip);
+            *bytes = bytes.saturating_add(link.bytes_per_s);
+        }
+        let servers = seen.into_iter().filter_map(|(id, (round_trips, bytes))| {
+            Some((id, (most_within(round_trips)?, bytes, Duration::ZERO)))
+        });
+        // Nodes spare a late server, so one that still carries its share has a queue and no fault.
+        judge(&mut self.servers, servers.unzip(), 0.0, span);
+        let members = reaches.iter().filter_map(|(id, reach)| {
+            let round_trip = most_within(reach.links.iter().map(|link| link.round_trip))?;
+            let bytes =
+                reach.links.iter().map(|link| link.bytes_per_s).fold(0, u64::saturating_add);
+            Some((*id, (round_trip, bytes, reach.usual_stall)))
+        });
+        // Nothing spares a late member, so only more than its share is an excuse.
+        judge(&mut self.members, members.unzip(), 1.0, span);
+    }
+}
+
+/// A part's traffic begins to excuse it at `shares` times the usual, and does so wholly at one more.
+fn judge<Id: Ord>(
+    parts: &mut BTreeMap<Id, Part>,
+    (ids, samples): (Vec<Id>, Vec<Sample>),
+    shares: f64,
+    span: Duration,
+) {
+    parts.values_mut().for_each(|part| part.reading = None);
+    let times = Vec::from_iter(samples.iter().map(|(time, ..)| *time));
+    let usual = most_within(samples.iter().map(|(_, bytes, _)| *bytes)).unwrap_or_default();
+    let readings = Reading::of_each(&times).zip(samples);
+    for (id, (reading, (_, bytes, explained))) in ids.into_iter().zip(readings) {
+        let load = (bytes as f64 / usual.max(TRICKLE) as f64 - shares).clamp(0.0, 1.0);
+        let blame = if explained >= reading.excess() { 0.0 } else { (1.0 - load).powi(2) };
+        let part = parts.entry(id).or_default();
+        part.verdict.note(reading, LINK_SLACK, blame, span);
+        part.reading = Some(reading);
+    }
+}

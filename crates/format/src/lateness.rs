@@ -1,0 +1,241 @@
+//! How late a memory server, a node or a disk is.
+//!
+//! A [`Timing`] turns the times that a part's answers took into one. A [`Reading`] holds that against the
+//! part's peers, and decides what costs nothing to undo, such as which replica to read. A [`Verdict`]
+//! follows the readings over time, and decides what is costly, such as taking the part's work away.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::time::Moment;
+
+/// The delay that does not matter on a link. A lookup takes two round trips, and an auction 10 ms.
+pub const LINK_SLACK: Duration = Duration::from_millis(4);
+/// The same for a coordinator's disk. A failover takes about eight syncs, and has a second to spare.
+pub const DISK_SLACK: Duration = Duration::from_millis(25);
+
+/// A late part takes at least this many times as long as its peers.
+const TIMES: u32 = 3;
+/// The least length of a round, so that a hiccup of the scheduler falls within one.
+const ROUND: Duration = Duration::from_millis(50);
+/// A part is condemned after it has been late for this long, which is when a dead one is reported.
+const CONFIRM: Duration = Duration::from_millis(200);
+/// That holds for a delay of this many times the slack, or more. A smaller one must last longer in proportion.
+const GRAVE: u32 = 10;
+/// Promptness makes up for lateness at this fraction of the rate, so lateness that comes and goes adds up.
+const FORGIVING: u32 = 8;
+/// For how long a condemned part must be prompt. Each relapse doubles that, up to this many times.
+const FIRST_TERM: Duration = Duration::from_secs(3);
+const DOUBLINGS: u32 = 6;
+/// Relapses are forgotten after this long without one.
+const REMEMBERED: Duration = FIRST_TERM.saturating_mul(2 << DOUBLINGS);
+
+/// How long a part's answers have lately taken: the middle one of the means of three rounds.
+///
+/// An answer weighs as much as the time since the one before. A caller that waits for its answers gets
+/// more of them while the part is prompt, and those would otherwise hide the rest.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Timing {
+    /// The two rounds before the present one, the newer first.
+    past: [Option<Duration>; 2],
+    /// The present round's times in nanoseconds, each by its weight, and the sum of the weights.
+    sum: u128,
+    weight: u128,
+    /// When that round began. All that had been asked by then belongs to it, so one stall counts
+    /// once, however many answers it held up.
+    began: Moment,
+    last: Moment,
+}
+
+impl Timing {
+    #[inline]
+    pub fn note(&mut self, asked: Moment, answered: Moment) {
+        let weight = (answered - self.last).min(ROUND).as_nanos().max(1);
+        if self.weight == 0 || asked >= self.began && answered - self.began >= ROUND {
+            *self = Self { past: [self.mean(), self.past[0]], began: answered, ..Self::default() };
+        }
+        self.sum += (answered - asked).as_nanos() * weight;
+        (self.weight, self.last) = (self.weight + weight, answered);
+    }
+
+    fn mean(&self) -> Option<Duration> {
+        Some(Duration::from_nanos(self.sum.checked_div(self.weight)? as u64))
+    }
+
+    /// `None` before the first answer.
+    pub fn usual(&self) -> Option<Duration> {
+        most_within(self.past.into_iter().chain([self.mean()]).flatten())
+    }
+
+    /// The same, given when each question was asked that is still open, the oldest first. A part that
+    /// was late in one round is so known to be late again before its next answer comes.
+    pub fn usual_by(
+        &self,
+        now: Moment,
+        open: impl IntoIterator<Item = Moment>,
+    ) -> Option<Duration> {
+        let mut at_best = *self;
+        let next = open.into_iter().find(|asked| (self.began..now).contains(asked));
+        next.into_iter().for_each(|asked| at_best.note(asked, now));
+        Some(self.usual()?.max(at_best.usual()?))
+    }
+}
+
+/// The time that at least half of these do not exceed. So a part is slow only if most observers say so.
+pub fn most_within<T: Ord + Copy>(times: impl IntoIterator<Item = T>) -> Option<T> {
+    let mut times = Vec::from_iter(times);
+    times.sort_unstable();
+    times.get(times.len().checked_sub(1)? / 2).copied()
+}
+
+/// A part's time beside that of its peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    pub own: Duration,
+    /// What more than half of the others do not exceed. So where half of all are slow, none is late.
+    pub peers: Duration,
+}
+
+impl Reading {
+    /// The reading of each part, in the order of their times. A part that is alone is its own peer.
+    pub fn of_each(times: &[Duration]) -> impl Iterator<Item = Self> + use<'_> {
+        let mut sorted = times.to_vec();
+        sorted.sort_unstable();
+        let middle = times.len().saturating_sub(1) / 2;
+        times.iter().map(move |&own| {
+            let peers = sorted.get(middle + usize::from(own <= sorted[middle]));
+            Self { own, peers: peers.copied().unwrap_or(own) }
+        })
+    }
+
+    /// By how much it is behind its peers.
+    pub fn excess(self) -> Duration {
+        self.own.saturating_sub(self.peers)
+    }
+
+    pub fn is_late(self, slack: Duration) -> bool {
+        self.excess() >= slack.max((TIMES - 1) * self.peers)
+    }
+
+    /// Whether it is under half as far behind as a late part.
+    fn is_prompt(self, slack: Duration) -> bool {
+        !Self { own: self.own + self.excess(), ..self }.is_late(slack)
+    }
+}
+
+/// Whether a part is so lastingly late that the cluster should do without it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Verdict {
+    /// The lateness that promptness has not made up for.
+    debt: Duration,
+    /// While it is condemned, for how much longer it has to be prompt.
+    to_serve: Option<Duration>,
+    /// How often it has lately been condemned, and how long it is since that ended.
+    times: u32,
+    well_for: Duration,
+}
+
+impl Verdict {
+    pub fn is_late(&self) -> bool {
+        self.to_serve.is_some()
+    }
+
+    /// Takes in a reading that has held for `span`. `blame` is from 0 to 1, and is less the better the
+    /// part's own work explains its delay. That keeps it from being condemned, but does not release it.
+    pub fn note(&mut self, reading: Reading, slack: Duration, blame: f64, span: Duration) {
+        let is_late = reading.is_late(slack);
+        if let Some(left) = self.to_serve {
+            let served = if reading.is_prompt(slack) { span } else { Duration::ZERO };
+            self.to_serve = if is_late { Some(self.term()) } else { left.checked_sub(served) };
+            return;
+        }
+        self.well_for += span;
+        if self.well_for >= REMEMBERED {
+            self.times = 0;
+        }
+        let blamed = span.mul_f64(if is_late { blame } else { 0.0 });
+        let gravity = reading.excess().div_duration_f64(GRAVE * slack).min(1.0);
+        self.debt = (self.debt + blamed.mul_f64(gravity))
+            .saturating_sub(span.saturating_sub(blamed) / FORGIVING);
+        if self.debt >= CONFIRM {
+            *self = Self { times: self.times + 1, ..Self::default() };
+            self.to_serve = Some(self.term());
+        }
+    }
+
+    fn term(&self) -> Duration {
+        FIRST_TERM * (1 << (self.times - 1).min(DOUBLINGS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn late(micros: &[u64]) -> Vec<usize> {
+        let times = Vec::from_iter(micros.iter().map(|it| Duration::from_micros(*it)));
+        let readings = Reading::of_each(&times).enumerate();
+        readings.filter(|(_, it)| it.is_late(LINK_SLACK)).map(|(at, _)| at).collect()
+    }
+
+    #[test]
+    fn a_part_is_late_only_beside_peers_of_which_most_are_prompt() {
+        assert_eq!(late(&[100, 5000, 200]), [1]);
+        assert_eq!(late(&[20_000, 100]), [0]);
+        assert_eq!(late(&[20_000, 100, 100, 400_000, 100]), [0, 3]);
+        for fine in [&[100, 3000, 100][..], &[60_000, 90_000, 40_000], &[100, 9000, 9000], &[9000]]
+        {
+            assert_eq!(late(fine), [0; 0], "{fine:?}");
+        }
+    }
+
+    /// Asks every 10 ms for a minute, of a part whose delay at each moment is given, both in
+    /// milliseconds. Returns when the verdict changed.
+    fn changes(delay: impl Fn(u64) -> u64) -> Vec<u64> {
+        let (mut timing, mut verdict, mut changes) =
+            (Timing::default(), Verdict::default(), Vec::new());
+        let (mut under_way, step) = (std::collections::VecDeque::new(), Duration::from_millis(1));
+        let moment = |millis| Moment(millis * 1_000_000);
+        for now in 0..60_000 {
+            under_way.extend((now % 10 == 0).then(|| (now, now + delay(now))));
+            while let Some((asked, _)) = under_way.pop_front_if(|(_, due)| *due <= now) {
+                timing.note(moment(asked), moment(now));
+            }
+            let open = under_way.iter().map(|(asked, _)| moment(*asked));
+            let (own, was_late) =
+                (timing.usual_by(moment(now), open).unwrap_or_default(), verdict.is_late());
+            verdict.note(Reading { own, peers: step / 5 }, LINK_SLACK, 1.0, step);
+            changes.extend((verdict.is_late() != was_late).then_some(now));
+        }
+        changes
+    }
+
+    #[test]
+    fn a_stall_now_and_then_condemns_nobody() {
+        assert_eq!(changes(|now| 300u64.saturating_sub((now + 1000) % 2000)), [0; 0]);
+    }
+
+    #[test]
+    fn the_later_a_part_is_the_sooner_it_is_condemned_and_it_comes_back() {
+        for (delay, within) in [(5, 2000), (20, 600), (100, 400), (400, 700)] {
+            let changes = changes(|now| if (1000..9000).contains(&now) { delay } else { 0 });
+            assert!(matches!(changes[..], [_, 12_000..13_000]), "{delay}: {changes:?}");
+            assert!(changes[0] <= 1000 + within, "{delay}: {changes:?}");
+        }
+    }
+
+    #[test]
+    fn rising_and_wavering_lateness_condemn_once() {
+        assert_eq!(changes(|now| now / 100).len(), 1);
+        assert_eq!(changes(|now| 3 + now / 300 % 4).len(), 1);
+        for half in [20, 100, 500, 2500] {
+            assert_eq!(changes(|now| now / half % 2 * 100).len(), 1, "{half}");
+        }
+    }
+
+    #[test]
+    fn lateness_that_keeps_coming_back_is_condemned_for_good() {
+        assert_eq!(changes(|now| if now % 10_000 < 2000 { 100 } else { 0 }).len(), 5);
+    }
+}
