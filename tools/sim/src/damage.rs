@@ -163,7 +163,9 @@ impl World {
         {
             let (records, trailer, end) =
                 (at + HEAD, at + head.trailer.start.min(batch.len()), at + batch.len());
-            batches.push([at..records, records..trailer, trailer..end][part as usize].clone());
+            // No checksum covers the padding after the trailer, so a flip there would be no damage.
+            let covered = end.min(at + head.trailer.end);
+            batches.push([at..records, records..trailer, trailer..covered][part as usize].clone());
             at = end;
         }
         let nth = match which {
