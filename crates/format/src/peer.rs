@@ -8,7 +8,7 @@ use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 pub use crate::cursor::Cursor;
-use crate::ids::{Epoch, MapVersion, RequestId, ShardId};
+use crate::ids::{Epoch, RequestId, ShardId};
 use crate::record::Kind;
 use crate::slot::{Fingerprint, Slot};
 use crate::time::{Moment, UnixMillis};
@@ -117,8 +117,8 @@ pub enum Message<'a> {
     Released(ShardId, Epoch),
     /// Asks a steward to show that it is still one. Its reply follows all invalidations so far.
     Vouch(u64),
-    /// With the version in which it last saw a shard's row change, or with none if it cannot vouch.
-    Vouched(u64, Option<MapVersion>),
+    /// Says whether it can.
+    Vouched(u64, bool),
     /// The steward of this epoch asks a former one for a page of the index.
     Claim(ShardId, Epoch, u32),
     /// All slots of that page by position, or none if it cannot be given now.

@@ -17,11 +17,33 @@ pub enum Rule {
     StewardLease,
     /// A cell's check is bound to its table and its position.
     BoundChecks,
-    /// A direct read counts only if lease and table still hold when the bucket is back.
-    DirectReadCheck,
+    /// A direct read counts only once floor words that were read after it have let it pass.
+    CircleAfterSlot,
+    /// Those are the words of all servers of a circle.
+    WholeCircle,
+    /// A direct read counts only if the shard has not been retabled since it was sent.
+    SameTables,
+    /// The floor rises by words only if every circle has one.
+    EveryCircle,
+    /// That includes the circles of former maps, until the floor has passed them.
+    FormerCircles,
+    /// The members' confirmations raise the floor only once it has passed the last eviction.
+    WordsAfterEviction,
+    /// No version is settled, and so no memory is used again, before the floor has reached it.
+    ReuseAfterFloor,
+    /// A write begins or becomes visible only once the floor has passed the shard's retabling.
+    PublishAfterFloor,
+    /// A change of steward retables the shard.
+    HeirAfterFloor,
+    /// An evicted node's shards are dealt out only once the floor has passed its eviction.
+    DealAfterEviction,
+    /// And their retabling.
+    DealAfterRetabling,
+    /// An origin reports a result from a tail only once the recovery is done.
+    ReportWhenDone,
     /// A write to a shard with direct readers is visible only once the primary table has it.
     WriteThrough,
-    /// A new steward or table takes no write until the old readers have let go.
+    /// A new steward takes no write until the old one has let go.
     Barrier,
     /// An old steward that is evicted before it has let go is fenced before its heir writes.
     FenceBeforeHeir,
@@ -29,8 +51,6 @@ pub enum Rule {
     Recall,
     /// A steward answers from its memory only once something that it sent later shows that it may.
     Proof,
-    /// A direct read counts only once the steward has vouched for it.
-    VouchForTables,
     /// A voucher counts only once all frames before it have been acted on.
     VoucherInOrder,
     /// A reshape is proposed only once the shard's writes are in all its tables.

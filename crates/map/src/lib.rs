@@ -6,6 +6,7 @@ mod bequest;
 mod berth;
 mod counters;
 mod deltas;
+mod floor;
 mod map;
 mod marks;
 mod message;
@@ -19,6 +20,7 @@ pub use berth::{BadRack, Berth, Domain, Rack, Side};
 pub use bytes::Bytes;
 pub use counters::Counters;
 pub use deltas::{Deltas, Packed};
+pub use floor::{CIRCLE, Circle, Circles, FloorCheck};
 pub use map::{Ageing, Change, Delta, Globals, Map, Passed, Settings, Space};
 pub use marks::{Mark, Place};
 pub use message::{

@@ -8,7 +8,7 @@ use hotshard_format::layout::Layout;
 use hotshard_format::time::{UnixMillis, Uptime};
 use serde::{Deserialize, Serialize};
 
-use crate::{InPlace, Mark, Member, Recovery, Rules, Segment, Server, Shard};
+use crate::{Circles, InPlace, Mark, Member, Recovery, Rules, Segment, Server, Shard};
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,8 +52,13 @@ impl Space {
 pub struct Globals {
     /// The barrier. Every member has seen this version, and no write or swap that it sent under an
     /// earlier one can still run on a server that is up in it. Members that are being evicted
-    /// count.
+    /// count. It is never above the floor.
     pub settled: MapVersion,
+    /// No lookup by an older map [passes](crate::FloorCheck) any more, not even an evicted node's. It
+    /// does not wait for a member that is late.
+    pub floor: MapVersion,
+    /// The newest [`Shard::retabled`].
+    pub last_retabling: MapVersion,
     /// The newest version that something waits to see settled. Nodes hurry to confirm it.
     pub awaited: MapVersion,
     /// The version of the newest eviction.
@@ -78,6 +83,7 @@ pub struct Map {
     pub fences: BTreeMap<Seat, Incarnation>,
     /// A server that restarted or was removed is in no row of the map any more.
     pub servers: BTreeMap<ServerId, Server>,
+    pub circles: Circles,
     /// Empty until the cluster has formed.
     pub shards: Vec<Shard>,
     pub segments: Vec<Option<Segment>>,
@@ -140,6 +146,7 @@ pub enum Change {
     Member(Incarnation, Option<Member>),
     Fence(Seat, Incarnation),
     Server(ServerId, Option<Server>),
+    Circles(Circles),
     /// A new shard has the next id.
     Shard(ShardId, Shard),
     Segment(SegmentId, Option<Segment>),
@@ -176,6 +183,7 @@ impl Map {
             Change::Member(id, row) => set(&mut self.members, id, row),
             Change::Fence(seat, fenced) => set(&mut self.fences, seat, Some(fenced)),
             Change::Server(id, row) => set(&mut self.servers, id, row),
+            Change::Circles(circles) => self.circles = circles,
             Change::Recovery(id, row) => set(&mut self.recoveries, id, row),
             Change::Mark(mark, true) => drop(self.marks.insert(mark)),
             Change::Mark(mark, false) => drop(self.marks.remove(&mark)),

@@ -53,9 +53,9 @@ pub enum Proposal {
     /// From the recoverer, in this attempt: decides the tail, unless one is decided. It lies in `room`,
     /// or else in the evicted node's open segments, which are then pinned.
     Decide { evicted: Incarnation, attempt: u32, tail: Tail },
-    /// The decided tail is in all mapped tables. Once the `retabled` of each of the evicted node's
-    /// shards is settled, this seals its segments and deals its shards out under new epochs. If the
-    /// tail or its copy is lost, the shards lose their tables instead.
+    /// The decided tail is in all mapped tables. Once the evicted node is
+    /// [out of sight](crate::Map::is_out_of_sight), this seals its segments and deals its shards out under
+    /// new epochs. If the tail or its copy is lost, the shards lose their tables instead.
     Recovered { evicted: Incarnation },
     /// The member wants to leave: it turns draining.
     Drain,
@@ -112,4 +112,6 @@ pub enum Proposal {
     Waive { shard: ShardId, epoch: Epoch },
     /// Says in which rack the member runs.
     Rack(crate::Rack),
+    /// Floor words at or above this version [shut all circles](crate::Map::shuts_all_circles).
+    Floor(MapVersion),
 }

@@ -203,11 +203,8 @@ pub struct Shard {
     /// Tables that only the steward writes, and that a reshape will put in place of `tables`. If it
     /// has one replica, the reshape keeps a current table as the other.
     pub draft: Option<Tables>,
-    /// The version that last turned the shard from pooled to owned. Until it is settled, nodes
-    /// may still read the primary table directly.
-    pub direct_until: MapVersion,
-    /// The version that last changed the primary table while the shard was pooled or
-    /// `direct_until` was not settled. Until it is settled, no write may become visible.
+    /// The version that last took a current table away, changed the steward or turned it owned. Older
+    /// maps would miss its writes, so none begins or becomes visible until the floor has reached this.
     pub retabled: MapVersion,
     /// The version of the last reshape that changed the steward. The old steward may answer reads
     /// until that is settled or it says that it has let go, so until then no write may begin.

@@ -150,11 +150,10 @@ impl Context {
         &self.map.shards[id.index()]
     }
 
-    /// Whether any node may be reading the shard's primary table.
+    /// Whether nodes read the shard's primary table. Those that did by an older map hold its writes up.
     #[inline]
     pub fn has_direct_readers(&self, id: ShardId) -> bool {
-        let shard = self.shard(id);
-        !shard.placement.owned || self.map.globals.settled < shard.direct_until
+        !self.shard(id).placement.owned
     }
 
     /// Asks for a poll no later than `moment`.

@@ -15,6 +15,7 @@ mod cutoff;
 mod damage;
 mod departure;
 mod fetcher;
+mod floor;
 mod hot_keys;
 mod job;
 mod large_replies;

@@ -2,7 +2,7 @@
 
 use hotshard_format::Fingerprint;
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::{BatchNumber, Epoch, Incarnation, MapVersion, RequestId, ShardId};
+use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion, RequestId, ShardId};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 
@@ -28,7 +28,11 @@ pub enum Purpose {
     /// A part of one replica of a log, or other bytes that their reader polls for.
     Log(Reply),
     /// A lookup's buckets, straight from a pooled shard's primary table.
-    Direct(RequestId, Epoch),
+    Direct(RequestId),
+    /// The floor word, for the lookups of the check with this number.
+    Circle(u64),
+    /// The floor word as it was, when it was read or swapped in order to raise it.
+    Floor,
     /// Buckets for the steward's index.
     Buckets(Fetch),
     /// Unused slots for one of a new cluster's tables.
@@ -77,7 +81,7 @@ impl Token for Purpose {
             }
             Self::Buckets(fetch) => matches!(fetch.waiter, Waiter::Lookup(_)),
             Self::WriteBack(swap) => swap.awaited,
-            other => matches!(other, Self::Direct(..)),
+            other => matches!(other, Self::Direct(..) | Self::Circle(_)),
         }
     }
 

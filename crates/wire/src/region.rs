@@ -51,7 +51,10 @@ pub const ANSWER_BYTES: usize = 8 + REFUSAL_BYTES;
 pub const RACK: u64 = ANSWER + ANSWER_BYTES as u64;
 pub const RACK_BYTES: usize = 64;
 
+/// The oldest version of the map that may be read by. Nodes raise it, by compare-and-swap.
+pub const FLOOR: u64 = CLOCK + 8 + 512;
+
 /// Where the space for tables and segments begins.
 pub const FIRST_EXTENT: u64 = 16 << 10;
 
-const _: () = assert!(RACK + RACK_BYTES as u64 <= FIRST_EXTENT);
+const _: () = assert!(RACK + RACK_BYTES as u64 <= FLOOR && FLOOR + 8 <= FIRST_EXTENT);

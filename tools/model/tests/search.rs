@@ -58,13 +58,13 @@ fn any_events(count: u32, writes: u8) {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "a long search: up to 40 minutes"]
 fn any_two_events_and_two_writes() {
     any_events(2, 2);
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "a long search: up to 40 minutes"]
 fn any_three_events_and_a_write() {
     any_events(3, 1);
 }

@@ -143,6 +143,12 @@ impl World {
         let now = self.now();
         match (fault, host) {
             (Fault::Cut { others, way, span }, _) => self.cut(host, others, way, span),
+            (Fault::Maroon(span), _) => {
+                let island = self.any_circle().and(Hosts::only(host));
+                island
+                    .iter()
+                    .for_each(|it| self.cut(it, Hosts::ALL.without(island), Way::Both, span));
+            }
             (Fault::Block { others, way, span }, _) => {
                 self.block_datagrams(host, others, way, span)
             }

@@ -166,6 +166,9 @@ impl World {
                 }
                 let is_late = self.now() > open.deadline + GRACE && result != Err(Error::Unknown);
                 self.tally.add("writes answered past their deadlines", is_late.into());
+                let in_pause = self.faults.paused_until.iter().any(|until| *until > self.now());
+                let is_slow = in_pause && !open.excused && self.now() > open.call + 50 * MILLI;
+                self.tally.add("writes that took 50 ms in a pause", is_slow.into());
                 let action = translate::action(&sent.write);
                 let reply = translate::reply(&action, result);
                 // Its answer may come later, but it takes effect by its deadline or never.

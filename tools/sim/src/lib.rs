@@ -15,6 +15,7 @@ mod datagrams;
 mod dice;
 mod excuses;
 mod faults;
+mod floor;
 mod host;
 mod keys;
 mod last_index;

@@ -43,6 +43,7 @@ impl World {
     }
 
     pub(crate) fn map_changed(&mut self, delta: &Delta) {
+        self.check_floor(delta);
         self.litter(delta);
         self.tally_tails(delta);
         self.tally_changes(delta);

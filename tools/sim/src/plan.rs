@@ -276,6 +276,8 @@ pub enum Fault {
         way: Way,
         span: Nanos,
     },
+    /// It and all servers of a circle are cut off from the rest, so that no word can refuse its reads.
+    Maroon(Nanos),
     /// Its datagrams are dropped, while its streams work.
     Block {
         others: Hosts,

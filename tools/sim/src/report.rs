@@ -16,6 +16,8 @@ pub enum Check {
     Durable,
     /// While one node takes a shard's writes, no other serves it.
     Exclusive,
+    /// No node could read by a map that the floor has passed, or that misses a write.
+    Floor,
     /// Each job ends once, by its deadline.
     EndsOnce,
     /// Each error has a fault that explains it.

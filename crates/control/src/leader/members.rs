@@ -45,6 +45,7 @@ pub(super) fn settle(view: View) -> Option<Step> {
         return None;
     }
     let reached = members.keys().map(|id| view.leases.settled(*id)).fold(*version, Ord::min);
+    let reached = view.map.settled_by(reached);
     (reached > globals.settled).then_some(Step::Settle(reached))
 }
 

@@ -94,7 +94,6 @@ impl State {
                 epoch: Epoch(1),
                 tables,
                 draft: None,
-                direct_until: none,
                 retabled: none,
                 handed_over: none,
             };

@@ -8,6 +8,7 @@ mod census;
 mod crowd;
 mod deal;
 mod drained;
+mod floor;
 mod hand_over;
 mod in_place;
 mod marks;
@@ -25,9 +26,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{
-    Change, Delta, Globals, Map, Mark, MemberState, Proposal, Segment, Server, Shard,
-};
+use hotshard_map::{Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -69,6 +68,8 @@ pub struct State {
     givers: BTreeMap<ShardId, Incarnation>,
     /// Both replicas may lie in one rack, since there is no second one or it has too little room.
     pub(crate) racks_are_waived: bool,
+    /// Only for the logs of releases up to 0.3.0: the version that last turned each shard owned.
+    turned_owned: BTreeMap<ShardId, MapVersion>,
     /// Empty between commands.
     #[serde(skip)]
     effects: Effects,
@@ -149,10 +150,12 @@ impl State {
         self.review_needed();
         self.release_tails();
         self.pool.release(&self.map);
+        self.follow_circles();
         self.remove_drained_servers();
         self.follow_servers();
         if self.effects.redeals {
             self.deal_sides();
+            self.follow_circles();
         }
         self.staff_recoveries(&command.hints);
         self.note_crew();
@@ -195,10 +198,7 @@ impl State {
             Step::Evicted(member) => self.evicted(member),
             Step::Reassign { evicted, attempt } => self.reassign(evicted, attempt, hints),
             Step::Forget(evicted) => self.forget(evicted),
-            Step::Settle(version) => {
-                let Globals { settled, .. } = &mut self.map.globals;
-                *settled = version.min(self.map.version).max(*settled);
-            }
+            Step::Settle(version) => self.settle(version),
             Step::Space { from, to } if self.map.globals.space == from => {
                 self.map.globals.space = to
             }
@@ -263,6 +263,7 @@ impl State {
             Proposal::Offer { shard, epoch } => self.offer(from, shard, epoch),
             Proposal::Waive { shard, epoch } => self.waive(from, shard, epoch),
             Proposal::Cleaned { round, shards } => self.cleaned(from, round, &shards),
+            Proposal::Floor(version) => self.raise_floor(version),
             Proposal::Swept { server, version } => self.swept(server, version),
             Proposal::Room { evicted, attempt, segments, avoid } => {
                 self.room(from, evicted, attempt, segments, &avoid);

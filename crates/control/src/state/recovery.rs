@@ -2,7 +2,7 @@
 
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Change, Recovery, SegmentState, Span, Tail};
+use hotshard_map::{Change, Recovery, Rules, SegmentState, Span, Tail};
 
 use super::State;
 use crate::command::Hints;
@@ -119,7 +119,13 @@ impl State {
         let lost = tail.lost || tail.records.iter().any(gone);
         let left = self.map.all_shards().filter(|(_, shard)| shard.placement.steward == evicted);
         let left: Vec<ShardId> = left.map(|(id, _)| id).collect();
-        if left.iter().any(|id| self.map.shards[id.index()].retabled > self.map.globals.settled) {
+        let is_settled =
+            |id: &ShardId| self.map.shards[id.index()].retabled <= self.map.globals.settled;
+        let may_deal = match self.map.before(Rules::V0_4) {
+            true => left.iter().all(is_settled),
+            false => self.map.is_out_of_sight(evicted),
+        };
+        if !may_deal {
             return;
         }
         let open = self.map.all_segments().filter(|(_, s)| s.state == SegmentState::Open(evicted));

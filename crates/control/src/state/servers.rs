@@ -203,12 +203,14 @@ impl State {
         (left > 0 && self.census.count(|kind, _| kind == Kind::Draft) == 0).then_some(left)
     }
 
-    /// One that is up stays until nodes have stopped reading what was retired on it.
+    /// One that is up stays until nodes have stopped reading what was retired on it. Any stays until the
+    /// floor has passed its circles, since it may go on running.
     pub(super) fn remove_drained_servers(&mut self) {
         let drained = self.map.servers.iter().filter(|&(id, row)| {
             row.draining
                 && !(row.up && self.pool.arenas[id].has_retired())
                 && self.census.count(|_, homes| homes.include(*id)) == 0
+                && self.map.circles.all().all(|circle| !circle.contains(id))
         });
         for id in drained.map(|(id, _)| *id).collect::<Vec<ServerId>>() {
             self.release_server(id);

@@ -2,6 +2,7 @@
 
 use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ServerId, ShardId};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{Extent, Map, Placement, Rules, Shard, Tables};
 
 use super::{Kind, State};
@@ -178,16 +179,18 @@ impl State {
         index_bytes <= member.applicant.index_budget || tables.replicas.is_empty()
     }
 
-    /// Puts in a shard's new row, with the barriers raised for what direct readers lose by it.
+    /// Puts in a shard's new row, with a barrier if readers by the old one could miss a write.
     pub(super) fn replace_shard(&mut self, id: ShardId, mut row: Shard) {
         let old = &self.map.shards[id.index()];
-        let was_pooled = !old.placement.owned;
-        let has_readers = was_pooled || old.direct_until > self.map.globals.settled;
-        if has_readers && old.tables.replicas.first() != row.tables.replicas.first() {
+        let loses_table = old.tables.born != row.tables.born
+            || old.tables.replicas.iter().any(|table| !row.tables.replicas.contains(table));
+        let has_heir =
+            old.placement.steward != row.placement.steward && upheld(Rule::HeirAfterFloor);
+        if self.map.before(Rules::V0_4) {
+            self.raise_released_barriers(id, &mut row);
+        } else if loses_table || has_heir || row.placement.owned && !old.placement.owned {
             row.retabled = self.barrier();
-        }
-        if was_pooled && row.placement.owned {
-            row.direct_until = self.barrier();
+            self.map.globals.last_retabling = row.retabled;
         }
         row.tables.stale.iter_mut().for_each(|stale| stale.writers.add(row.placement.steward));
         self.put_shard(id, row);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::{BatchNumber, Epoch, ServerId};
-use hotshard_map::{Applicant, Extent, Placement, SegmentState, Settings, Span, Tail};
+use hotshard_map::{Applicant, Extent, Placement, Rules, SegmentState, Settings, Span, Tail};
 use hotshard_wire::region::FIRST_EXTENT;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -36,6 +36,10 @@ fn step(state: &State, kind: u8, [a, b, c]: [usize; 3]) -> Option<Step> {
         3 | 4 => Step::Evicted(member?),
         5 => Step::Reassign { evicted: *recovery?.0, attempt: recovery?.1.attempt },
         6 => Step::Forget(*recovery?.0),
+        7 if c < 32 && !map.before(Rules::V0_4) => Step::Proposal(
+            member?,
+            Proposal::Floor(MapVersion(map.version.0.saturating_sub(b as u64 % 3))),
+        ),
         7..=9 => Step::Settle(MapVersion(map.version.0.saturating_sub(b as u64 % 3))),
         10 => Step::BeginRound {
             ordinal: state.tally.rounds_begun,
@@ -136,6 +140,17 @@ fn command(steps: Vec<Step>) -> Command {
 }
 
 fn formed() -> State {
+    formed_with(4)
+}
+
+/// A cluster of this release.
+pub(super) fn with_servers(count: usize) -> State {
+    let mut state = formed_with(count);
+    state.apply(command(state.steps_to_take_over()));
+    state
+}
+
+fn formed_with(servers: usize) -> State {
     let settings = Settings {
         cluster: 1,
         shards: SHARDS,
@@ -143,9 +158,9 @@ fn formed() -> State {
         first_buckets: 2,
         ..Settings::default()
     };
-    let addresses = (0..4).map(|nth: usize| nth.to_string()).collect();
+    let addresses = (0..servers).map(|nth| nth.to_string()).collect();
     let mut steps = vec![Step::Create { settings, nodes: 3, policy: Policy::Planner, addresses }];
-    steps.extend((0..4).map(|nth| add_server(nth, 10_000 + nth as u64)));
+    steps.extend((0..servers).map(|nth| add_server(nth, 10_000 + nth as u64)));
     let applicant = |nonce| Applicant { nonce, address: String::new(), index_budget: 1024 };
     steps.extend((10_000..10_003).map(|nonce| Step::Join(applicant(nonce))));
     steps.push(Step::Form);
@@ -227,7 +242,7 @@ impl Auditor {
 
 fn check_shard(old: &Shard, new: &Shard, map: &Map) {
     assert!(new.epoch >= old.epoch && new.epoch >= Epoch(1));
-    let barriers = |row: &Shard| [row.direct_until, row.retabled, row.handed_over];
+    let barriers = |row: &Shard| [row.retabled, row.handed_over];
     assert!(barriers(old).into_iter().zip(barriers(new)).all(|pair| match pair {
         (_, Shard::AWAITS_FENCE) => map.recoveries.values().any(|row| row.tail.is_none()),
         (Shard::AWAITS_FENCE, n) => n == map.version,
@@ -240,17 +255,20 @@ fn check_shard(old: &Shard, new: &Shard, map: &Map) {
         );
         assert!(new.placement.owned || !old.placement.owned);
     }
-    if !old.placement.owned && new.placement.owned {
-        assert_eq!(new.direct_until, map.version);
-    }
-    let has_readers = !old.placement.owned || old.direct_until > map.globals.settled;
-    if has_readers && old.tables.replicas.first() != new.tables.replicas.first() {
-        assert_eq!(new.retabled, map.version);
-    }
+    let loses_table = old.tables.replicas.iter().any(|table| !new.tables.replicas.contains(table));
+    let is_handed_over = old.placement.steward != new.placement.steward
+        && map.members.contains_key(&old.placement.steward);
+    let is_retabled = match map.before(Rules::V0_4) {
+        true => !old.placement.owned && old.tables.replicas.first() != new.tables.replicas.first(),
+        false => {
+            loses_table
+                || old.placement.steward != new.placement.steward
+                || !old.placement.owned && new.placement.owned
+        }
+    };
+    assert!(!is_retabled || new.retabled == map.version);
     let steward = new.placement.steward;
-    if steward != old.placement.steward && map.members.contains_key(&old.placement.steward) {
-        assert_eq!(new.handed_over, map.version);
-    }
+    assert!(!is_handed_over || new.handed_over == map.version);
     assert!(map.members.contains_key(&steward) || !map.recoveries[&steward].done);
     assert!(
         new.tables.replicas.len() < 2
@@ -270,6 +288,11 @@ fn check_rows(old: &Map, state: &State) {
     let recovering = map.recoveries.values().filter(|row| !row.done).map(|row| row.seat);
     let seats: Vec<_> = map.members.values().map(|member| member.seat).chain(recovering).collect();
     assert_eq!(seats.iter().collect::<BTreeSet<_>>().len(), seats.len());
+    assert!(old.globals.floor <= map.globals.floor);
+    assert!(map.globals.settled <= map.globals.floor || map.before(Rules::V0_4));
+    for circle in &old.circles.current {
+        assert!(map.circles.all().any(|kept| kept == circle), "the floor has not passed it");
+    }
     assert!(old.fences.iter().all(|(seat, id)| map.fences[seat] >= *id));
     for (evicted, was) in old.recoveries.iter().filter(|(_, row)| row.tail.is_some()) {
         assert!(

@@ -105,7 +105,7 @@ impl Node {
                 ctx.proofs.hold(Held::Survey(Asker { peer, request }, shards), ctx.now)
             }
             Message::Vouch(number) => ctx.proofs.hold(Held::Vouch(peer, number), ctx.now),
-            Message::Vouched(number, version) => self.origin.vouched(ctx, number, version),
+            Message::Vouched(number, vouches) => self.origin.vouched(ctx, number, vouches),
             Message::Empty(request, shards) => self.origin.surveyed(request, &shards),
             Message::Released(shard, epoch) => steward.released(shard, epoch),
             Message::Claim(shard, epoch, page) => steward.claimed(ctx, peer, shard, (epoch, page)),

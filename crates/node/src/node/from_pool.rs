@@ -123,11 +123,12 @@ impl Node {
                         .tell(which.into(), &ToCoordinator::Era { asked, server, stamp });
                 }
             }
+            Purpose::Floor => life.raiser.word_found(server, result),
             Purpose::Header => life.sweeper.header_read(ctx, server, result),
             Purpose::Recovery(evicted, step) => {
                 life.recoverer.answered(evicted, server, step, result)
             }
-            Purpose::Nothing | Purpose::Segment(..) | Purpose::Direct(..) => {
+            Purpose::Nothing | Purpose::Segment(..) | Purpose::Direct(..) | Purpose::Circle(_) => {
                 self.origin_purpose(server, purpose, result)
             }
         }
@@ -157,9 +158,8 @@ impl Node {
                 let record = record(at);
                 origin.scanned(ctx, request, attempt, record);
             }
-            Purpose::Direct(request, epoch) => {
-                origin.buckets_read(ctx, request, (server, epoch), result)
-            }
+            Purpose::Direct(request) => origin.buckets_read(ctx, request, server, result),
+            Purpose::Circle(number) => origin.floor_read(ctx, number, server, result),
             _ => {}
         }
     }

@@ -22,6 +22,7 @@ use crate::channel::session::{Peer, Terms, Way};
 use crate::context::Context;
 use crate::coordinators::Coordinators;
 use crate::departure::{Departure, Stage};
+use crate::floor::Raiser;
 use crate::hot_keys::HotKeys;
 use crate::origin::Origin;
 use crate::pace::Every;
@@ -41,6 +42,7 @@ struct Life {
     steward: Steward,
     recoverer: Recoverer,
     sweeper: Sweeper,
+    raiser: Raiser,
     /// The barrier version that the leader was last told.
     told_settled: MapVersion,
     told_grown: report::Told,

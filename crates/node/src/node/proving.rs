@@ -26,8 +26,8 @@ fn serve(ctx: &mut Context, steward: &mut Steward, held: Held) {
         Held::Scan(asker, cursor, count) => steward.scan(ctx, asker, cursor, count),
         Held::Survey(asker, shards) => steward.survey(ctx, asker, shards),
         Held::Vouch(peer, number) => {
-            let word = ctx.may_answer().then_some(ctx.shards_changed);
-            ctx.peers.send(peer, &Message::Vouched(number, word));
+            let vouches = ctx.may_answer();
+            ctx.peers.send(peer, &Message::Vouched(number, vouches));
         }
         Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, true),
         Held::Swap(held) => steward.send_swap_again(ctx, Swap { old: held.1, ..held.0 }),
@@ -43,7 +43,7 @@ fn turn_away(ctx: &mut Context, steward: &mut Steward, held: Held) {
         Held::Lookup(asker, _) | Held::Scan(asker, ..) | Held::Write(asker, _) => {
             asker.turn_away(ctx, Unreadable::ForNow);
         }
-        Held::Vouch(peer, number) => ctx.peers.send(peer, &Message::Vouched(number, None)),
+        Held::Vouch(peer, number) => ctx.peers.send(peer, &Message::Vouched(number, false)),
         Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, false),
         Held::Swap(held) => steward.send_swap_again(ctx, held.0),
         Held::Survey(..) => {}

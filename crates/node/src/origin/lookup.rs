@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use hotshard_format::BUCKET_BYTES;
-use hotshard_format::ids::{Epoch, Incarnation, RequestId, ServerId, ShardId};
+use hotshard_format::ids::{Incarnation, RequestId, ServerId, ShardId};
 use hotshard_format::layout::Layout;
 use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
@@ -17,7 +17,7 @@ use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
 use super::shared_reads::SharedReads;
-use super::vouchers::{Claim, Vouchers};
+use super::vouchers::Vouchers;
 use super::{LARGE, Locating, Origin, Running, Work, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
@@ -44,7 +44,7 @@ pub fn ask(
     let of = lookups.fingerprint(part, &ctx.map.settings);
     let steward = ctx.shard(of.shard()).placement.steward;
     if ctx.sharer.holds(of, lookups.key(part), steward) {
-        if !vouchers.ask(ctx, steward, (request, Claim::Copy)) {
+        if !vouchers.ask(ctx, steward, request) {
             return false;
         }
         ctx.sharer.sought += 1;
@@ -55,6 +55,7 @@ pub fn ask(
     let primary = shard.tables.replicas.first().filter(|primary| {
         !shard.placement.owned
             && !shard.tables.is_former()
+            && !ctx.map.circles.current.is_empty()
             && ctx.holds_tables_lease(shard.placement.steward, primary.server)
     });
     let Some(primary) = primary else { return ask_steward(ctx, shared, lookups, request) };
@@ -64,7 +65,7 @@ pub fn ask(
     });
     let reads = ArrayVec::<_, 3>::from_iter(reads);
     ctx.missed.guard(&mut ctx.pool, primary.server, ctx.now);
-    if !ctx.pool.send(primary.server, &reads, Purpose::Direct(request, shard.epoch)) {
+    if !ctx.pool.send(primary.server, &reads, Purpose::Direct(request)) {
         return false;
     }
     *direct.entry(of.shard()).or_default() += 1;
@@ -177,21 +178,18 @@ impl Origin {
         });
     }
 
-    /// Takes in the buckets of a direct read. They count only if nobody can have taken the
-    /// right to read them away: the lease holds, and the map says the same of the shard.
+    /// Takes in the buckets of a direct read. Their slots count once a [circle](super::circles) lets them.
     pub fn buckets_read(
         &mut self,
         ctx: &mut Context,
         request: RequestId,
-        (server, epoch): (ServerId, Epoch),
+        server: ServerId,
         buckets: Option<&[u8]>,
     ) {
         let Some((lookups, part)) = self.open(request) else { return };
         let of = lookups.fingerprint(part, &ctx.map.settings);
-        let shard = ctx.shard(of.shard());
-        let primary = shard.tables.replicas.first().map(|replica| replica.server);
-        let same = !shard.placement.owned && shard.epoch == epoch && primary == Some(server);
-        let counts = same && ctx.holds_lease() || !upheld(Rule::DirectReadCheck);
+        let (shard, asked) = (ctx.shard(of.shard()), lookups.asked(part).expect("the key is open"));
+        let counts = shard.is_same_since(asked.version) && ctx.holds_lease();
         let Some(buckets) = buckets.filter(|_| counts) else { return self.retry(ctx, request) };
         let slots = slots_in(ctx.map.layout(of.shard()), of.tag(), buckets);
         // The server's clock came just before the buckets.
@@ -199,13 +197,9 @@ impl Origin {
         let Some(slots) = slots.filter(|_| is_leased) else {
             return self.leave_to_steward(ctx, request);
         };
-        if !upheld(Rule::VouchForTables) {
-            return self.found_among(ctx, request, slots);
-        }
-        let (steward, claim) = (shard.placement.steward, Claim::Slots(slots, ctx.map.version));
-        lookups.asked(part).expect("the key is open").steward = steward;
-        if !self.vouchers.ask(ctx, steward, (request, claim)) {
-            self.retry(ctx, request);
+        match upheld(Rule::CircleAfterSlot) {
+            true => self.checks.add(request, slots),
+            false => self.found_among(ctx, request, slots),
         }
     }
 

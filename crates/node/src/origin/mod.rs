@@ -3,6 +3,7 @@
 
 mod admission;
 mod audit;
+mod circles;
 mod hand_off;
 mod large_reads;
 mod lookup;
@@ -32,6 +33,7 @@ use hotshard_map::Space;
 use rustc_hash::FxHashMap;
 
 use self::admission::{Admission, Pass, Quota};
+use self::circles::Checks;
 use self::hand_off::{HandOff, Locating};
 use self::large_reads::{LARGE, LargeReads};
 use self::orphans::Orphans;
@@ -113,6 +115,7 @@ pub struct Origin {
     parked: Parked,
     shared: SharedReads,
     vouchers: Vouchers,
+    checks: Checks,
     large: LargeReads,
     pages: scan::PageTurns,
     pub hand_off: HandOff,
@@ -221,6 +224,7 @@ impl Origin {
         if ctx.now >= self.next_deadline {
             self.expire(ctx);
         }
+        self.check_circles(ctx);
         self.large.limit(ctx.pool.bulk_window());
         self.start_large_reads(ctx);
         self.read_pages(ctx);

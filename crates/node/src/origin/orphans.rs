@@ -1,42 +1,60 @@
 //! Writes whose steward was evicted before it replied.
 //!
 //! Once its tail is decided, that says what became of each: if its reply is there it
-//! was applied, and if not it never will be and may go to the new steward.
+//! was applied, and if not it never will be and may go to the new steward. Direct readers may miss one
+//! that was applied until the recovery is done, so its caller is told only then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::batch::{Entry, Stored};
 use hotshard_format::ids::{Incarnation, RequestId};
 use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::write::{Error, Outcome};
 use hotshard_map::Span;
-use rustc_hash::FxHashSet;
 
 use super::{Origin, split};
 use crate::context::Context;
 use crate::log_reader::{Found, SpanReader};
 
 #[derive(Default)]
-pub struct Orphans(BTreeMap<Incarnation, Left>);
+pub struct Orphans {
+    unknown: BTreeMap<Incarnation, Left>,
+    /// The results that were found in each steward's tail.
+    found: BTreeMap<Incarnation, Vec<Reply>>,
+}
+
+type Reply = (RequestId, Result<Outcome, Error>);
 
 #[derive(Default)]
 struct Left {
-    requests: Vec<RequestId>,
+    requests: BTreeSet<RequestId>,
     replies: Option<SpanReader>,
 }
 
 impl Orphans {
     pub fn add(&mut self, steward: Incarnation, request: RequestId) {
-        self.0.entry(steward).or_default().requests.push(request);
+        self.unknown.entry(steward).or_default().requests.insert(request);
     }
 }
 
 impl Origin {
     pub(super) fn poll_orphans(&mut self, ctx: &mut Context) {
-        if self.orphans.0.is_empty() {
-            return;
+        if !self.orphans.unknown.is_empty() {
+            self.read_tails(ctx);
         }
+        let is_done = |steward: &Incarnation, _: &mut _| {
+            ctx.map.recoveries.get(steward).is_none_or(|row| row.done)
+                || !upheld(Rule::ReportWhenDone)
+        };
+        let found = Vec::from_iter(self.orphans.found.extract_if(.., is_done));
+        for (request, result) in found.into_iter().flat_map(|(_, results)| results) {
+            self.written(ctx, request, result);
+        }
+    }
+
+    fn read_tails(&mut self, ctx: &mut Context) {
         let (mut batches, mut read) = (Vec::new(), Vec::new());
-        self.orphans.0.retain(|&steward, left| {
+        self.orphans.unknown.retain(|&steward, left| {
             // With no tail to go by, the writes end as unknown at their deadlines.
             let Some(recovery) = ctx.map.recoveries.get(&steward) else { return false };
             let Some(tail) = &recovery.tail else { return true };
@@ -57,11 +75,11 @@ impl Origin {
             true
         });
         for (steward, batch) in batches {
-            self.replies_read(ctx, steward, batch);
+            self.orphans.replies_read(ctx.me, steward, batch);
         }
         let mut unapplied = Vec::new();
         for (steward, is_whole) in read {
-            let left = self.orphans.0.remove(&steward).filter(|_| is_whole);
+            let left = self.orphans.unknown.remove(&steward).filter(|_| is_whole);
             unapplied.extend(left.into_iter().flat_map(|left| left.requests));
         }
         for request in unapplied {
@@ -72,18 +90,19 @@ impl Origin {
             }
         }
     }
+}
 
+impl Orphans {
     /// Takes in one batch of an evicted steward's replies.
-    pub(super) fn replies_read(&mut self, ctx: &mut Context, steward: Incarnation, batch: Stored) {
-        let Some(left) = self.orphans.0.get_mut(&steward) else { return };
-        // The tail also has replies that did arrive, and a scan uses its request id again.
-        let awaited: FxHashSet<RequestId> = left.requests.iter().copied().collect();
+    pub fn replies_read(&mut self, me: Incarnation, steward: Incarnation, batch: Stored) {
+        let Some(left) = self.unknown.get_mut(&steward) else { return };
         for entry in batch.entries {
             if let Entry::Reply { origin, request, result } = entry
-                && origin == ctx.me
-                && awaited.contains(&request)
+                && origin == me
+                // The tail also has replies that did arrive, and a scan uses its request id again.
+                && left.requests.remove(&request)
             {
-                self.written(ctx, request, result.into_owned());
+                self.found.entry(steward).or_default().push((request, result.into_owned()));
             }
         }
     }

@@ -156,18 +156,9 @@ pub(super) mod tests {
         let placement = Placement { steward: Incarnation(1), owned: true };
         let (seat, trim, recoverer, attempt, room, tail, done) = Default::default();
         let recovery = Recovery { seat, trim, recoverer, attempt, room, tail, done };
-        let (epoch, draft, direct_until, retabled, handed_over, (buckets, born)) =
-            Default::default();
+        let (epoch, draft, retabled, handed_over, (buckets, born)) = Default::default();
         let tables = Tables::new(born, buckets, []);
-        ctx.map.shards.push(Shard {
-            placement,
-            epoch,
-            tables,
-            draft,
-            direct_until,
-            retabled,
-            handed_over,
-        });
+        ctx.map.shards.push(Shard { placement, epoch, tables, draft, retabled, handed_over });
         ctx.map.settings.shards = 1;
         ctx.map.recoveries.insert(placement.steward, recovery);
         ctx

@@ -1,30 +1,21 @@
-//! What a node finds without its steward, in a copy or in a pooled table, counts only once the steward
-//! has vouched for it. One request to each steward serves all such lookups of a round.
+//! A copy counts only once its owner has vouched for it. One request to each owner serves all such
+//! lookups of a round.
 //!
-//! The request leaves after those lookups began, and the steward answers only with a
-//! [proof](crate::proof). Its reply follows the invalidations of all writes that it has published. It
-//! also shows that this node has missed no change to a table that the steward knows of. No clock has a
-//! part in that.
+//! The request leaves after those lookups began, and the owner answers only with a
+//! [proof](crate::proof). Its reply follows the invalidations of all writes that it has published. No clock
+//! has a part in that.
 
-use hotshard_format::ids::{Incarnation, MapVersion, RequestId};
+use hotshard_format::ids::{Incarnation, RequestId};
 use hotshard_format::peer::Message;
-use hotshard_format::slot::Slot;
 use rustc_hash::FxHashMap;
 
 use super::Origin;
 use crate::context::Context;
 
-/// What a lookup has found.
-pub enum Claim {
-    Copy,
-    /// In a pooled table, when the map had this version.
-    Slots(Vec<Slot>, MapVersion),
-}
-
 #[derive(Default)]
 pub struct Vouchers {
     /// By the number of the request.
-    awaited: FxHashMap<u64, (Incarnation, Vec<(RequestId, Claim)>)>,
+    awaited: FxHashMap<u64, (Incarnation, Vec<RequestId>)>,
     /// For each steward, the newest request and the frame that it is in.
     newest: FxHashMap<Incarnation, (u64, u64)>,
     count: u64,
@@ -33,12 +24,7 @@ pub struct Vouchers {
 impl Vouchers {
     /// Returns false if the steward is out of reach.
     #[inline]
-    pub fn ask(
-        &mut self,
-        ctx: &mut Context,
-        steward: Incarnation,
-        (request, claim): (RequestId, Claim),
-    ) -> bool {
+    pub fn ask(&mut self, ctx: &mut Context, steward: Incarnation, request: RequestId) -> bool {
         let Some(session) = ctx.peers.responsive(steward, ctx.now) else { return false };
         let (number, frame) = self.newest.entry(steward).or_default();
         if *frame != session.open_number() {
@@ -46,7 +32,7 @@ impl Vouchers {
             session.ask(&Message::Vouch(self.count));
             (*number, *frame) = (self.count, session.last_number());
         }
-        self.awaited.entry(*number).or_insert((steward, Vec::new())).1.push((request, claim));
+        self.awaited.entry(*number).or_insert((steward, Vec::new())).1.push(request);
         true
     }
 
@@ -59,16 +45,12 @@ impl Vouchers {
 
 impl Origin {
     /// Takes in a steward's reply. What it does not bear out is asked of it in the ordinary way.
-    pub fn vouched(&mut self, ctx: &mut Context, number: u64, changed: Option<MapVersion>) {
-        let Some((steward, claims)) = self.vouchers.awaited.remove(&number) else { return };
-        for (request, claim) in claims {
-            match (claim, changed) {
-                (_, None) => self.retry(ctx, request),
-                (Claim::Copy, _) => self.read_copy(ctx, request, steward),
-                (Claim::Slots(slots, had), Some(changed)) if changed <= had => {
-                    self.found_among(ctx, request, slots);
-                }
-                (Claim::Slots(..), _) => self.leave_to_steward(ctx, request),
+    pub fn vouched(&mut self, ctx: &mut Context, number: u64, vouches: bool) {
+        let Some((steward, requests)) = self.vouchers.awaited.remove(&number) else { return };
+        for request in requests {
+            match vouches {
+                true => self.read_copy(ctx, request, steward),
+                false => self.retry(ctx, request),
             }
         }
     }

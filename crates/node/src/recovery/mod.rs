@@ -115,7 +115,9 @@ impl Task {
             Stage::Reading(_) => None,
             Stage::Copying(copying, log) => copying.poll(ctx, evicted, row, log),
             Stage::Placing(placing) => placing.poll(ctx, evicted, row.attempt),
-            Stage::Replaying(replaying) => replaying.poll(ctx, evicted, row),
+            Stage::Replaying(replaying) => replaying.poll(ctx, evicted, row).filter(|proposal| {
+                !matches!(proposal, Proposal::Recovered { .. }) || ctx.map.is_out_of_sight(evicted)
+            }),
         };
         match proposal {
             Some(proposal) if self.repeat.proposal_due(ctx.now) => {

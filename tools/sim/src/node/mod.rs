@@ -203,6 +203,7 @@ impl World {
         self.nodes[n] = Some(process);
 
         self.check_exclusive(n);
+        self.check_writer(n);
         self.watch_for_cues(n);
         if self.is_running(host) {
             self.send_output(n, usize::MAX);

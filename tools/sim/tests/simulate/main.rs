@@ -4,6 +4,7 @@ mod clocks;
 mod cuts;
 mod damaged_logs;
 mod failover;
+mod floors;
 mod frozen;
 mod ids;
 mod last_index;

@@ -5,6 +5,10 @@ use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
 use crate::clocks::ahead_with_no_room;
+use crate::floors::{
+    evicted_reader_of_a_stale_table, late_replay_of_a_pooled_shard, reads_of_a_replaced_table,
+    steward_alone_with_a_circle, table_lost_in_a_replay,
+};
 use crate::frozen::{
     frozen_among_old_servers, frozen_before_own_writes, frozen_direct_reader, frozen_giver,
     frozen_in_a_move, frozen_owner, frozen_past_expiry, frozen_past_limits,
@@ -22,12 +26,7 @@ const SEEDS: u64 = 2000;
 
 fn assert_caught(rule: Rule, script: impl Fn(u64) -> Plan) {
     // The frames behind a late write mostly show a freeze too. So the proof is tried, both ways, without them.
-    // Likewise, a table's memory that has been used again fails its checks too.
-    let hiding = match rule {
-        Rule::ProofForWrites => Some(Rule::CutoffForAsker),
-        Rule::DirectReadCheck => Some(Rule::BoundChecks),
-        _ => None,
-    };
+    let hiding = matches!(rule, Rule::ProofForWrites).then_some(Rule::CutoffForAsker);
     switch_off(hiding.into_iter().chain([rule]));
     let caught = (0..SEEDS).find_map(|seed| Some((seed, run(&script(seed), false).failure?)));
     switch_off(hiding);
@@ -149,18 +148,6 @@ fn misplaced_cells(seed: u64) -> Plan {
     plan
 }
 
-/// A guest's direct reads are held up while tables grow, and the old ones' memory is used again.
-fn reads_of_outgrown_tables(seed: u64) -> Plan {
-    let mut plan = plan(seed);
-    (plan.setup.policy, plan.setup.guest) = (Policy::Pooled, true);
-    (plan.setup.shards, plan.setup.first_buckets) = (8, 1);
-    (plan.load.keys, plan.load.filled_percent, plan.load.rate) = (1000, 5, 5000);
-    let guest = Who::Host(Host::Node(plan.setup.nodes - 1));
-    let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::Out, span: 200 * MILLI };
-    plan.scenes = (0..7).map(|nth| at(100 + 250 * nth, guest, &[(0, guest, hold)])).collect();
-    plan
-}
-
 #[test]
 fn missed_time_for_expiry() {
     assert_caught(Rule::MissedTime, frozen_past_expiry);
@@ -192,13 +179,23 @@ rules! {
     forward_only: ForwardOnly, late_replay;
     steward_lease: StewardLease, themed(Theme::Zombies);
     bound_checks: BoundChecks, misplaced_cells;
-    direct_read_check: DirectReadCheck, reads_of_outgrown_tables;
+    same_tables: SameTables, reads_of_a_replaced_table;
     write_through: WriteThrough, themed(Theme::Moves);
     barrier: Barrier, themed(Theme::Moves);
     fence_before_heir: FenceBeforeHeir, frozen_giver;
     recall: Recall, themed(Theme::Copies);
     proof: Proof, frozen_owner;
-    vouch_for_tables: VouchForTables, frozen_direct_reader;
+    circle_after_slot: CircleAfterSlot, frozen_direct_reader;
+    whole_circle: WholeCircle, evicted_reader_of_a_stale_table;
+    every_circle: EveryCircle, steward_alone_with_a_circle;
+    former_circles: FormerCircles, steward_alone_with_a_circle;
+    words_after_eviction: WordsAfterEviction, steward_alone_with_a_circle;
+    reuse_after_floor: ReuseAfterFloor, steward_alone_with_a_circle;
+    publish_after_floor: PublishAfterFloor, evicted_reader_of_a_stale_table;
+    heir_after_floor: HeirAfterFloor, themed(Theme::Moves);
+    deal_after_eviction: DealAfterEviction, steward_alone_with_a_circle;
+    deal_after_retabling: DealAfterRetabling, table_lost_in_a_replay;
+    report_when_done: ReportWhenDone, late_replay_of_a_pooled_shard;
     voucher_in_order: VoucherInOrder, lost_invalidation;
     flush_before_reshape: FlushBeforeReshape, themed(Theme::Calm);
     keep_for_heir: KeepForHeir, last_index::moved;

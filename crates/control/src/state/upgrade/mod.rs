@@ -60,6 +60,23 @@ impl State {
         if self.map.before(rules) {
             self.map.globals.rules = rules;
             self.deal_sides();
+            self.map.globals.floor = self.map.globals.settled.max(self.map.globals.floor);
+            self.turned_owned.clear();
+        }
+    }
+
+    /// Up to release 0.3.0 only the readers of a pooled shard's primary table held up its writes.
+    pub(super) fn raise_released_barriers(&mut self, id: ShardId, row: &mut Shard) {
+        let old = &self.map.shards[id.index()];
+        let was_pooled = !old.placement.owned;
+        let has_readers =
+            was_pooled || self.turned_owned.get(&id) > Some(&self.map.globals.settled);
+        if has_readers && old.tables.replicas.first() != row.tables.replicas.first() {
+            row.retabled = self.barrier();
+        }
+        if was_pooled && row.placement.owned {
+            let version = self.barrier();
+            self.turned_owned.insert(id, version);
         }
     }
 

@@ -71,6 +71,8 @@ struct Appended {
 }
 
 fn convert(old: Snapshot, appended: Appended) -> state::State {
+    let turned_owned = (0..).map(ShardId).zip(old.shards.iter().map(|row| row.direct_until));
+    let turned_owned = turned_owned.filter(|(_, version)| *version > MapVersion(0)).collect();
     let map = today::Map {
         version: old.version,
         settings: old.settings,
@@ -78,6 +80,7 @@ fn convert(old: Snapshot, appended: Appended) -> state::State {
         members: old.members.into_iter().map(|(id, row)| (id, row.into())).collect(),
         fences: old.fences,
         servers: old.servers.into_iter().map(|(id, row)| (id, row.convert(id))).collect(),
+        circles: today::Circles::default(),
         shards: old.shards.into_iter().map(Into::into).collect(),
         segments: old.segments,
         recoveries: old.recoveries,
@@ -111,6 +114,7 @@ fn convert(old: Snapshot, appended: Appended) -> state::State {
         sightings: appended.sightings,
         givers: appended.givers,
         racks_are_waived: false,
+        turned_owned,
         effects: Effects::default(),
     }
 }
@@ -129,6 +133,8 @@ impl From<Globals> for today::Globals {
     fn from(old: Globals) -> Self {
         Self {
             settled: old.settled,
+            floor: MapVersion(0),
+            last_retabling: MapVersion(0),
             awaited: old.awaited,
             last_eviction: old.last_eviction,
             space: old.space,
@@ -203,7 +209,6 @@ impl From<Shard> for today::Shard {
             epoch: old.epoch,
             tables: old.tables.into(),
             draft: old.draft.map(Into::into),
-            direct_until: old.direct_until,
             retabled: old.retabled,
             handed_over: old.handed_over,
         }

@@ -265,6 +265,11 @@ impl Node {
         let unswept = self.map.servers.iter().filter(|(_, row)| row.swept < version && row.up);
         let unswept = unswept.filter(|(_, row)| !self.silent(row, now, world));
         proposals.extend(unswept.map(|(&server, _)| Proposal::Swept { server, version }));
+        let reaches =
+            |id| self.map.servers.get(&id).is_some_and(|row| !self.silent(row, now, world));
+        if version > self.map.globals.floor && self.map.shuts_all_circles(reaches) {
+            proposals.push(Proposal::Floor(version));
+        }
         let recoveries = &self.map.recoveries;
         self.asked.retain(|of, _| recoveries.get(of).is_some_and(|row| row.recoverer == Some(id)));
         for (&evicted, row) in recoveries {

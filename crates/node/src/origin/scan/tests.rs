@@ -39,7 +39,8 @@ fn a_reply_in_a_recovered_tail_does_not_settle_the_doubt_about_another_key() {
             batch::Entry::Reply { origin: ctx.me, request, result }
         }));
         let (number, marks, length) = Default::default();
-        origin.replies_read(ctx, EVICTED, Stored { number, marks, length, entries });
+        origin.orphans.replies_read(ctx.me, EVICTED, Stored { number, marks, length, entries });
+        origin.poll_orphans(ctx);
         origin.replied(ctx, scan, Message::Written(scan, Cow::Owned(found(Some(b"its own")))));
 
         let [(_, Done::Write(Ok(_))), (_, Done::Scan(Ok(page)))] = &origin.done[..] else {

@@ -158,12 +158,9 @@ impl ShardState {
 
     /// Whether everyone who could answer for the shard from an older state has stopped.
     pub fn barriers_passed(&self, ctx: &Context) -> bool {
-        let (row, settled) = (ctx.shard(self.id), ctx.map.globals.settled);
-        // A direct reader relies on the lease of the steward that its own map names.
-        let released =
-            self.released && !(ctx.has_direct_readers(self.id) && upheld(Rule::DirectLease));
-        (released || row.handed_over <= settled) && row.retabled <= settled
-            || !upheld(Rule::Barrier)
+        let (row, globals) = (ctx.shard(self.id), &ctx.map.globals);
+        (self.released || row.handed_over <= globals.settled || !upheld(Rule::Barrier))
+            && (row.retabled <= globals.floor || !upheld(Rule::PublishAfterFloor))
     }
 
     /// A slot that is wiped in unwritten tables would pass for an unused one, so those must have no key.
@@ -294,8 +291,8 @@ pub fn with_tables<const N: usize>(replicas: [hotshard_map::Extent; N]) -> Conte
     let mut ctx = Context::new(crate::Config::for_tests());
     let placement = hotshard_map::Placement { steward: Default::default(), owned: true };
     let tables = hotshard_map::Tables::new(Default::default(), 1, replicas);
-    let (epoch, draft, direct_until, retabled, handed_over) = Default::default();
-    let row = Shard { placement, epoch, tables, draft, direct_until, retabled, handed_over };
+    let (epoch, draft, retabled, handed_over) = Default::default();
+    let row = Shard { placement, epoch, tables, draft, retabled, handed_over };
     ctx.map.change(hotshard_map::Change::Shard(ShardId(0), row));
     ctx
 }

@@ -165,8 +165,11 @@ fn rebuild_allows_advice(ctx: &Context, shard: &ShardState) -> bool {
         || row.draft.is_none() && !ctx.map.can_load(&row.tables) && !shard.loading.forfeit
 }
 
+/// Advice often comes with the loss of a server, so it waits out the barrier that the loss has raised.
 fn follow_advice(ctx: &mut Context, shard: &mut ShardState) {
-    if let Stage::Advised(goal) = shard.stage {
+    if let Stage::Advised(goal) = shard.stage
+        && shard.barriers_passed(ctx)
+    {
         if rebuild_allows_advice(ctx, shard) && shard.may_change(ctx) {
             shard.rebuild = None;
             shard.stage.freeze(goal.placement, ctx.now);
