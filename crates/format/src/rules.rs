@@ -61,6 +61,10 @@ pub enum Rule {
     ShedAfterAnswer,
     /// A node does not leave while it holds the last index of a shard.
     StayForLastIndex,
+    /// A node that is evicted while it leaves joins again, and stays until the heirs have its indexes.
+    RejoinToBequeath,
+    /// A steward whose log is stuck keeps its lease while an heir has no other source than its bequest.
+    SupplyBeforeStartOver,
     /// An heir that has dropped a bucket which it changed takes nothing from a giver.
     InheritUnchanged,
     /// A bequest that outlasts its heir allows no write.

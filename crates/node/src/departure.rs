@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{LEASE, Moment, REQUEST_LIMIT};
 use hotshard_map::{Member, MemberState, Proposal};
 
@@ -36,6 +37,8 @@ pub struct Departure {
     given_up: Option<Incarnation>,
     /// It is leaving, and has an index that is nowhere else.
     pub holds_last_index: bool,
+    /// It is leaving, and keeps an index for an heir. Only a member can find out whether that is needed.
+    has_bequests: bool,
     repeat: Every,
     explaining: Every,
 }
@@ -47,7 +50,7 @@ impl Departure {
 
     /// Whether it applies to be a member, if it is none.
     pub fn joins(&self) -> bool {
-        self.stage == Stage::Staying || self.holds_last_index
+        self.stage == Stage::Staying || self.has_bequests
     }
 
     /// Whether this life uses no lease any more.
@@ -68,11 +71,15 @@ impl Departure {
         let is_leaving = matches!(self.stage, Stage::Draining | Stage::Closing(_));
         let lately = Moment(ctx.now.0.saturating_sub(LEASE.as_nanos() as u64));
         self.holds_last_index = is_leaving && steward.holds_last_index(ctx, lately);
+        self.has_bequests = is_leaving
+            && steward.has_bequests()
+            && (self.holds_last_index || upheld(Rule::RejoinToBequeath));
         let has_heir = || ctx.map.members.values().any(Member::takes_shards);
         match (self.stage, state) {
             (Stage::Staying, Some(MemberState::Draining)) => Stage::Draining,
             (Stage::Staying, _) => Stage::Staying,
             _ if self.holds_last_index => Stage::Draining,
+            (_, None) if self.has_bequests => Stage::Draining,
             (_, None) => Stage::Left,
             (stage, _) if is_leaving && steward.is_needed_by_heirs(ctx) => stage,
             (Stage::Draining, Some(MemberState::Draining))

@@ -1,8 +1,11 @@
 //! The loss of both tables of a shard, and the check that its index has outlived them.
 
+use hotshard_map::{Bequest, BequestKind, Change, Delta, MemberState};
+
 use crate::dice::Nanos;
 use crate::host::Host;
 use crate::plan::Fault;
+use crate::report::Check;
 use crate::run::Phase;
 use crate::world::World;
 
@@ -24,6 +27,21 @@ impl World {
             self.inflict(server, Fault::Crash { down, silent: false });
         }
         self.faults.index_survives = true;
+    }
+
+    /// A departure tells an operator that the drain is done, and that the host may be switched off.
+    pub(crate) fn check_departures(&mut self, delta: &Delta) {
+        let before = &self.map_before;
+        let is_leaving =
+            |id| before.members.get(&id).is_some_and(|row| row.state == MemberState::Draining);
+        let dropped = before.bequests().find(|(id, Bequest { giver, kind })| {
+            let is_needed = *kind == BequestKind::Sole && before.supplier(*id).is_some();
+            let is_gone = |it: &Change| matches!(it, Change::Member(id, None) if id == giver);
+            is_needed && is_leaving(*giver) && delta.changes.iter().any(is_gone)
+        });
+        if let Some((id, _)) = dropped.filter(|_| self.faults.index_survives) {
+            self.fail(Check::Invariant, format!("a drain ended before shard {id} was supplied"));
+        }
     }
 
     /// Nobody accepts a loss, so tables come back only from a whole index. After that, a key fails only

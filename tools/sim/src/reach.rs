@@ -96,6 +96,7 @@ impl World {
             }
         }
         paths.into_iter().for_each(|(name, reached)| self.tally.add(name, reached.into()));
+        self.check_departures(delta);
         delta.changes.iter().for_each(|change| self.map_before.change(change.clone()));
     }
 }

@@ -168,19 +168,19 @@ fn leave(process: &Process, store: &Store, coordinators: &[String]) -> Result<()
     }
     tracing::info!("handing over the shards; a second signal stops at once");
     let drain = |node| hand_over(&process.admin(coordinators), &Request::DrainNode(node));
-    // The node itself logs why it stays.
-    while let Err(error) = store.status().incarnation.map_or(Err(anyhow!("it is no member")), drain)
-    {
-        if store.status().trouble != Some(Trouble::LastIndex) {
-            return Err(error);
-        }
+    loop {
+        let life = store.status().incarnation;
+        let handed_over = life.map_or(Err(anyhow!("it is no member")), drain);
+        // The map can show the node as gone before the node has heard of it.
         if store.wait_left(QUICK_LEAVE) {
             return Ok(());
         }
+        // The coordinators speak only of one life, and indexes outlast that. The node logs why it stays.
+        let status = store.status();
+        if status.incarnation == life && status.trouble != Some(Trouble::LastIndex) {
+            return handed_over;
+        }
     }
-    // The map can show the node as gone before the node has heard of it.
-    store.wait_left(QUICK_LEAVE);
-    Ok(())
 }
 
 /// The Redis port, if one is open.

@@ -58,3 +58,43 @@ fn last_indexes_pass_from_node_to_node_and_the_last_node_waits() {
     assert!(!says("without a hand-over"));
     assert_eq!(readable(&bidder, &left).len(), left.len());
 }
+
+/// The coordinators refuse to drain an evicted life. That must not end the process, whose next life has the indexes.
+#[test]
+fn a_node_that_is_evicted_in_its_hand_over_joins_again_before_it_stops() {
+    let mut local = Local::start();
+    let content = local.fill(300);
+    let log = local.cluster.process(Role::Node, 0).log.clone();
+    let count = |text| fs::read_to_string(&log).unwrap().matches(text).count();
+    let signal_coordinators = |signal| {
+        (0..3).for_each(|nth| local.cluster.signal(Role::Coordinator, nth, signal).unwrap())
+    };
+    signal_coordinators(Signal::STOP);
+    local.cluster.signal(Role::Node, 0, Signal::TERM).unwrap();
+    eventually("it asks for a drain", || count("a second signal") == 1);
+    local.cluster.signal(Role::Node, 0, Signal::STOP).unwrap();
+    let lives = count("joined");
+    signal_coordinators(Signal::CONT);
+    let address = local.cluster.process(Role::Node, 0).address.to_string();
+    eventually("it is evicted", || {
+        let status = local.cluster.status().unwrap_or_default();
+        let nodes = status["node_list"].as_array();
+        nodes.is_some_and(|nodes| nodes.iter().all(|node| node["address"] != address))
+    });
+    local.cluster.signal(Role::Node, 0, Signal::CONT).unwrap();
+    assert_ends(&mut local, 0);
+    assert_eq!((count("joined"), count("without a hand-over")), (lives + 1, 0));
+    assert_eq!(readable(&local.embed(), &content).len(), content.len());
+}
+
+/// By default, systemd kills a process 90 s after it has asked it to stop.
+#[test]
+fn no_packaged_unit_kills_a_node_that_stays() {
+    let units = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/systemd"));
+    let units = units.unwrap().map(|unit| fs::read_to_string(unit.unwrap().path()).unwrap());
+    let of_nodes = Vec::from_iter(units.filter(|unit| unit.contains("/hotshard node ")));
+    assert!(!of_nodes.is_empty());
+    for unit in of_nodes {
+        assert!(unit.lines().any(|line| line == "TimeoutStopSec=infinity"), "{unit}");
+    }
+}

@@ -22,9 +22,17 @@ impl Steward {
             && upheld(Rule::StayForLastIndex)
     }
 
-    /// Whether the heir of a shard may yet need this node.
+    pub fn has_bequests(&self) -> bool {
+        self.bequests.shards().next().is_some()
+    }
+
+    /// Whether the heir of a shard may yet need this node. An index of its last life counts before it is
+    /// offered, since that life's recovery may yet give the tables up.
     pub fn is_needed_by_heirs(&self, ctx: &Context) -> bool {
-        ctx.map.bequests_of(ctx.me).any(|id| may_have_records(ctx, lacks_table(ctx, id)))
+        // Until its links are up, a node that has just joined again cannot tell the pool from an absent one.
+        let is_out_of_reach = |id| ctx.pool.silent(ctx.now).contains(id);
+        let has_pool = || ctx.map.servers.iter().any(|(id, row)| row.up && !is_out_of_reach(id));
+        self.bequests.shards().any(|id| may_have_records(ctx, lacks_table(ctx, id)) || has_pool())
     }
 
     fn lacks_log(&self, ctx: &Context) -> bool {

@@ -3,7 +3,7 @@
 
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, at, crash, cut, on, plan};
+use crate::script::{assert_passes, assert_reaches, at, crash, cut, on, plan};
 
 const MOVE: Fault = Fault::Reshape { moved: Some(true), owned: Some(true) };
 
@@ -123,6 +123,25 @@ fn a_node_whose_log_has_lost_a_segment_stays_until_no_recovery_needs_that() {
     });
 }
 
+/// One server is left, so a write to a shard that still has a table is stuck in the log. Its steward is drained
+/// of another shard, whose index takes over a second to supply.
+pub fn drained_with_a_stuck_write(seed: u64) -> Plan {
+    let mut plan = slow_loads(seed);
+    (plan.setup.nodes, plan.setup.servers, plan.setup.shards) = (2, 3, 6);
+    plan.setup.node_memory = 32 << 20;
+    (plan.setup.first_buckets, plan.setup.region_bytes) = (8192, 32 << 20);
+    (plan.setup.latency, plan.setup.tuning.bulk_bytes_per_second) = (6 * MILLI, None);
+    (plan.load.write_percent, plan.load.span) = (3 + seed % 7, 4 * SECOND);
+    let loss = Fault::LoseLog { down: 6 * SECOND };
+    let acts = [(0, Who::Subject, loss), (2500 * MILLI, Who::Subject, Fault::Drain)];
+    Plan { scenes: vec![on(2500, Cue::Write, &acts)], ..plan }
+}
+
+#[test]
+fn a_drain_does_not_end_for_a_stuck_write_before_the_heirs_are_supplied() {
+    assert_reaches(&["sole bequests", "late bequests"], 3, drained_with_a_stuck_write);
+}
+
 /// No client writes, and the first heir is dead before the move.
 #[test]
 fn a_last_index_outlives_its_first_heir() {
@@ -167,6 +186,26 @@ fn an_eviction_with_no_write_under_way_loses_no_slot() {
             vec![at(500, Who::Owner, &[(0, Who::Subject, lose_tables(seed, 3000)), pause])];
         plan
     });
+}
+
+/// The steward is paused just after it is told to leave. The tables are lost before its eviction, between that
+/// and its waking, or just after, so the first map without it may show nothing wrong.
+pub fn evicted_while_leaving(seed: u64) -> Plan {
+    let pause = Fault::Pause([800, 1500][seed as usize / 6 % 2] * MILLI);
+    let loss = [100, 500, 700, 790, 850][seed as usize % 5] * MILLI;
+    let acts = [
+        (0, Who::Subject, Fault::Leave),
+        (MILLI, Who::Subject, pause),
+        (loss, Who::Subject, lose_tables(seed, 50)),
+    ];
+    let mut plan = Plan { scenes: vec![at(1000, Who::Owner, &acts)], ..slow_loads(seed) };
+    plan.load.write_percent = 0;
+    plan
+}
+
+#[test]
+fn an_index_outlives_the_eviction_of_a_steward_that_is_leaving() {
+    assert_survives(&["late bequests", "supplied_pages", "departures"], evicted_while_leaving);
 }
 
 /// The heir of an evicted steward writes, loses the tables before it has loaded them, and is offered the old index.

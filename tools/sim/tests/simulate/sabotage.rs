@@ -204,6 +204,8 @@ rules! {
     inherit_unchanged: InheritUnchanged, last_index::offered_too_late;
     sole_bequest_unchanged: SoleBequestUnchanged, last_index::heir_dies_with_a_part;
     bequeath_no_undecided: BequeathNoUndecided, last_index::evicted;
+    rejoin_to_bequeath: RejoinToBequeath, last_index::evicted_while_leaving;
+    supply_before_start_over: SupplyBeforeStartOver, last_index::drained_with_a_stuck_write;
     trim_after_write_back: TrimAfterWriteBack, themed(Theme::LateVerbs);
     trim_after_replies: TrimAfterReplies, themed(Theme::LateVerbs);
     once_only: OnceOnly, themed(Theme::Recoverers);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hotshard_format::checksum::Address;
 use hotshard_format::footer::FOOTER;
 use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId, ServerId};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::Moment;
 use hotshard_map::{Extents, LEAST_SPARES, Map, Member, Proposal, SegmentState};
 use smallvec::SmallVec;
@@ -341,13 +342,14 @@ impl Steward {
     }
 
     /// Whether its shards would be better served after a recovery. That is not so if only its memory
-    /// has the index of one.
+    /// has the index of one, or of one that it has given away.
     pub fn is_stranded(&self, ctx: &Context) -> bool {
-        let has_table = |&id| {
+        let has_table = |id| {
             let tables = &ctx.shard(id).tables;
             tables.replicas.iter().any(|replica| ctx.pool.is_healthy(replica.server))
         };
-        self.log.is_stranded(ctx) && self.shards.ids.iter().all(has_table)
+        let given = self.bequests.shards().filter(|_| upheld(Rule::SupplyBeforeStartOver));
+        self.log.is_stranded(ctx) && self.shards.ids.iter().copied().chain(given).all(has_table)
     }
 
     /// Closes those of these segments that are open here, by their births.
