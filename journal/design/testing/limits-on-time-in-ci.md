@@ -37,10 +37,25 @@ The first run of all 47 short scenarios took 846 s, with no wrong answer. Other 
 | `silent-owner` | 6% of keys late, against 1% | 6% | `LATE` |
 
 `silent-owner` was late in two more runs, with 1.5% and 2%. Its own load keeps four cores 75% busy, and in the first run 1.7% of keys were late before any fault.
-The runner was right not to excuse that. The limits ask for eight cores, and CI gives each scenario as many.
+We took the four cores for the whole cause. But in the second run below it passed on the same four, with no key late outside its faults, at a moment when the machine was quiet.
+So busy neighbours had also made the cores slower, which the watch does not see. The limits ask for eight cores, and CI gives each scenario as many, with only three other scenarios beside it.
 
 The first watch napped for 1 ms and noted pauses from 1 ms. But `node-down` answers at 9.2 to 9.7 ms against 10, and one stall at the wrong moment is the p99 of its window.
 The watch now naps for 0.5 ms and notes pauses from 0.25 ms. It then excused a run of `node-down` with 10.33 ms, which was 9.76 without the pauses.
+
+### The second run, and a frozen machine
+
+All 47 ran again on the new pool format. 44 passed, and `node-down` was excused, with 10.58 ms that were 9.15 without the pauses. Two did not pass.
+
+`overload-and-double-failure` was `LATE`, with 6 `UNKNOWN`s. Other programs did 61% of the work on its four cores, in pauses of at most 54 ms. That looks like the known issue of too few cores.
+We could have excused a request that lost 100 ms in sum. On a mildly busy host that is every request of 1.8 s, and so every `UNKNOWN`, so the rule stayed as it was.
+
+`sharer` **failed**: nine keys were not linearizable. In the three examples that it printed, a key had expired 0.3 to 0.5 s early, just after a pause of 169 ms. The logs explained it.
+By their wall clock, a node was evicted 24 s after it was killed, where the runner's clock had half a second. The whole machine had been frozen, with its monotonic clock, and the wall clock was then stepped.
+So those keys' time really had passed, and the checker was wrong to assume that the two clocks agree.
+
+The runner now measures the step, and adds it to the slack of expiry, as the simulator does. With no step the check is as it was. With one, a key without an expiry still may not vanish, and an expired one may not come back.
+The saved history passes with a step of 23.6 s.
 
 ### What it does not see
 

@@ -43,7 +43,12 @@ enum Command {
     /// Loads a running cluster while you break it, reads every key again, and checks the history.
     Record(RecordArgs),
     /// Checks a saved history.
-    Check { file: PathBuf },
+    Check {
+        file: PathBuf,
+        /// Its run's `host.wall_step_ms`. Keys may expire that much earlier or later.
+        #[arg(long, default_value_t = 0)]
+        wall_step_ms: u64,
+    },
 }
 
 #[derive(Args)]
@@ -90,7 +95,7 @@ fn main() -> ExitCode {
         Command::List { short } => list(short),
         Command::Run(args) => run(&args),
         Command::Record(args) => record(&args),
-        Command::Check { file } => check(&file),
+        Command::Check { file, wall_step_ms } => check(&file, Duration::from_millis(wall_step_ms)),
     };
     match passed {
         Ok(passed) => ExitCode::from(u8::from(!passed)),
@@ -163,9 +168,9 @@ fn record(args: &RecordArgs) -> Result<bool> {
     Ok(run.passed())
 }
 
-fn check(file: &Path) -> Result<bool> {
+fn check(file: &Path, wall_step: Duration) -> Result<bool> {
     let bytes = fs::read(file).with_context(|| format!("cannot read {file:?}"))?;
-    let report = run::check(&History::from_bytes(&bytes)?);
+    let report = run::check(&History::from_bytes(&bytes)?, wall_step);
     println!("{report}");
     Ok(report.verdict() == Verdict::Linearizable)
 }

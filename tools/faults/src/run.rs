@@ -47,6 +47,9 @@ pub struct Run {
     /// Each with its time in seconds after `started`, which is in seconds since 1970.
     pub events: Vec<(f64, String)>,
     pub started: f64,
+    /// Keys expire by the wall clock, so the check allows for its step.
+    #[serde(skip)]
+    wall_step: Duration,
     /// Where the logs and the history of a run that did not pass are kept.
     pub folder: Option<PathBuf>,
 }
@@ -93,7 +96,7 @@ impl Run {
             clients::audit(&site, &mut log)
         });
         run.failures.extend(done.err().map(|error| format!("{error:#}")));
-        run.measure(&log, Timeline::default());
+        run.measure(&site, &log, Timeline::default());
         // Which nodes were up is not known here, so no timing can be judged.
         run.judge(
             &log,
@@ -161,11 +164,13 @@ impl Run {
             pauses.report(&mut self.figures);
             self.figures.add("host.others_share", others_share);
         }
-        self.measure(&script.log, script.timeline);
+        self.measure(&site, &script.log, script.timeline);
         Ok(script.log)
     }
 
-    fn measure(&mut self, log: &Log, mut timeline: Timeline) {
+    fn measure(&mut self, site: &Site, log: &Log, mut timeline: Timeline) {
+        self.wall_step = site.wall_step();
+        self.figures.add("host.wall_step_ms", self.wall_step.as_millis() as f64);
         self.figures.measure(log, &timeline);
         for sweep in log.sweeps.iter().filter(|sweep| sweep.end - sweep.call > STALL) {
             let (node, ms) = (sweep.node, (sweep.end - sweep.call) / 1_000_000);
@@ -185,7 +190,7 @@ impl Run {
         require: &BTreeMap<String, Limit>,
         timing: &BTreeMap<String, Limit>,
     ) {
-        let report = check(&log.history);
+        let report = check(&log.history, self.wall_step);
         for figures in self.discounted.iter_mut().chain([&mut self.figures]) {
             figures.add("operations", report.operations as f64);
             figures.add("keys", report.keys as f64);
@@ -213,9 +218,10 @@ fn limits<'a>(
 }
 
 /// Checks a history on all cores.
-pub fn check(history: &History) -> Report {
+pub fn check(history: &History, wall_step: Duration) -> Report {
     let cores = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-    history.check_on(cores, &Options::default())
+    let usual = Options::default();
+    history.check_on(cores, &Options { expiry_slack: usual.expiry_slack + wall_step, ..usual })
 }
 
 pub fn read_password(file: &Path) -> Result<String> {

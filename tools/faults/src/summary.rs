@@ -9,12 +9,13 @@ use crate::discount::Misses;
 use crate::run::Run;
 use crate::scenario::Scenario;
 
-const ALWAYS_SHOWN: [&str; 5] = [
+const ALWAYS_SHOWN: [&str; 6] = [
     "operations",
     "longest_request_ms",
     "host.withheld_ms",
     "host.longest_pause_ms",
     "host.others_share",
+    "host.wall_step_ms",
 ];
 
 #[derive(Debug, Serialize)]

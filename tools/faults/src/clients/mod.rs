@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use serde::Deserialize;
 
@@ -56,6 +56,7 @@ pub struct Site {
     repeats: Repeats,
     seed: u64,
     start: Instant,
+    wall_start: SystemTime,
     next_client: AtomicU32,
 }
 
@@ -67,9 +68,20 @@ impl Site {
         seed: u64,
     ) -> Arc<Self> {
         let prefix = format!("{:08x}:", fastrand::u32(..));
-        let (start, next_client) = (Instant::now(), AtomicU32::new(0));
+        let (start, wall_start, next_client) =
+            (Instant::now(), SystemTime::now(), AtomicU32::new(0));
         let repeats = Repeats::default();
-        Arc::new(Self { nodes, password, prefix, workload, repeats, seed, start, next_client })
+        Arc::new(Self {
+            nodes,
+            password,
+            prefix,
+            workload,
+            repeats,
+            seed,
+            start,
+            wall_start,
+            next_client,
+        })
     }
 
     /// Nanoseconds since the start.
@@ -80,6 +92,12 @@ impl Site {
     /// Zero for an instant before the start.
     pub fn time_of(&self, instant: Instant) -> u64 {
         (instant - self.start).as_nanos() as u64
+    }
+
+    /// How far the wall clock has stepped against this one, as it does when the whole machine is frozen.
+    pub fn wall_step(&self) -> Duration {
+        let expected = self.wall_start + self.start.elapsed();
+        expected.elapsed().unwrap_or_else(|behind| behind.duration())
     }
 
     /// A client's number ends in the two digits of its node's.
@@ -134,5 +152,25 @@ impl Clients {
 impl Drop for Clients {
     fn drop(&mut self) {
         self.stop.store(true, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_of_the_wall_clock_shows_either_way() {
+        let step_after = |shift: fn(SystemTime) -> SystemTime| {
+            let site = Site::new(Vec::new(), None, Workload::default(), 0);
+            let mut site = Arc::into_inner(site).unwrap();
+            site.wall_start = shift(site.wall_start);
+            (site.wall_step().as_secs_f64() / 3600.0).round()
+        };
+        const HOUR: Duration = Duration::from_secs(3600);
+        assert_eq!(
+            [step_after(|it| it), step_after(|it| it - HOUR), step_after(|it| it + HOUR)],
+            [0.0, 1.0, 1.0]
+        );
     }
 }
