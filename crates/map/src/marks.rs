@@ -1,6 +1,6 @@
 //! What is known to be amiss inside tables and segments.
 
-use hotshard_format::ids::{SegmentId, ServerId, ShardId};
+use hotshard_format::ids::{Incarnation, SegmentId, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bequest, Map};
@@ -24,6 +24,9 @@ pub enum Mark {
     Unsettled(ShardId),
     /// A former steward still has the whole index of the shard.
     Bequeathed(ShardId, Bequest),
+    /// The node ran pool format 1 or 2, so zeros over the end of its log pass for that end. Its recovery has to
+    /// read both replicas.
+    Footerless(Incarnation),
 }
 
 /// Where damage lies.

@@ -86,6 +86,8 @@ pub struct Tables {
     pub generation: Option<MapVersion>,
     /// An operator has accepted that the last table of a former format is believed alone.
     pub is_accepted: bool,
+    /// They may lack the last changes of a [footerless](crate::Mark::Footerless) log that had one replica left.
+    pub is_doubted: bool,
 }
 
 /// A table whose server went down. Nobody reads it, and what it misses goes to the log instead.
@@ -127,7 +129,15 @@ impl Writers {
 impl Tables {
     pub fn new(born: MapVersion, buckets: u32, replicas: impl IntoIterator<Item = Extent>) -> Self {
         let (replicas, generation) = (replicas.into_iter().collect(), Some(born));
-        Self { born, buckets, replicas, stale: Vec::new(), generation, is_accepted: false }
+        Self {
+            born,
+            buckets,
+            replicas,
+            stale: Vec::new(),
+            generation,
+            is_accepted: false,
+            is_doubted: false,
+        }
     }
 
     #[inline]
@@ -148,12 +158,13 @@ impl Tables {
 
     /// Whether the current replicas are enough to load the index from. It takes two of a former format.
     pub fn suffice(&self) -> bool {
-        self.replicas.len() > usize::from(self.is_former() && !self.is_accepted)
+        self.replicas.len() > usize::from(self.is_former() && !self.is_accepted) && !self.is_doubted
     }
 
-    /// Whether all that is left is one table of a former format, which nothing can check.
+    /// Whether all that is left is one table of a former format, or came from one replica of such a log, which nothing can check.
     pub fn await_acceptance(&self) -> bool {
         self.is_former() && !self.is_accepted && self.all_replicas().count() == 1
+            || self.is_doubted && !self.are_lost()
     }
 
     /// The current replicas, and then the stale ones.

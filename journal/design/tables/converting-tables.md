@@ -23,6 +23,16 @@ The rebuild already survives the death of any process, and stalls a shard's writ
 A steward takes in a former bucket only from both tables. With one stale it answers `TRYAGAIN`. With one gone it answers `DATALOSS` until `accept-loss`, which deletes nothing.
 An earlier entry refused that, because one lost server would then destroy confirmed data. It does not, since acceptance keeps the keys. It only makes an operator say that the table may be believed.
 
+The same goes for the logs of formats 1 and 2, which have no footer: zeros over the end of one look like its end. Their recovery now waits for both replicas, and if one is gone the node's shards wait for `accept-loss`.
+That costs availability when a server is away in an upgrade from those releases, since even a log that was stopped in order cannot show it.
+
+## Room
+
+New tables are sized for the keys that there are. The first version kept at least the old size and half more, and a crowded pool with nearly empty tables then never converted, although that would have freed room.
+
+Stewards at first converted whenever the map said that space was ample. But a new leader knows the live data only after a survey, and tables grow at hundreds of MiB a second. So the leader now lets a draft through only if the pool stays under its limit for new keys.
+Its first form judged each draft by the map alone, and 48 that came at once left the pool of `tables_that_would_fill_the_pool_wait_for_room` crowded. It now counts those that the map does not show yet. A conversion that waits takes no other rebuild's turn.
+
 ## Where the two differ
 
 A record shows that a slot was once true, and not that it is the last, so some differences cannot be decided. Those slots are lost, and their keys answer `DATALOSS`.

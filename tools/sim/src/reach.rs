@@ -75,7 +75,7 @@ impl World {
                     paths.extend(server_paths(*id, &self.map_before, map))
                 }
                 Change::Mark(mark, is_set) => paths.push(match mark {
-                    Mark::Unchecked(_) => continue,
+                    Mark::Unchecked(_) | Mark::Footerless(_) => continue,
                     Mark::Unwritten(_) => ("first tables written", !is_set),
                     Mark::Doubtful(_) => ("doubtful tables gone over", !is_set),
                     Mark::Needed(..) => ("servers needed for damage", *is_set),

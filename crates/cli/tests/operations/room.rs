@@ -85,7 +85,7 @@ fn a_load_gets_none_of_the_room_of_nodes_that_are_away() {
 /// would leave an entry that cannot be cleaned.
 #[test]
 fn tables_for_keys_that_never_came_make_way_for_their_own_repair() {
-    let (mut local, store, keys) = crowded(|spec| spec.expected_keys = Some(5_000_000));
+    let (mut local, store, keys) = crowded(|spec| spec.expected_keys = Some(1_666_666));
     local.cluster.kill(Role::MemoryServer, 0).unwrap();
     eventually("every table has two replicas", || {
         let status = local.json("status");

@@ -4,11 +4,14 @@
 //! A survey is too slow for that, since a bulk load can fill a small pool within one round. So
 //! stewards also say by how much their data has grown, a segment at a time.
 
-use hotshard_map::{LEAST_SPARES, Space};
+use hotshard_format::time::REQUEST_LIMIT;
+use hotshard_format::{BUCKET_BYTES, POOL_FORMAT};
+use hotshard_map::{LEAST_SPARES, Proposal, Space};
 
 use super::{Cleaner, DENSE};
 use crate::command::Step;
 use crate::leader::View;
+use crate::state::survivor;
 
 /// A crowded pool takes new keys again below this share of its limit, so that it does not turn with
 /// every survey.
@@ -115,6 +118,39 @@ impl Cleaner {
         let share = if view.map.globals.space == Space::Crowded { RELIEF } else { 1.0 };
         let is_over = limit(view).is_some_and(|limit| live(view) >= limit * share);
         if is_over { Space::Crowded } else { Space::Ample }
+    }
+
+    /// Converted tables may be three times as large, and come faster than a pool is found to be crowded. So
+    /// a draft that would crowd it is left out, or cut down to the replica that its shard lacks.
+    pub fn affordable(&mut self, proposal: Proposal, view: View) -> Option<Proposal> {
+        let Proposal::Draft { shard, epoch, buckets } = proposal else { return Some(proposal) };
+        let (settings, tables) = (view.map.settings, &view.map.shards.get(shard.index())?.tables);
+        let bytes = u64::from(buckets) * BUCKET_BYTES;
+        if bytes <= tables.bytes() || !tables.is_former() || settings.pool_format < POOL_FORMAT {
+            return Some(proposal);
+        }
+        let is_known = view.stock.growth.start.is_some();
+        let taken = if is_known { live(view) } else { self.needed(view) };
+        self.afforded.retain(|&id, (since, _)| {
+            let row = &view.map.shards[id.index()];
+            id != shard
+                && row.tables.is_former()
+                && row.draft.is_none()
+                && view.awake - *since < REQUEST_LIMIT
+        });
+        let pending: u64 = self.afforded.values().map(|(_, bytes)| bytes).sum();
+        // The old tables keep their room for a while, and room is counted in whole segments.
+        let after = taken + (pending + bytes).div_ceil(settings.segment_bytes.into()) as f64;
+        if limit(view).is_some_and(|limit| after < limit * RELIEF) || tables.replicas.is_empty() {
+            self.afforded.insert(shard, (view.awake, bytes));
+            return Some(proposal);
+        }
+        self.wants_survey |= !is_known;
+        survivor(tables, view.map).map(|_| Proposal::Draft {
+            shard,
+            epoch,
+            buckets: tables.buckets,
+        })
     }
 
     /// Ids, more nodes or fewer servers can take a crowded pool past its limit. Stewards are then told.

@@ -17,7 +17,7 @@ mod victims;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::ids::{MapVersion, SegmentId, ServerId};
+use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::time::REQUEST_LIMIT;
 use hotshard_map::{Counters, Mark, Proposal, Server, Space};
 use tracing::warn;
@@ -96,6 +96,8 @@ pub(crate) struct Cleaner {
     planned: Plan,
     /// The births of segments that a round could not empty because of damage, each with when that was.
     damaged: BTreeMap<SegmentId, (MapVersion, Awake)>,
+    /// The conversions that were let through and that the map may not show yet, with when, and the size of each.
+    afforded: BTreeMap<ShardId, (Awake, u64)>,
 }
 
 impl Cleaner {
@@ -112,6 +114,7 @@ impl Cleaner {
             wants_survey: false,
             planned: Plan::default(),
             damaged: BTreeMap::new(),
+            afforded: BTreeMap::new(),
         }
     }
 

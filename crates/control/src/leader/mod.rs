@@ -130,6 +130,7 @@ impl Leader {
             }
             ToCoordinator::Propose(from, proposals) if state.may_propose(from) => {
                 for each in proposals {
+                    let Some(each) = self.cleaner.affordable(each, view) else { continue };
                     self.cleaner.proposed(&each, view);
                     if is_routine(&each, view.map) {
                         self.batcher.push_routine(Step::Proposal(from, each));

@@ -2,7 +2,7 @@
 
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Change, Recovery, Rules, SegmentState, Span, Tail};
+use hotshard_map::{Change, Mark, Recovery, Rules, SegmentState, Span, Tail};
 
 use super::State;
 use crate::command::Hints;
@@ -128,6 +128,7 @@ impl State {
         if !may_deal {
             return;
         }
+        self.doubt_footerless_log(evicted);
         let open = self.map.all_segments().filter(|(_, s)| s.state == SegmentState::Open(evicted));
         for id in open.map(|(id, _)| id).collect::<Vec<SegmentId>>() {
             self.seal(id);
@@ -141,6 +142,7 @@ impl State {
         for id in row.room.clone() {
             self.seal(id);
         }
+        self.set_mark(Mark::Footerless(evicted), false);
         self.change(Change::Recovery(evicted, None));
     }
 

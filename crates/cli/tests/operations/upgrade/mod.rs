@@ -44,10 +44,11 @@ macro_rules! suite {
     };
 }
 
-suite!(from_0_1, V0_1,);
+suite!(from_0_1, V0_1, old_tables::one_replica_of_a_log_without_footers_is_not_believed);
 suite!(
     from_0_2,
     V0_2,
-    scenarios::ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss
+    scenarios::ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss,
+    old_tables::one_replica_of_a_log_without_footers_is_not_believed
 );
-suite!(from_0_3, V0_3,);
+suite!(from_0_3, V0_3, old_tables::tables_that_would_fill_the_pool_wait_for_room);

@@ -56,6 +56,115 @@ pub fn a_write_that_is_only_in_a_killed_nodes_log_comes_through(release: Release
     assert_eq!(local.redis(0).get("budget"), Ok(900));
 }
 
+/// A spend is only in the log, and that is wiped on one server. The log's other server has no table.
+fn with_a_wiped_spend(release: Release, segments: usize) -> Option<(Local, usize)> {
+    const POOL: usize = 4;
+    let mut local = release.cluster_with("planner", |spec| {
+        (spec.shards, spec.memory_servers, spec.memory) = (1, POOL, 128 << 20);
+    });
+    // These move the log on to other servers.
+    for nth in 0..4 * segments {
+        eventually("a put is stored", || {
+            local.redis(0).set::<_, _, ()>(nth, vec![1; 1 << 20]).is_ok()
+        });
+    }
+    let () = local.redis(0).set("budget", 1000).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    let before = Vec::from_iter((0..POOL).map(|server| read_region(&local, server)));
+    assert_eq!(local.redis(0).decr("budget", 100), Ok(900));
+    kill(&mut local, everything_but_the_pool());
+    let has_spend = |server| read_region(&local, server).windows(9).any(|it| it == b"budget900");
+    let has_table = |server: usize| {
+        before[server][FIRST_EXTENT as usize..][..1 << 20].iter().any(|&it| it != 0)
+    };
+    let away = (0..POOL).find(|&server| !has_table(server) && has_spend(server))?;
+    for server in (0..POOL).filter(|&server| server != away) {
+        let parts = (FIRST_EXTENT..)
+            .step_by(4 << 20)
+            .zip(before[server][FIRST_EXTENT as usize..].chunks(4 << 20));
+        parts.for_each(|(offset, bytes)| _ = run(&local, server, &[Verb::Write { offset, bytes }]));
+    }
+    Some((local, away))
+}
+
+/// Without a footer, zeros over the end of a log look like its end.
+pub fn one_replica_of_a_log_without_footers_is_not_believed(release: Release) {
+    for returns in [true, false] {
+        let mut tries = (1..8).filter_map(|segments| with_a_wiped_spend(release, segments));
+        let (mut local, away) = tries.next().expect("the log always lay beside the tables");
+        match returns {
+            true => local.cluster.signal(Role::MemoryServer, away, Signal::STOP).unwrap(),
+            false => local.cluster.restart(Role::MemoryServer, away).unwrap(),
+        }
+        begin_upgrade(&mut local);
+        eventually("the old nodes are evicted", || {
+            local.cluster.status().is_ok_and(|it| it["evictions"] == NODES)
+        });
+        let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
+        let read = || client.get_connection()?.get::<_, Option<u32>>("budget");
+        let start = Instant::now();
+        while start.elapsed() < Duration::from_secs(4) {
+            read().unwrap_err();
+        }
+        if returns {
+            local.cluster.signal(Role::MemoryServer, away, Signal::CONT).unwrap();
+        } else {
+            assert_refused(&local, &Content::from([("budget".into(), Vec::new())]));
+            assert_eq!(local.json("accept-loss")["were_lost"], 1);
+        }
+        local.wait_serving();
+        assert_eq!(read(), Ok(Some(if returns { 900 } else { 1000 })));
+    }
+}
+
+/// The values are so short that the converted tables would take more room than the pool has.
+pub fn tables_that_would_fill_the_pool_wait_for_room(release: Release) {
+    const KEYS: usize = 600_000;
+    let mut local = release.cluster_with("planner", |spec| {
+        (spec.expected_keys, spec.memory) = (Some(KEYS as u64), 160 << 20);
+    });
+    let keys = Vec::from_iter((0..KEYS).map(|nth| format!("key:{nth}")));
+    let put_all = |local: &Local, value: u32| {
+        for keys in keys.chunks(5000) {
+            let pairs = Vec::from_iter(keys.iter().map(|key| (key, value)));
+            eventually("the puts are stored", || {
+                let result = local.redis(0).mset::<_, _, ()>(&pairs);
+                assert_ne!(result.as_ref().err().and_then(|it| it.code()), Some("OOM"));
+                result.is_ok()
+            });
+        }
+    };
+    put_all(&local, 1);
+    let put_ballast = |nth: &usize| local.redis(0).set::<_, _, ()>(nth, vec![1; 100_000]);
+    (0..).find(|nth| put_ballast(nth).is_err_and(|error| error.code() == Some("OOM")));
+    // This frees about half of what the tables would grow by.
+    eventually("some is deleted", || local.redis(0).del::<_, ()>(Vec::from_iter(0..150)).is_ok());
+    eventually("there is room", || local.cluster.status().unwrap()["space"] == "Ample");
+    begin_upgrade(&mut local);
+    eventually("the new nodes serve", || {
+        local
+            .cluster
+            .status()
+            .is_ok_and(|it| it["evictions"] == NODES && it["shards_recovering"] == 0)
+    });
+    put_all(&local, 2);
+    assert!(problems(&local).contains("still being upgraded"));
+    let status = local.json("status");
+    assert_eq!(
+        status["space"],
+        "Ample",
+        "{}, with {} bytes live",
+        problems(&local),
+        status["live_bytes"]
+    );
+    local.cluster.add(Role::MemoryServer).unwrap();
+    succeeds(&mut local.command("add memory-server-3"));
+    local.wait_serving();
+    for keys in keys.chunks(5000) {
+        assert_eq!(local.redis(1).mget(keys), Ok(vec![2; keys.len()]));
+    }
+}
+
 /// Writes 500 keys twice, and leaves only the memory servers running. It also gives the table as it was
 /// before each key's last write.
 fn stopped_after_two_writes(release: Release, policy: &str) -> (Local, Content, Vec<Cell>) {
@@ -87,9 +196,9 @@ fn upgraded_with_one_table(
     flip(&local, 0, used.iter().take(wiped).map(|&at| (at, cells[at])));
     local.cluster.signal(Role::MemoryServer, 1, Signal::STOP).unwrap();
     begin_upgrade(&mut local);
-    eventually("the shard has a new steward", || {
+    eventually("the new nodes have joined", || {
         let status = local.cluster.status();
-        status.is_ok_and(|it| it["nodes"] == NODES && it["shards_recovering"] == 0)
+        status.is_ok_and(|it| it["nodes"] == NODES && release.is_recovered_without_a_server(&it))
     });
     eventually("its table is stale", || local.json("status")["shards_stale"] == 1);
     assert!(problems(&local).contains("still being upgraded"));

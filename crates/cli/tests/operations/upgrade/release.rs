@@ -38,6 +38,12 @@ impl Release {
         self != Self::V0_1
     }
 
+    /// Whether its nodes' recoveries have gone as far as they can while a server is away. A log without
+    /// footers waits for both its replicas.
+    pub fn is_recovered_without_a_server(self, status: &serde_json::Value) -> bool {
+        self.pool_format() < 3 || status["shards_recovering"] == 0
+    }
+
     pub fn cluster(self, policy: &str) -> Local {
         self.cluster_with(policy, |_| {})
     }

@@ -146,7 +146,7 @@ pub fn a_server_may_go_away_as_the_upgrade_begins(release: Release) {
     begin_upgrade(&mut local);
     await_server_down(&local);
     await_status(&local, "the old nodes are recovered", |it| {
-        it["evictions"] == NODES && it["shards_recovering"] == 0
+        it["evictions"] == NODES && release.is_recovered_without_a_server(it)
     });
     // Long enough for the clients to be answered, or refused, many times over.
     thread::sleep(Duration::from_secs(5));

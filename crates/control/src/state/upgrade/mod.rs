@@ -18,8 +18,8 @@ mod tests;
 
 use hotshard_format::POOL_FORMAT;
 use hotshard_format::former::FIRST_WITH_CHECKS;
-use hotshard_format::ids::{MapVersion, ShardId};
-use hotshard_map::{Change, Mark, Rules, Settings, Shard, Tables};
+use hotshard_format::ids::{Incarnation, MapVersion, ShardId};
+use hotshard_map::{Change, Mark, Rules, Segment, Settings, Shard, Tables};
 
 use super::State;
 use crate::STATE_FORMAT;
@@ -94,8 +94,24 @@ impl State {
     pub(super) fn accept_former_tables(&mut self) {
         let awaits = |row: &Shard| row.tables.await_acceptance();
         if !self.before_format(FIRST_WITH_CHECKS) && self.map.shards.iter().any(awaits) {
-            self.edit_shards(awaits, |_, row| row.tables.is_accepted = true);
+            self.edit_shards(awaits, |_, row| {
+                (row.tables.is_accepted, row.tables.is_doubted) =
+                    (row.tables.all_replicas().count() == 1, false);
+            });
             self.note_forfeit();
+        }
+    }
+
+    /// A node's recovery is about to end. If its log had no footers and has lost a replica, nothing shows that
+    /// all of it was read.
+    pub(super) fn doubt_footerless_log(&mut self, evicted: Incarnation) {
+        let is_short =
+            |(_, row): (_, &Segment)| row.state.writer() == Some(evicted) && row.replicas.len() < 2;
+        if self.map.is_marked(Mark::Footerless(evicted)) && self.map.all_segments().any(is_short) {
+            self.edit_shards(
+                |row| row.placement.steward == evicted,
+                |_, row| row.tables.is_doubted = true,
+            );
         }
     }
 
@@ -103,6 +119,12 @@ impl State {
         if self.map.settings.pool_format < pool_format {
             let shards = (0..self.map.shards.len() as u32).map(ShardId);
             shards.for_each(|id| self.set_mark(Mark::Unchecked(id), pool_format == 3));
+            let unrecovered =
+                self.map.recoveries.iter().filter(|(_, row)| !row.done).map(|(id, _)| id);
+            let has_no_footers = self.before_format(3) && pool_format >= FIRST_WITH_CHECKS;
+            for id in Vec::from_iter(self.map.members.keys().chain(unrecovered).copied()) {
+                self.set_mark(Mark::Footerless(id), has_no_footers);
+            }
             self.change(Change::Settings(Settings { pool_format, ..self.map.settings }));
         }
     }

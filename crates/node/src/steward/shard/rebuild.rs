@@ -41,6 +41,8 @@ const LEFT_AT_FREEZE: usize = 256;
 
 #[derive(Default)]
 pub struct Rebuild {
+    /// It only converts the tables. It may wait long for room, and must not keep other rebuilds waiting.
+    only_converts: bool,
     asking: Every,
     image: Option<Image>,
 }
@@ -274,6 +276,8 @@ fn is_due(ctx: &Context, shard: &ShardState) -> bool {
 pub struct Rebuilder {
     /// The shards that have a rebuild, oldest first.
     rebuilding: Vec<ShardId>,
+    /// How many of those only convert.
+    converting: usize,
     /// An urgent rebuild cannot begin until others end.
     urgent_waits: bool,
     /// The vacancies that this review has found taken.
@@ -316,13 +320,20 @@ impl Rebuilder {
         if shard.rebuild.is_none() && !shard.is_frozen() && is_due(ctx, shard) {
             let urgent = gentle_rate(ctx, shard, &self.growth).is_none();
             let fits = planned + need <= ctx.config.memory_budget;
-            if self.rebuilding.is_empty()
-                || self.rebuilding.len() < most_at_once(tables.bytes(), urgent) && fits
-            {
-                shard.rebuild = Some(Box::default());
+            let only_converts =
+                tables.is_former() && !shard.fill.crowded && !lacks_a_replica(ctx, shard);
+            let (others, most) = match only_converts {
+                true => (self.converting, URGENT_AT_ONCE),
+                false => {
+                    (self.rebuilding.len() - self.converting, most_at_once(tables.bytes(), urgent))
+                }
+            };
+            if others == 0 || others < most && fits {
+                shard.rebuild = Some(Box::new(Rebuild { only_converts, ..Rebuild::default() }));
                 self.rebuilding.push(shard.id);
+                self.converting += usize::from(only_converts);
             } else {
-                self.urgent_waits |= urgent;
+                self.urgent_waits |= urgent && !only_converts;
             }
         }
         if shard.rebuild.is_some() { need } else { 0 }
@@ -341,6 +352,8 @@ impl Rebuilder {
         reshaper: &mut Reshaper,
     ) {
         self.rebuilding.retain(|&id| shards.get(id).is_some_and(|shard| shard.rebuild.is_some()));
+        let rebuilds = self.rebuilding.iter().filter_map(|&id| shards.get(id)?.rebuild.as_ref());
+        self.converting = rebuilds.filter(|rebuild| rebuild.only_converts).count();
         for at in 0..self.rebuilding.len() {
             let shard = shards.get_mut(self.rebuilding[at]).expect("it was there a moment ago");
             if self.rebuild(ctx, shard, bulk) == Some(true) {
