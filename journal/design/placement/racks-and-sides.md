@@ -57,6 +57,7 @@ Three runs of each scenario, on four cores of a busy machine, had no wrong answe
 
 - At first the state waived racks by itself, in the very entry that left one usable, so that no allocation waited. The simulator failed seeds 2070 and 2288 with `--racks`. A rack had died, and before the map knew,
   the others were called down or drained. New segments then went to two dead servers, and counted as lost. Now two servers of the last rack must answer first, which takes one probe.
+  That failed seed 5235, in which only the nodes reached one of the two, so that writes never went on. After 500 ms the nodes' word counts too.
 - At first an odd pool let the smaller side run two turns ahead, as an even one does. Filling a thirteenth server then moved 2.11 times the least, against 1.84 without sides. With no slack for an uneven pool it is 1.84 again.
 - Three servers gain nothing from sides, since each pair of them shares a third in any even filling. The preference only spread their first tables less evenly, so it is off there.
 - Moving lopsided segments goes on only while each round leaves fewer. The first version also judged the rounds that fill a new server, which make some, and stopped with 31 of 736 left.

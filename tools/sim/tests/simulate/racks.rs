@@ -30,6 +30,17 @@ fn writes_go_on_in_the_last_of_two_racks() {
     assert_eq!((tally.counts["racks lost"], tally.counts.get("UNKNOWN")), (24, None));
 }
 
+#[test]
+fn the_last_rack_is_used_even_if_no_coordinator_reaches_all_of_it() {
+    assert_passes(4, |seed| {
+        let mut plan = plan(seed);
+        plan.setup.racks = 2;
+        let cuts = [(Host::Server(1), Hosts::NODES), (Host::Server(2), Hosts::COORDINATORS)];
+        plan.cuts = vec![Cuts(cuts.into())];
+        plan
+    });
+}
+
 /// Any refusal from 2 s after the loss fails the run.
 #[test]
 fn the_loss_of_a_rack_leaves_no_write_unknown() {
