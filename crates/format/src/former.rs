@@ -21,6 +21,8 @@ pub const CELL_BYTES: usize = 16;
 const VERSION_AT: u32 = 84;
 const VERSION_BITS: u32 = 35;
 const VERSIONS: u64 = 1 << VERSION_BITS;
+/// Above any version that a steward has for such a table. In its memory they do not wrap around.
+pub const ABOVE_VERSIONS: u64 = 2 * VERSIONS;
 const CHECK_AT: u32 = VERSION_AT + VERSION_BITS;
 const CHECK: u128 = 0xFF << CHECK_AT;
 /// The bits below the version, and what an empty slot has there.

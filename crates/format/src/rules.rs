@@ -41,8 +41,22 @@ pub enum Rule {
     DealAfterRetabling,
     /// An origin reports a result from a tail only once the recovery is done.
     ReportWhenDone,
-    /// A write to a shard with direct readers is visible only once the primary table has it.
+    /// A write is published only once every current table has it.
     WriteThrough,
+    /// A slot from a table counts only if it is settled.
+    OnlySettled,
+    /// Only the watermark of the shard's own steward settles it.
+    OwnWatermark,
+    /// A key is absent from a table only if the empty slots of its buckets are settled too.
+    SettledAbsence,
+    /// A watermark passes a batch only when that is published, and not as soon as it is committed.
+    PostPublished,
+    /// A steward's versions are above the start of each of its shards.
+    NumberAboveStart,
+    /// After a recovery, a shard's start is above every version in the evicted node's log.
+    StartAboveLog,
+    /// A table that is said to have caught up has every published change, and later ones are published after it has them.
+    PublishAfterCatchUp,
     /// A new steward takes no write until the old one has let go.
     Barrier,
     /// An old steward that is evicted before it has let go is fenced before its heir writes.

@@ -62,7 +62,7 @@ impl KeyProof {
 /// the version's lower bits (43), hidden (1), its upper bits (4), and the [`KeyProof`] or zero (60). An
 /// empty slot has tag zero and keeps a version.
 ///
-/// The version rises with each change of this one slot, so no content recurs at an address.
+/// The version is that of the batch which last changed this one slot, so no content recurs at an address.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Slot {
     #[serde(with = "postcard::fixint::le")]
@@ -84,7 +84,7 @@ const PROOF_AT: u32 = 4;
 const TOP_VERSION: u64 = (1 << PROOF_AT) - 1;
 
 impl Slot {
-    /// Versions have this many bits, and never wrap. At 100,000 changes a second they last 44 years.
+    /// Versions have this many bits, and never wrap. At 100,000 batches a second they last 44 years.
     pub const VERSION_BITS: u32 = LOW_VERSION.1 + PROOF_AT;
 
     /// A slot that was never used.

@@ -14,6 +14,7 @@ mod pacer;
 mod proposal;
 mod rows;
 mod upgrade;
+mod watermark;
 
 pub use bequest::{Bequest, BequestKind};
 pub use berth::{BadRack, Berth, Domain, Rack, Side};
@@ -31,3 +32,4 @@ pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};
 pub use rows::*;
 pub use upgrade::Rules;
+pub use watermark::{Post, Watermarks};

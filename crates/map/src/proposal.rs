@@ -67,7 +67,7 @@ pub enum Proposal {
     /// open segments of the evicted node has no batch, so they are retired. Cleaning cannot free
     /// anything before the recovery is done, and the recovery may need the room.
     Unused { evicted: Incarnation, attempt: u32, segments: Vec<SegmentId> },
-    /// The stale table on this server has every change that the steward's log has finished, and from
+    /// The stale table on this server has every change that the steward has published, and from
     /// now on the rest wait for it. If the epoch and its `left` match, it turns current.
     CaughtUp { shard: ShardId, epoch: Epoch, server: ServerId, left: MapVersion },
     /// Like [`Self::Seal`], for segments that hold no change that a stale table has missed. They are
@@ -114,4 +114,14 @@ pub enum Proposal {
     Rack(crate::Rack),
     /// Floor words at or above this version [shut all circles](crate::Map::shuts_all_circles).
     Floor(MapVersion),
+    /// A [`Self::Reshape`], or with `sees_table` a [`Self::Bequeath`], that also raises the shard's
+    /// [start](crate::Shard::start). Without that, they do only for shards that have tables of a former format.
+    EndEpoch {
+        shard: ShardId,
+        epoch: Epoch,
+        placement: Placement,
+        adopt: Option<MapVersion>,
+        sees_table: Option<bool>,
+        start: u64,
+    },
 }

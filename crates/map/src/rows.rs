@@ -9,7 +9,7 @@ use hotshard_format::layout::{Layout, Shape};
 use hotshard_format::table::Checks;
 use serde::{Deserialize, Serialize};
 
-use crate::{Applicant, Berth, Rack};
+use crate::{Applicant, Berth, Map, Rack, Rules};
 
 /// A steward takes 24 bytes for a used slot, 8 for one that was emptied and about 6 more for each bucket. A
 /// table grows when it has about five keys for each bucket of eight.
@@ -71,7 +71,7 @@ pub struct Extent {
 /// Up to two replicas, on different servers. With none left, the data is lost.
 pub type Extents = ArrayVec<Extent, 2>;
 
-/// The replicas of one shard's index. The first is the primary table.
+/// The replicas of one shard's index. The steward reads the first, the primary table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tables {
     /// The version that allocated them. Slots keep their places while it stays the same.
@@ -220,6 +220,9 @@ pub struct Shard {
     /// The version of the last reshape that changed the steward. The old steward may answer reads
     /// until that is settled or it says that it has let go, so until then no write may begin.
     pub handed_over: MapVersion,
+    /// Every change from before this epoch has at most this version, and every later one a higher version.
+    /// Tables of a former format do not keep to that.
+    pub start: u64,
 }
 
 impl Shard {
@@ -229,11 +232,12 @@ impl Shard {
 }
 
 impl Shard {
-    /// Takes out the current table on this server. Direct readers lose a primary, so then the shard
-    /// turns owned.
-    pub fn unmap_table(&mut self, server: ServerId) -> Option<Extent> {
+    /// Takes out the current table on this server. With none left for readers, the shard turns owned.
+    pub fn unmap_table(&mut self, server: ServerId, map: &Map) -> Option<Extent> {
         let at = self.tables.replicas.iter().position(|replica| replica.server == server)?;
-        self.placement.owned |= at == 0;
+        // Up to release 0.3.0 they read only the primary.
+        self.placement.owned |=
+            self.tables.replicas.len() == 1 || at == 0 && map.before(Rules::V0_4);
         Some(self.tables.replicas.remove(at))
     }
 }

@@ -54,6 +54,8 @@ pub struct Context {
     pub sharer: Sharer,
     /// By how many bytes the live data has grown here in this life.
     pub grown: i64,
+    /// All changes of this life up to this version are published, and later ones get higher versions.
+    pub watermark: u64,
     pub proposals: Vec<Proposal>,
     pub surveys: Vec<Survey>,
     pub counters: Counters,
@@ -98,6 +100,7 @@ impl Context {
             large_replies: LargeReplies::default(),
             turn: Turn::UNTIMED,
             grown: 0,
+            watermark: 0,
             proposals: Vec::new(),
             surveys: Vec::new(),
             counters: Counters::default(),
@@ -148,12 +151,6 @@ impl Context {
     #[inline]
     pub fn shard(&self, id: ShardId) -> &Shard {
         &self.map.shards[id.index()]
-    }
-
-    /// Whether nodes read the shard's primary table. Those that did by an older map hold its writes up.
-    #[inline]
-    pub fn has_direct_readers(&self, id: ShardId) -> bool {
-        !self.shard(id).placement.owned
     }
 
     /// Asks for a poll no later than `moment`.

@@ -27,10 +27,14 @@ pub enum Purpose {
     Segment(Address, Reader),
     /// A part of one replica of a log, or other bytes that their reader polls for.
     Log(Reply),
-    /// A lookup's buckets, straight from a pooled shard's primary table.
+    /// A lookup's buckets, straight from a pooled shard's table.
     Direct(RequestId),
     /// The floor word, for the lookups of the check with this number.
     Circle(u64),
+    /// The watermarks, for the same.
+    Watermarks(u64),
+    /// This life's own watermark.
+    Post,
     /// The floor word as it was, when it was read or swapped in order to raise it.
     Floor,
     /// Buckets for the steward's index.
@@ -80,9 +84,12 @@ impl Token for Purpose {
                 matches!(reader, Reader::Lookup(_) | Reader::LargeLookup(..))
             }
             Self::Buckets(fetch) => matches!(fetch.waiter, Waiter::Lookup(_)),
-            Self::WriteBack(swap) => swap.awaited,
-            other => matches!(other, Self::Direct(..) | Self::Circle(_)),
+            other => matches!(other, Self::Direct(..) | Self::Circle(_) | Self::Watermarks(_)),
         }
+    }
+
+    fn may_be_late(&self) -> bool {
+        matches!(self, Self::Post)
     }
 
     /// Writes' reads are the last to wait, so that lookups cannot starve them.

@@ -54,6 +54,15 @@ pub const RACK_BYTES: usize = 64;
 /// The oldest version of the map that may be read by. Nodes raise it, by compare-and-swap.
 pub const FLOOR: u64 = CLOCK + 8 + 512;
 
+/// The size of a watermark, and the number of seats that have room for one.
+pub const WATERMARK_BYTES: usize = 12;
+pub const WATERMARK_SEATS: u16 = ((FIRST_EXTENT - watermark(0)) / WATERMARK_BYTES as u64) as u16;
+
+/// Where the node in `seat` says how far its changes are published.
+pub const fn watermark(seat: u16) -> u64 {
+    FLOOR + 8 + seat as u64 * WATERMARK_BYTES as u64
+}
+
 /// Where the space for tables and segments begins.
 pub const FIRST_EXTENT: u64 = 16 << 10;
 

@@ -1,6 +1,7 @@
 //! Tells from a node's unsent output what it is about to do.
 
 use hotshard_map::{Proposal, ToCoordinator};
+use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 
 use crate::host::Host;
@@ -15,7 +16,7 @@ impl World {
         for output in process.unsent() {
             let Output::Frame(link, body) = output else { continue };
             match process.socket(*link).map(|socket| self.net.remote(socket)) {
-                Some(Host::Server(_)) => cues.extend(verbs(body).map(verb_cue)),
+                Some(Host::Server(_)) => cues.extend(verbs(body).filter_map(verb_cue)),
                 Some(Host::Coordinator(_)) => {
                     if let Ok(ToCoordinator::Propose(_, proposals)) = postcard::from_bytes(body) {
                         cues.extend(proposals.iter().filter_map(proposal_cue));
@@ -45,17 +46,18 @@ pub fn verbs(mut body: &[u8]) -> impl Iterator<Item = Verb<'_>> {
     std::iter::from_fn(move || Verb::decode(&mut body).ok())
 }
 
-fn verb_cue(verb: Verb) -> Cue {
+fn verb_cue(verb: Verb) -> Option<Cue> {
     match verb {
-        Verb::Read { .. } => Cue::Read,
-        Verb::Write { .. } => Cue::Write,
-        Verb::Swap { .. } => Cue::Swap,
+        Verb::Read { .. } => Some(Cue::Read),
+        // Watermarks go out with heartbeats too, so they say nothing of what a node is doing.
+        Verb::Write { offset, .. } => (offset >= FIRST_EXTENT).then_some(Cue::Write),
+        Verb::Swap { .. } => Some(Cue::Swap),
     }
 }
 
 fn proposal_cue(proposal: &Proposal) -> Option<Cue> {
     match proposal {
-        Proposal::Reshape { .. } | Proposal::Bequeath { .. } => Some(Cue::ProposeReshape),
+        Proposal::EndEpoch { .. } => Some(Cue::ProposeReshape),
         Proposal::Draft { .. } => Some(Cue::ProposeDraft),
         Proposal::Seal { .. } | Proposal::SealPlain { .. } => Some(Cue::ProposeSeal),
         Proposal::Cleaned { .. } => Some(Cue::ProposeCleaned),

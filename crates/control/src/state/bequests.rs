@@ -9,15 +9,14 @@ impl State {
     pub(super) fn bequeath(
         &mut self,
         giver: Incarnation,
-        id: ShardId,
-        epoch: Epoch,
+        (id, epoch, start): (ShardId, Epoch, u64),
         to: Placement,
         sees_table: bool,
     ) {
         if self.stewarded(giver, id, epoch).is_none() {
             return;
         }
-        self.reshape(giver, id, epoch, to, None);
+        self.reshape(giver, (id, epoch, start), to, None);
         let row = &self.map.shards[id.index()];
         if row.placement.steward != giver {
             let has_table = sees_table && self.map.can_load(&row.tables);

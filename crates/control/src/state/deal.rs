@@ -96,6 +96,7 @@ impl State {
                 draft: None,
                 retabled: none,
                 handed_over: none,
+                start: 0,
             };
             formed.put_shard(id, row);
             formed.set_mark(Mark::Unwritten(id), !self.before_format(3));
@@ -104,7 +105,7 @@ impl State {
     }
 
     /// Deals an evicted node's shards out, the hottest first. With `lost`, they lose their tables.
-    pub(super) fn deal_out(&mut self, shards: &[ShardId], lost: bool, hints: &Hints) {
+    pub(super) fn deal_out(&mut self, shards: &[ShardId], start: u64, lost: bool, hints: &Hints) {
         let loads: BTreeMap<ShardId, u64> = hints.loads.shards.iter().copied().collect();
         let mut shards: Vec<(ShardId, u64)> =
             shards.iter().map(|id| (*id, loads.get(id).copied().unwrap_or(0))).collect();
@@ -123,7 +124,7 @@ impl State {
             }
             row.placement =
                 dealer.deal(row.tables.index_bytes(), load, poolable(&row.tables, &self.map));
-            row.epoch = row.epoch.next();
+            (row.epoch, row.start) = (row.epoch.next(), row.start.max(start));
             self.heir_gone(id);
             self.replace_shard(id, row);
         }

@@ -52,6 +52,7 @@ impl State {
         let recovery =
             Recovery { seat, trim, recoverer: None, attempt: 0, room: Vec::new(), tail, done };
         self.giver_gone(id);
+        self.bound_versions(id);
         self.change(Change::Member(id, None));
         self.change(Change::Fence(seat, id));
         self.change(Change::Recovery(id, Some(recovery)));

@@ -18,6 +18,7 @@ mod segments;
 mod servers;
 mod shards;
 mod stale;
+mod starts;
 #[cfg(test)]
 mod tests;
 mod upgrade;
@@ -70,6 +71,10 @@ pub struct State {
     pub(crate) racks_are_waived: bool,
     /// Only for the logs of releases up to 0.3.0: the version that last turned each shard owned.
     turned_owned: BTreeMap<ShardId, MapVersion>,
+    /// The most that each member adds to its batches' numbers.
+    leads: BTreeMap<Incarnation, u64>,
+    /// For each evicted node that still has shards, the start that they will get.
+    next_starts: BTreeMap<Incarnation, u64>,
     /// Empty between commands.
     #[serde(skip)]
     effects: Effects,
@@ -255,10 +260,16 @@ impl State {
             Proposal::Footed { segments, .. } => self.footed(from, &segments),
             Proposal::Draft { shard, epoch, buckets } => self.draft(from, shard, epoch, buckets),
             Proposal::Reshape { shard, epoch, placement, adopt } => {
-                self.reshape(from, shard, epoch, placement, adopt);
+                self.reshape(from, (shard, epoch, 0), placement, adopt);
             }
             Proposal::Bequeath { shard, epoch, placement, sees_table } => {
-                self.bequeath(from, shard, epoch, placement, sees_table);
+                self.bequeath(from, (shard, epoch, 0), placement, sees_table);
+            }
+            Proposal::EndEpoch { shard, epoch, placement, adopt, sees_table, start } => {
+                match sees_table {
+                    Some(sees) => self.bequeath(from, (shard, epoch, start), placement, sees),
+                    None => self.reshape(from, (shard, epoch, start), placement, adopt),
+                }
             }
             Proposal::Offer { shard, epoch } => self.offer(from, shard, epoch),
             Proposal::Waive { shard, epoch } => self.waive(from, shard, epoch),
@@ -365,6 +376,7 @@ impl State {
                 self.holdings.remove(&old.placement.steward);
             }
         }
+        self.note_start(&row);
         self.change(Change::Shard(id, row));
     }
 

@@ -133,7 +133,8 @@ impl State {
         for id in open.map(|(id, _)| id).collect::<Vec<SegmentId>>() {
             self.seal(id);
         }
-        self.deal_out(&left, lost, hints);
+        let start = self.next_starts.remove(&evicted).unwrap_or_default();
+        self.deal_out(&left, start, lost, hints);
         self.change(Change::Recovery(evicted, Some(Recovery { done: true, ..row })));
     }
 

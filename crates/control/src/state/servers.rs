@@ -254,7 +254,7 @@ impl State {
         self.edit_shards(
             |row| Homes::of(&row.tables.replicas).include(server),
             |state, row| {
-                let replica = row.unmap_table(server);
+                let replica = row.unmap_table(server, &state.map);
                 state.retire_tables(&Tables::new(row.tables.born, row.tables.buckets, replica));
             },
         );

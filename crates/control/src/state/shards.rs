@@ -124,8 +124,7 @@ impl State {
     pub(super) fn reshape(
         &mut self,
         from: Incarnation,
-        id: ShardId,
-        epoch: Epoch,
+        (id, epoch, start): (ShardId, Epoch, u64),
         wanted: Placement,
         adopt: Option<MapVersion>,
     ) {
@@ -144,7 +143,7 @@ impl State {
         let choices = [wanted, row.placement, stay(false)];
         let possible = choices.into_iter().find(|each| self.can_place(id, &row.tables, *each));
         row.placement = possible.unwrap_or(stay(true));
-        row.epoch = epoch.next();
+        (row.epoch, row.start) = (epoch.next(), row.start.max(start));
         if row.placement.steward != from {
             row.handed_over = self.hand_over(id, from);
             self.tally.moves += 1;
@@ -188,7 +187,7 @@ impl State {
             old.placement.steward != row.placement.steward && upheld(Rule::HeirAfterFloor);
         if self.map.before(Rules::V0_4) {
             self.raise_released_barriers(id, &mut row);
-        } else if loses_table || has_heir || row.placement.owned && !old.placement.owned {
+        } else if loses_table || has_heir {
             row.retabled = self.barrier();
             self.map.globals.last_retabling = row.retabled;
         }

@@ -242,6 +242,7 @@ impl Auditor {
 
 fn check_shard(old: &Shard, new: &Shard, map: &Map) {
     assert!(new.epoch >= old.epoch && new.epoch >= Epoch(1));
+    assert!(new.start == old.start || new.start > old.start && new.epoch > old.epoch);
     let barriers = |row: &Shard| [row.retabled, row.handed_over];
     assert!(barriers(old).into_iter().zip(barriers(new)).all(|pair| match pair {
         (_, Shard::AWAITS_FENCE) => map.recoveries.values().any(|row| row.tail.is_none()),
@@ -260,11 +261,7 @@ fn check_shard(old: &Shard, new: &Shard, map: &Map) {
         && map.members.contains_key(&old.placement.steward);
     let is_retabled = match map.before(Rules::V0_4) {
         true => !old.placement.owned && old.tables.replicas.first() != new.tables.replicas.first(),
-        false => {
-            loses_table
-                || old.placement.steward != new.placement.steward
-                || !old.placement.owned && new.placement.owned
-        }
+        false => loses_table || old.placement.steward != new.placement.steward,
     };
     assert!(!is_retabled || new.retabled == map.version);
     let steward = new.placement.steward;

@@ -469,11 +469,15 @@ fn a_new_nodes_memory_is_used_for_shards_that_did_not_fit() {
 }
 
 #[test]
-fn shards_turned_owned_by_a_lost_server_return_to_the_pool() {
+fn shards_turn_owned_only_while_they_have_no_current_table() {
     let mut cluster = Cluster::formed(&Shape { policy: Policy::Pooled, ..Shape::default() });
     cluster.run(ms(1000));
     cluster.world.servers[0].answers = false;
+    cluster.within(ms(400), |c| !c.status().healthy);
+    assert_eq!(cluster.status().shards_owned, 0);
+    cluster.world.servers[1].answers = false;
     cluster.within(ms(400), |c| c.status().shards_owned > 0);
+    cluster.world.servers[..2].iter_mut().for_each(|server| server.answers = true);
     cluster.within(ms(1000), |c| c.status().shards_owned == 0);
 }
 

@@ -128,9 +128,11 @@ impl Node {
             Purpose::Recovery(evicted, step) => {
                 life.recoverer.answered(evicted, server, step, result)
             }
-            Purpose::Nothing | Purpose::Segment(..) | Purpose::Direct(..) | Purpose::Circle(_) => {
-                self.origin_purpose(server, purpose, result)
-            }
+            Purpose::Nothing | Purpose::Post => {}
+            Purpose::Segment(..)
+            | Purpose::Direct(..)
+            | Purpose::Circle(_)
+            | Purpose::Watermarks(_) => self.origin_purpose(server, purpose, result),
         }
     }
 
@@ -160,6 +162,7 @@ impl Node {
             }
             Purpose::Direct(request) => origin.buckets_read(ctx, request, server, result),
             Purpose::Circle(number) => origin.floor_read(ctx, number, server, result),
+            Purpose::Watermarks(number) => origin.watermarks_read(ctx, number, server, result),
             _ => {}
         }
     }

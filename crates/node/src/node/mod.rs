@@ -290,7 +290,7 @@ impl Node {
             self.origin_purpose(Default::default(), purpose, None);
         }
         let ctx = &mut self.ctx;
-        (ctx.pool, ctx.peers, ctx.me, ctx.lease, ctx.grown) = Default::default();
+        (ctx.pool, ctx.peers, ctx.me, ctx.lease, ctx.grown, ctx.watermark) = Default::default();
         ctx.proposals.clear();
         ctx.surveys.clear();
         ctx.counters.rejoins += u64::from(self.departure.stage == Stage::Staying);

@@ -204,6 +204,7 @@ impl Node {
         self.links.flush(io);
         let (local, ctx) = (self.identity(), &mut self.ctx);
         ctx.pool.maintain(&ctx.map, ctx.now, local, &mut self.links, io);
+        self.life.steward.post_watermark(ctx);
         ctx.pool.send_all(ctx.now, &mut ctx.counters, io);
         ctx.peers.maintain(&ctx.map, ctx.now, local, &mut self.links, io);
         self.keep_in_touch(io);

@@ -13,9 +13,11 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Outcome, Write};
+use hotshard_map::{Extent, Shard};
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
+use super::circles::Sighting;
 use super::shared_reads::SharedReads;
 use super::vouchers::Vouchers;
 use super::{LARGE, Locating, Origin, Running, Work, split};
@@ -52,20 +54,18 @@ pub fn ask(
         return true;
     }
     let shard = &ctx.map.shards[of.shard().index()];
-    let primary = shard.tables.replicas.first().filter(|primary| {
-        !shard.placement.owned
-            && !shard.tables.is_former()
-            && !ctx.map.circles.current.is_empty()
-            && ctx.holds_tables_lease(shard.placement.steward, primary.server)
-    });
-    let Some(primary) = primary else { return ask_steward(ctx, shared, lookups, request) };
+    let is_direct =
+        !shard.placement.owned && !shard.tables.is_former() && !ctx.map.circles.current.is_empty();
+    let Some(table) = is_direct.then(|| choose_table(ctx, shard)).flatten() else {
+        return ask_steward(ctx, shared, lookups, request);
+    };
     let reads = shard.tables.shape().buckets_of(of.tag()).map(|bucket| Verb::Read {
-        offset: primary.offset + u64::from(bucket) * BUCKET_BYTES,
+        offset: table.offset + u64::from(bucket) * BUCKET_BYTES,
         length: BUCKET_BYTES as u32,
     });
     let reads = ArrayVec::<_, 3>::from_iter(reads);
-    ctx.missed.guard(&mut ctx.pool, primary.server, ctx.now);
-    if !ctx.pool.send(primary.server, &reads, Purpose::Direct(request)) {
+    ctx.missed.guard(&mut ctx.pool, table.server, ctx.now);
+    if !ctx.pool.send(table.server, &reads, Purpose::Direct(request)) {
         return false;
     }
     *direct.entry(of.shard()).or_default() += 1;
@@ -75,15 +75,28 @@ pub fn ask(
     true
 }
 
-/// The visible slots with this tag in its buckets, unless only the steward can tell.
-fn slots_in(layout: Layout, tag: u32, buckets: &[u8]) -> Option<Vec<Slot>> {
-    let mut found = Vec::new();
+/// A current table that may be read: one whose server is prompt, and on this node's side if it can be.
+fn choose_table(ctx: &Context, shard: &Shard) -> Option<Extent> {
+    let (tables, side) = (&shard.tables.replicas, ctx.map.side_for(ctx.seat));
+    let leased = tables.iter().enumerate().filter(|(_, table)| {
+        ctx.pool.is_ready(table.server)
+            && ctx.holds_tables_lease(shard.placement.steward, table.server)
+    });
+    let cost = |&(nth, table): &(usize, &Extent)| {
+        let is_far = side.is_some() && side != ctx.map.side_of(table.server);
+        (!ctx.pool.is_healthy(table.server), is_far, (nth + ctx.seat.index()) % 2)
+    };
+    leased.min_by_key(cost).map(|(_, table)| *table)
+}
+
+/// What a tag's buckets hold, unless only the steward can tell.
+fn sighting(layout: Layout, tag: u32, buckets: &[u8]) -> Option<Sighting> {
+    let mut seen = Sighting::default();
     for (number, bytes) in layout.shape().buckets_of(tag).zip(buckets.chunks(BUCKET_BYTES as usize))
     {
-        let slots = layout.checks?.bucket(number, bytes)?;
-        found.extend(slots.into_iter().filter(|slot| slot.tag() == tag && slot.is_visible()));
+        layout.checks?.bucket(number, bytes)?.into_iter().for_each(|slot| seen.add(tag, slot));
     }
-    Some(found)
+    Some(seen)
 }
 
 /// Asks the steward for an open key's slot. Returns false if it is out of reach.
@@ -191,15 +204,15 @@ impl Origin {
         let (shard, asked) = (ctx.shard(of.shard()), lookups.asked(part).expect("the key is open"));
         let counts = shard.is_same_since(asked.version) && ctx.holds_lease();
         let Some(buckets) = buckets.filter(|_| counts) else { return self.retry(ctx, request) };
-        let slots = slots_in(ctx.map.layout(of.shard()), of.tag(), buckets);
+        let seen = sighting(ctx.map.layout(of.shard()), of.tag(), buckets);
         // The server's clock came just before the buckets.
         let is_leased = ctx.holds_tables_lease(shard.placement.steward, server);
-        let Some(slots) = slots.filter(|_| is_leased) else {
+        let Some(seen) = seen.filter(|_| is_leased) else {
             return self.leave_to_steward(ctx, request);
         };
-        match upheld(Rule::CircleAfterSlot) {
-            true => self.checks.add(request, slots),
-            false => self.found_among(ctx, request, slots),
+        match upheld(Rule::CircleAfterSlot) || !seen.is_settled(&self.checks.watermarks, shard) {
+            true => self.checks.add(request, (server, shard), seen),
+            false => self.found_among(ctx, request, seen.slots),
         }
     }
 

@@ -158,7 +158,15 @@ pub(super) mod tests {
         let recovery = Recovery { seat, trim, recoverer, attempt, room, tail, done };
         let (epoch, draft, retabled, handed_over, (buckets, born)) = Default::default();
         let tables = Tables::new(born, buckets, []);
-        ctx.map.shards.push(Shard { placement, epoch, tables, draft, retabled, handed_over });
+        ctx.map.shards.push(Shard {
+            placement,
+            epoch,
+            tables,
+            draft,
+            retabled,
+            handed_over,
+            start: 0,
+        });
         ctx.map.settings.shards = 1;
         ctx.map.recoveries.insert(placement.steward, recovery);
         ctx

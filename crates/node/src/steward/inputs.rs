@@ -47,7 +47,7 @@ impl Steward {
     }
 
     pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {
-        self.scans.ask(ctx, (&self.shards, &self.log), asker, cursor, count);
+        scan::scan(ctx, (&self.shards, &self.log), asker, cursor, count);
     }
 
     pub fn survey(&self, ctx: &mut Context, asker: Asker, shards: Range<u32>) {
@@ -112,6 +112,9 @@ impl Steward {
         if !was_here && self.shards.get(id).is_some() {
             ctx.cutoff.inherit(id);
         }
+        if self.shards.get(id).is_some() {
+            self.log.follow_start(ctx, ctx.shard(id));
+        }
         if self.shards.get(id).is_some() || !self.has_shards() {
             self.hasten_review();
         }
@@ -141,7 +144,7 @@ impl Steward {
     /// This must run as soon as a link is ready or the map changes, before any newer swap or read of
     /// a table.
     pub fn resume_write_back(&mut self, ctx: &mut Context) {
-        self.write_back.resume(ctx, &mut self.log, |of| self.writes.in_primary(of));
+        self.write_back.resume(ctx, &mut self.log, |of| self.writes.in_table(of));
     }
 
     /// Starts to load the first of the key queues whose reads are about to be taken in, and says how many.
@@ -293,13 +296,14 @@ impl Steward {
     #[inline]
     pub fn swapped(&mut self, ctx: &mut Context, swap: Swap, found: Option<&[u8]>) {
         if self.write_back.swapped(ctx, &mut self.log, swap, found) && swap.awaited {
-            self.writes.in_primary(swap.of);
+            self.writes.in_table(swap.of);
         }
     }
 
     /// Goes on with a swap that was held back for a proof.
     pub fn send_swap_again(&mut self, ctx: &mut Context, swap: Swap) {
         self.write_back.send_again(ctx, swap);
+        self.resume_write_back(ctx);
     }
 
     /// Takes in what a swap found in a stale table that is catching up.

@@ -26,7 +26,6 @@ use self::budget::{Budget, Usage};
 use self::log::Log;
 pub use self::log::write_back::Swap;
 use self::log::write_back::WriteBack;
-use self::read::scan::Scans;
 use self::read::{Reads, Sources};
 use self::shard::Shards;
 use self::shard::bequests::Bequests;
@@ -60,7 +59,6 @@ const EVICT: Duration = Duration::from_millis(10);
 pub struct Steward {
     shards: Shards,
     reads: Reads,
-    scans: Scans,
     writes: Writes,
     log: Log,
     write_back: WriteBack,
@@ -186,14 +184,13 @@ impl Steward {
         self.clearance.poll(ctx, expiring, self.log.finished);
         self.writes.release_bulk(ctx, &self.spare);
         self.serve(ctx);
-        self.scans.poll(ctx, (&self.shards, &self.log));
         self.log.append(ctx);
         self.log.poll(ctx, self.shards.ids.len());
         self.review(ctx);
         self.loader.poll(ctx, &mut self.shards, &mut self.writes.queues);
         self.renewer.poll(ctx, &mut self.shards);
         self.rebuilder.poll(ctx, &mut self.shards, &mut self.loader.bulk, &mut self.reshaper);
-        self.reshaper.poll(ctx, &mut self.shards, self.log.finished);
+        self.reshaper.poll(ctx, &mut self.shards, &self.log);
         if self.evict.due(ctx.now, EVICT) {
             self.evict(ctx);
             self.measure_spare(ctx);
@@ -203,6 +200,12 @@ impl Steward {
             || self.writes.queues.needs_recheck()
         {
             ctx.wake_at(ctx.now + RECHECK);
+        }
+    }
+
+    pub fn post_watermark(&mut self, ctx: &mut Context) {
+        if self.has_shards() {
+            self.write_back.poster.post(ctx);
         }
     }
 

@@ -15,9 +15,17 @@ pub fn busy_counters(seed: u64) -> Plan {
 }
 
 /// The table is full, so a chunk waits for a larger one while its key is written again.
-pub fn chunks_without_slots(seed: u64) -> Plan {
+fn chunks_without_slots(seed: u64) -> Plan {
     let mut plan = busy_counters(seed);
     (plan.setup.first_buckets, plan.setup.commit) = (1, 20 * MILLI);
+    plan
+}
+
+/// That table is written so slowly that the steward dies first.
+pub fn death_before_a_chunk_has_its_slot(seed: u64) -> Plan {
+    let mut plan = chunks_without_slots(seed);
+    plan.setup.tuning.bulk_bytes_per_second = Some(2000);
+    plan.scenes[0].at = (100 + seed % 40 * 15) * MILLI;
     plan
 }
 

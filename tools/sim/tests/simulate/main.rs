@@ -18,3 +18,4 @@ mod slow;
 mod space;
 mod tables;
 mod untidy;
+mod watermarks;

@@ -34,7 +34,10 @@ fn a_node_can_leave_with_a_shard_that_lost_its_tables_during_a_rebuild() {
     assert_reaches(&["tables lost before their repair", "lost shards handed over"], 6, |seed| {
         let mut plan = lose_both_servers(seed);
         (plan.setup.policy, plan.setup.first_buckets) = (Policy::Pooled, 200);
-        plan.scenes.push(at(1400, Who::Owner, &[(0, Who::Subject, Fault::Leave)]));
+        // A batch that cannot be committed keeps its shard on the node until the map has lost the tables.
+        let mut acts = plan.scenes[0].acts.clone();
+        acts.push((1200 * MILLI, Who::Subject, Fault::Leave));
+        plan.scenes = vec![on(100 + seed % 20 * 10, Cue::Write, &acts)];
         plan
     });
 }

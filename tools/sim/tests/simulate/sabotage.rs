@@ -16,10 +16,15 @@ use crate::frozen::{
     frozen_with_all_witnesses_and_no_client, frozen_with_coordinators, lost_invalidation,
 };
 use crate::ids::{
-    busy_counters, chunks_without_slots, records_lost_while_ids_spill, steward_in_the_past,
+    busy_counters, death_before_a_chunk_has_its_slot, records_lost_while_ids_spill,
+    steward_in_the_past,
 };
 use crate::last_index;
 use crate::script::{SEGMENT, at, crash, cut, on, plan};
+use crate::watermarks::{
+    late_word_of_a_catch_up, uneven_tables, uneven_tables_after_a_recovery,
+    uneven_tables_after_moves,
+};
 
 /// Far more than any rule needs. The search ends at the first failure.
 const SEEDS: u64 = 2000;
@@ -180,7 +185,14 @@ rules! {
     steward_lease: StewardLease, themed(Theme::Zombies);
     bound_checks: BoundChecks, misplaced_cells;
     same_tables: SameTables, reads_of_a_replaced_table;
-    write_through: WriteThrough, themed(Theme::Moves);
+    write_through: WriteThrough, uneven_tables;
+    only_settled: OnlySettled, uneven_tables;
+    own_watermark: OwnWatermark, uneven_tables;
+    settled_absence: SettledAbsence, uneven_tables;
+    post_published: PostPublished, uneven_tables;
+    number_above_start: NumberAboveStart, uneven_tables_after_moves;
+    start_above_log: StartAboveLog, uneven_tables_after_a_recovery;
+    publish_after_catch_up: PublishAfterCatchUp, late_word_of_a_catch_up;
     barrier: Barrier, themed(Theme::Moves);
     fence_before_heir: FenceBeforeHeir, frozen_giver;
     recall: Recall, themed(Theme::Copies);
@@ -235,7 +247,7 @@ rules! {
     id_has_one_use: IdHasOneUse, busy_counters;
     delete_keeps_ids: DeleteKeepsIds, busy_counters;
     put_keeps_ids: PutKeepsIds, themed(Theme::Calm);
-    chunk_before_drop: ChunkBeforeDrop, chunks_without_slots;
+    chunk_before_drop: ChunkBeforeDrop, death_before_a_chunk_has_its_slot;
     load_chunks: LoadChunks, busy_counters;
     forget_lost_ids: ForgetLostIds, records_lost_while_ids_spill;
     refuse_lost_ids: RefuseLostIds, records_lost_while_ids_spill;

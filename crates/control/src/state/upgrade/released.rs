@@ -115,6 +115,8 @@ fn convert(old: Snapshot, appended: Appended) -> state::State {
         givers: appended.givers,
         racks_are_waived: false,
         turned_owned,
+        leads: Default::default(),
+        next_starts: Default::default(),
         effects: Effects::default(),
     }
 }
@@ -211,6 +213,7 @@ impl From<Shard> for today::Shard {
             draft: old.draft.map(Into::into),
             retabled: old.retabled,
             handed_over: old.handed_over,
+            start: 0,
         }
     }
 }

@@ -73,6 +73,9 @@ pub trait Token: Default {
 
     fn holds_up_a_lookup(&self) -> bool;
 
+    /// Whether its write does no harm however late it runs, so that no barrier waits for it.
+    fn may_be_late(&self) -> bool;
+
     /// For the reads that requests can cause without limit: how many times full a link must be to
     /// refuse one.
     fn refused_at(&self) -> Option<usize>;
@@ -119,6 +122,11 @@ impl<T: Token> Pool<T> {
     pub fn has_answered(&self, id: ServerId, since: Moment) -> bool {
         let server = self.position(id).map(|at| &self.servers[at]);
         server.is_some_and(|server| server.ready && server.alive_at > since)
+    }
+
+    /// Whether verbs for the server are about to leave.
+    pub fn has_frame(&self, id: ServerId) -> bool {
+        self.position(id).is_some_and(|at| !self.servers[at].out.is_empty())
     }
 
     pub fn is_ready_at(&self, at: usize) -> bool {

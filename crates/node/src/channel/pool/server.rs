@@ -122,7 +122,7 @@ impl<T: Token> Server<T> {
         for verb in verbs {
             verb.encode(&mut self.out);
             length += verb.result_length();
-            if !matches!(verb, Verb::Read { .. }) {
+            if !matches!(verb, Verb::Read { .. }) && !token.may_be_late() {
                 self.open_changes_from.get_or_insert(self.version);
             }
         }

@@ -2,8 +2,8 @@
 //! no index in memory and no free space, and writes go on meanwhile.
 //!
 //! The steward reads the unsealed and kept segments of the shards' stewards, past and present, and
-//! raises each slot that they name. Then it withholds new changes from the log, and when the table
-//! has all others it asks the map to make it current.
+//! raises each slot that they name. Then it withholds new changes from the log and from readers, and when
+//! the table has all others it asks the map to make it current.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -213,7 +213,16 @@ impl CatchUp {
             },
             Purpose::CatchUp,
         );
-        self.closing |= self.unread.is_empty() && self.tails.is_empty();
+        if !self.closing && self.unread.is_empty() && self.tails.is_empty() {
+            // They may be published, so they cannot wait for the table to turn current.
+            for swap in missed.unlogged().filter(|_| upheld(Rule::PublishAfterCatchUp)) {
+                if self.targets.contains_key(&(swap.of.shard(), swap.server)) {
+                    self.slots.push(swap.of.shard(), swap.server, swap.position, swap.new);
+                    ctx.wake_at(ctx.now);
+                }
+            }
+            self.closing = true;
+        }
         if self.closing
             && self.slots.is_done()
             && !self.targets.is_empty()

@@ -34,12 +34,26 @@ impl Missed {
         self.unlogged.iter().chain(uncommitted).chain(&self.withheld)
     }
 
-    /// Takes a change for a stale table. No write waits for it.
-    pub fn add(&mut self, log: &mut Log, swap: Swap) {
-        if upheld(Rule::LogMissed) {
-            log.owes_missed(swap.batch);
-            self.unlogged.push_back(Swap { awaited: false, ..swap });
+    /// The changes that no catch-up has been given yet.
+    pub fn unlogged(&self) -> impl Iterator<Item = &Swap> {
+        self.unlogged.iter().chain(&self.withheld)
+    }
+
+    /// Takes a change for a stale table, and says whether it is still awaited. That is so only if readers
+    /// may learn that the table is current before this node does.
+    pub fn add(&mut self, log: &mut Log, catch_up: &CatchUp, swap: Swap) -> bool {
+        if !upheld(Rule::LogMissed) {
+            return false;
         }
+        log.owes_missed(swap.batch);
+        let awaited = swap.awaited
+            && catch_up.withholds(swap.of.shard(), swap.server)
+            && upheld(Rule::PublishAfterCatchUp);
+        match awaited {
+            true => self.withheld.push(swap),
+            false => self.unlogged.push_back(Swap { awaited, ..swap }),
+        }
+        awaited
     }
 
     /// Takes back the changes that are not logged, as ordinary swaps. Their tables may have changed.

@@ -4,6 +4,8 @@
 //! committed. It is *finished* when its changes are published and in all current tables, and those that
 //! stale tables missed are committed again. The trim mark passes it when its origins have their
 //! replies too, or those are in a later batch.
+//!
+//! A slot takes its version from the batch that changes it: the batch's number, plus the log's *lead*.
 
 mod catch_up;
 mod first_footers;
@@ -13,6 +15,7 @@ mod missed;
 pub mod segments;
 pub mod streams;
 mod trim;
+mod watermark;
 pub mod write_back;
 
 use std::collections::VecDeque;
@@ -25,7 +28,7 @@ use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, ServerId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, REQUEST_LIMIT};
-use hotshard_map::Map;
+use hotshard_map::{Map, Shard};
 use hotshard_wire::verb::Verb;
 
 use crate::channel::window::Window;
@@ -56,6 +59,7 @@ const TRIM_EVERY: Duration = Duration::from_millis(10);
 struct Closed {
     /// Given back at the commit.
     batch: Batch,
+    version: u64,
     stream: Stream,
     length: usize,
     at: Moment,
@@ -93,6 +97,10 @@ pub struct Log {
     /// The first batch that is not finished, and the first that is not committed.
     pub finished: BatchNumber,
     pub committed: BatchNumber,
+    /// The first that is not published.
+    published: BatchNumber,
+    /// What the open batches add to their numbers.
+    lead: u64,
     bytes: usize,
     /// The batches that are closed and not committed.
     window: Window<50>,
@@ -147,6 +155,35 @@ impl Log {
     /// The first batch that still takes records.
     pub fn open_number(&self) -> BatchNumber {
         BatchNumber(self.finished.0 + self.closed.len() as u64)
+    }
+
+    #[inline]
+    pub fn lead(&self) -> u64 {
+        self.lead
+    }
+
+    /// No closed batch has a higher version, and every other batch has.
+    pub fn last_version(&self) -> u64 {
+        (self.lead + self.open_number().0).saturating_sub(1)
+    }
+
+    /// Goes on with versions above the start of a shard.
+    pub fn follow_start(&mut self, ctx: &Context, row: &Shard) {
+        if row.lead_at(self.open_number()) > self.lead && upheld(Rule::NumberAboveStart) {
+            self.close(ctx);
+            self.lead = row.lead_at(self.open_number()).max(self.lead);
+        }
+    }
+
+    fn raise_watermark(&mut self, ctx: &mut Context) {
+        while self.published < self.committed
+            && self.get(self.published).is_some_and(|closed| closed.unpublished == 0)
+        {
+            self.published = self.published.next();
+        }
+        let first = if upheld(Rule::PostPublished) { self.published } else { self.committed };
+        let waiting = self.get(first).map(|closed| closed.version.saturating_sub(1));
+        ctx.watermark = waiting.unwrap_or_else(|| self.last_version());
     }
 
     #[inline]
@@ -221,6 +258,7 @@ impl Log {
             self.room = self.room.saturating_sub(length);
             let closed = Closed {
                 batch,
+                version: self.lead + number.0,
                 stream,
                 length,
                 at,
@@ -392,6 +430,7 @@ impl Log {
             self.credit = 0;
             ctx.wake_at(until);
         }
+        self.raise_watermark(ctx);
         while self.finished < self.committed
             && let Some(closed) =
                 self.closed.pop_front_if(|first| first.is_in_tables() && first.missed == 0)

@@ -8,6 +8,7 @@
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, MapVersion, ServerId, ShardId};
 use hotshard_format::layout::{Layout, padded};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::table::Cell;
 use hotshard_map::Extent;
@@ -16,6 +17,7 @@ use hotshard_wire::verb::Verb;
 use super::Log;
 use super::catch_up::CatchUp;
 use super::missed::Missed;
+use super::watermark::Poster;
 use crate::advance::Advance;
 use crate::context::Context;
 use crate::proof::Held;
@@ -33,7 +35,7 @@ pub struct Swap {
     pub position: u32,
     pub old: Cell,
     pub new: Slot,
-    /// The key queue waits for it.
+    /// The change is not published before the table has it, or is out of use.
     pub awaited: bool,
 }
 
@@ -43,15 +45,22 @@ pub struct WriteBack {
     unsent: Vec<Swap>,
     missed: Missed,
     catch_up: CatchUp,
+    pub poster: Poster,
 }
 
 impl WriteBack {
-    /// Takes a change that has just been committed to each of its shard's tables.
+    /// Takes a change that has just been committed to each of its shard's tables, and returns how many it awaits.
     #[inline]
-    pub fn begin(&mut self, ctx: &mut Context, log: &mut Log, of: Fingerprint, logged: &Logged) {
+    pub fn begin(
+        &mut self,
+        ctx: &mut Context,
+        log: &mut Log,
+        of: Fingerprint,
+        logged: &Logged,
+    ) -> u8 {
         let tables = &ctx.shard(of.shard()).tables;
         let (born, replicas) = (tables.born, tables.replicas.clone());
-        let Logged { batch, position, old, new, awaits_primary, .. } = *logged;
+        let Logged { batch, position, old, new, .. } = *logged;
         let layout = ctx.map.layout(of.shard());
         let (old, cell) = (layout.cell(position, old), layout.cell(position, new));
         let swap = |Extent { server, .. }, awaited| Swap {
@@ -64,13 +73,17 @@ impl WriteBack {
             new,
             awaited,
         };
-        for (which, &table) in replicas.iter().enumerate() {
+        let mut awaited = 0;
+        for &table in &replicas {
+            let is_awaited = awaited == 0 || upheld(Rule::WriteThrough);
+            awaited += u8::from(is_awaited);
             log.owes_swap(batch);
-            self.send(ctx, (table, layout), swap(table, which == 0 && awaits_primary), &cell);
+            self.send(ctx, (table, layout), swap(table, is_awaited), &cell);
         }
         for stale in &ctx.shard(of.shard()).tables.stale {
-            self.missed.add(log, swap(stale.replica, false));
+            awaited += u8::from(self.missed.add(log, &self.catch_up, swap(stale.replica, true)));
         }
+        awaited
     }
 
     #[inline]
@@ -83,6 +96,9 @@ impl WriteBack {
     ) {
         let offset = table.offset + layout.shape().offset(swap.position);
         let verb = Verb::Swap { offset, expected: layout.bytes(&swap.old), new: layout.bytes(new) };
+        if layout.checks.is_some() {
+            self.poster.note_swap(swap.server, swap.new.version());
+        }
         if !ctx.pool.send(swap.server, &[verb], Purpose::WriteBack(swap)) {
             self.unsent.push(swap);
         }
@@ -126,7 +142,8 @@ impl WriteBack {
             return true;
         }
         // No damage to a later slot can be expected to give the very version before.
-        if found != Cell::default() && slot.is_some_and(|slot| new.after(slot) == new) {
+        let before = layout.legible(position, &swap.old).map(Slot::version);
+        if found != Cell::default() && slot.is_some_and(|slot| Some(slot.version()) == before) {
             self.send_again(ctx, Swap { old: found, ..swap });
         } else {
             ctx.proofs.hold(Held::Swap(Box::new((swap, found))), ctx.now);
@@ -134,6 +151,7 @@ impl WriteBack {
         false
     }
 
+    /// The caller must [`resume`](Self::resume) if the table may have gone out of use.
     pub fn send_again(&mut self, ctx: &mut Context, swap: Swap) {
         let Some(table) = current_table(ctx, &swap) else { return self.unsent.push(swap) };
         let layout = ctx.map.layout(swap.of.shard());
@@ -157,11 +175,10 @@ impl WriteBack {
                 continue;
             }
             let tables = &ctx.shard(swap.of.shard()).tables;
-            if tables.born == swap.born && tables.stale_on(swap.server).is_some() {
-                self.missed.add(log, swap);
-            }
+            let is_stale = tables.born == swap.born && tables.stale_on(swap.server).is_some();
+            let is_awaited = is_stale && self.missed.add(log, &self.catch_up, swap);
             log.swapped(swap.batch);
-            if swap.awaited {
+            if swap.awaited && !is_awaited {
                 release(swap.of);
             }
         }

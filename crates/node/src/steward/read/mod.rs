@@ -88,12 +88,6 @@ impl Reads {
         {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
-        // A direct reader may have seen a logged write already, so nobody may see what it replaces.
-        if shard.has_exposed_changes()
-            && let Some(logged) = queues.logged_mut(of).filter(|logged| logged.exposed)
-        {
-            return logged.readers.get_or_insert_default().push(asker);
-        }
         // A lookup that gets a copy will not come again, so it is no reason to move the shard.
         if let Some(granted) = self.answer_from_cache(ctx, shard, queues, asker, of) {
             shard.load.lookups += u32::from(!granted);
@@ -124,7 +118,6 @@ impl Reads {
             && has_room_for_copy
             && shard.grants_copies()
             && ctx.config.tuning.grants_copies()
-            && !ctx.has_direct_readers(of.shard())
             && queues.logged_mut(of).is_none();
         let cached = shard.cache.get_mut(of.tag())?;
         if granted {

@@ -1,13 +1,11 @@
 //! Answering scans from the index.
 
 use std::ops::Range;
-use std::time::Duration;
 
-use hotshard_format::ids::{BatchNumber, ShardId};
+use hotshard_format::ids::ShardId;
 use hotshard_format::peer::{Cursor, Message};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
-use hotshard_format::time::Moment;
 
 use crate::Page;
 use crate::channel::pool::Unreadable;
@@ -16,9 +14,6 @@ use crate::steward::log::Log;
 use crate::steward::shard::Shards;
 use crate::steward::shard::index::{Index, PAGE_BUCKETS};
 use crate::steward::{Asker, Waiter};
-
-/// How long a request waits for a change. Its origin then asks again, if it has time left.
-const PATIENCE: Duration = Duration::from_millis(500);
 
 /// What a scan has found in a run of buckets.
 #[derive(Default)]
@@ -31,51 +26,6 @@ struct Finds {
 
 fn may_list(ctx: &Context, log: &Log) -> bool {
     ctx.may_answer() && (!ctx.is_overdue(log.oldest_stamp()) || !upheld(Rule::AwaitOverdue))
-}
-
-/// The requests that wait for changes which a direct reader may have seen, and the index lacks.
-#[derive(Default)]
-pub struct Scans {
-    /// Each goes on once the batches before its own are in the tables, or is refused at its time.
-    waiting: Vec<(BatchNumber, Moment, Asker, Cursor, u32)>,
-}
-
-impl Scans {
-    /// Takes a request. Changes that are logged later do not hold it up.
-    pub fn ask(
-        &mut self,
-        ctx: &mut Context,
-        (shards, log): (&Shards, &Log),
-        asker: Asker,
-        cursor: Cursor,
-        count: u32,
-    ) {
-        match shards.get(cursor.shard()).filter(|shard| shard.has_exposed_changes()) {
-            Some(shard) => {
-                self.waiting.push((shard.needed(), ctx.now + PATIENCE, asker, cursor, count));
-            }
-            None => scan(ctx, (shards, log), asker, cursor, count),
-        }
-    }
-
-    pub fn poll(&mut self, ctx: &mut Context, (shards, log): (&Shards, &Log)) {
-        if self.waiting.is_empty() {
-            return;
-        }
-        let published = log.in_tables();
-        self.waiting.retain(|&(needed, until, asker, cursor, count)| {
-            let is_exposed = shards.get(cursor.shard()).is_some_and(|it| it.has_exposed_changes());
-            if needed <= published || !is_exposed {
-                scan(ctx, (shards, log), asker, cursor, count);
-            } else if ctx.now >= until {
-                asker.turn_away(ctx, Unreadable::ForNow);
-            } else {
-                ctx.wake_at(until);
-                return true;
-            }
-            false
-        });
-    }
 }
 
 /// Answers one request of a scan, with at most one read of the table.
@@ -115,7 +65,7 @@ pub fn survey(ctx: &mut Context, (shards, log): (&Shards, &Log), asker: Asker, a
         return;
     }
     let is_empty = |&id: &ShardId| {
-        let settled = shards.get(id).filter(|it| !it.has_exposed_changes() && !it.is_restoring());
+        let settled = shards.get(id).filter(|it| !it.is_restoring());
         settled.is_some_and(|shard| {
             shard.index.tally.of_table() == Some(0) && !shard.index.has_lost_slots()
         })

@@ -41,21 +41,19 @@ fn is_shown(ctx: &Context, id: ShardId) -> bool {
     ctx.map.bequest(id).is_some_and(|bequest| bequest.giver == ctx.me)
 }
 
-/// What stands for a slot whose content is not known.
-fn lost_at(position: u32, index: &Index, now: MapVersion) -> Slot {
-    index.shape().lost_at(position).with_version(version_of_lost(now))
-}
-
 impl Kept {
-    /// A segment may have been freed while nobody had the index.
-    fn page(&self, ctx: &Context, page: u32) -> Vec<Slot> {
+    /// A segment may have been freed while nobody had the index. Lost slots get their versions here.
+    fn page(&self, ctx: &Context, id: ShardId, page: u32) -> Vec<Slot> {
         let buckets = self.index.page_range(page);
         let positions = self.index.shape().positions(buckets.clone());
         let slots = positions.zip(buckets.flat_map(|bucket| self.index.slots(bucket)));
         Vec::from_iter(slots.map(|(position, slot)| {
             let is_freed = !(slot.is_empty() || slot.is_lost())
                 && ctx.known_record(slot, self.version).is_none();
-            if is_freed { lost_at(position, &self.index, ctx.map.version) } else { slot }
+            match is_freed || slot.is_lost() && !slot.is_awaited() {
+                true => self.index.shape().lost_at(position).with_version(version_of_lost(ctx, id)),
+                false => slot,
+            }
         }))
     }
 }
@@ -77,7 +75,7 @@ impl Bequests {
             return self.retired.add(index);
         }
         for position in undecided.into_iter().filter(|_| upheld(Rule::BequeathNoUndecided)) {
-            index.set(position, lost_at(position, &index, self.followed));
+            index.set(position, index.shape().lost_at(position).with_version(1));
         }
         let (version, holds_in) = (self.followed, epoch.next());
         let old = self.kept.insert(id, Kept { index, born, version, holds_in, was_shown: false });
@@ -120,7 +118,7 @@ impl Bequests {
     /// Answers a claim, with no slots if this node's map does not bear it out.
     pub fn supply(&self, ctx: &mut Context, heir: Peer, id: ShardId, (epoch, page): (Epoch, u32)) {
         let kept = self.kept.get(&id).filter(|kept| kept.was_shown && kept.holds_in == epoch);
-        let slots = kept.map(|kept| kept.page(ctx, page)).unwrap_or_default();
+        let slots = kept.map(|kept| kept.page(ctx, id, page)).unwrap_or_default();
         ctx.peers.send(heir, &Message::Supply(id, epoch, page, slots));
     }
 }

@@ -55,8 +55,6 @@ pub const STRIDE: usize = 32;
 pub struct ShardState {
     pub cache: Cache,
     pub load: ShardLoad,
-    /// Logged changes that direct readers may see before this node does.
-    exposed: u32,
     pub id: ShardId,
     /// Key queues that are to relocate or expire a record.
     pub in_upkeep: u32,
@@ -147,7 +145,6 @@ impl ShardState {
             latest: Latest::default(),
             unproven: FxHashMap::default(),
             renewal: Renewal::default(),
-            exposed: 0,
             in_upkeep: 0,
             relocating: 0,
             lacks_timers: true,
@@ -185,11 +182,6 @@ impl ShardState {
     #[inline]
     pub fn grants_copies(&self) -> bool {
         self.stage.is_serving() && !self.loading.forfeit && !self.renewal.forfeits
-    }
-
-    #[inline]
-    pub fn has_exposed_changes(&self) -> bool {
-        self.exposed > 0
     }
 
     /// The shard has nothing in the log once the batches before this are finished.
@@ -235,29 +227,20 @@ impl ShardState {
         vacancy.map(|(position, slot, _)| (position, slot))
     }
 
-    /// Takes note that a change of this slot is in `batch`, and says whether it is exposed.
+    /// Takes note that a change of this slot is in `batch`.
     #[inline]
-    pub fn note_logged(
-        &mut self,
-        ctx: &Context,
-        (position, old): (u32, Slot),
-        batch: BatchNumber,
-    ) -> bool {
+    pub fn note_logged(&mut self, (position, old): (u32, Slot), batch: BatchNumber) {
         self.index.pin(position, batch);
         self.unpublished.needed = self.unpublished.needed.max(batch.next());
         if old.is_empty() {
             self.unpublished.reserved.insert(position);
         }
-        let exposed = ctx.has_direct_readers(self.id);
-        self.exposed += u32::from(exposed);
-        exposed
     }
 
     /// Puts a committed change in the index.
     #[inline]
     pub fn publish(&mut self, logged: &Logged) {
         self.index.set(logged.position, logged.new);
-        self.exposed -= u32::from(logged.exposed);
         if logged.old.is_empty() {
             self.unpublished.reserved.remove(&logged.position);
             self.loading.slotless.iter_mut().for_each(|tags| _ = tags.remove(&logged.new.tag()));
@@ -276,7 +259,6 @@ impl ShardState {
         let Unpublished { reserved, needed } = &self.unpublished;
         let inserts = changes.iter().filter(|change| change.old.is_empty());
         assert_eq!(*reserved, inserts.map(|change| change.position).collect());
-        assert_eq!(self.exposed as usize, changes.iter().filter(|change| change.exposed).count());
         assert!(changes.iter().all(|change| change.batch < *needed));
         assert_eq!(self.in_upkeep as usize, in_upkeep);
         assert!(self.relocating <= self.in_upkeep);
@@ -292,7 +274,7 @@ pub fn with_tables<const N: usize>(replicas: [hotshard_map::Extent; N]) -> Conte
     let placement = hotshard_map::Placement { steward: Default::default(), owned: true };
     let tables = hotshard_map::Tables::new(Default::default(), 1, replicas);
     let (epoch, draft, retabled, handed_over) = Default::default();
-    let row = Shard { placement, epoch, tables, draft, retabled, handed_over };
+    let row = Shard { placement, epoch, tables, draft, retabled, handed_over, start: 0 };
     ctx.map.change(hotshard_map::Change::Shard(ShardId(0), row));
     ctx
 }

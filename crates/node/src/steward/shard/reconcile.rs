@@ -5,7 +5,7 @@
 //! the slot is awaited while a table is out of reach, and lost once none is.
 
 use arrayvec::ArrayVec;
-use hotshard_format::ids::MapVersion;
+use hotshard_format::ids::ShardId;
 use hotshard_format::layout::Layout;
 use hotshard_format::slot::Slot;
 use hotshard_format::table::Cell;
@@ -24,10 +24,10 @@ const BUCKET: usize = BUCKET_BYTES as usize;
 const MOST_AWAITED: usize = 1 << 12;
 
 /// The version for a slot that is lost. Nothing says which it had, and an earlier change of it may still be
-/// in a log from which a stale table catches up. A slot changes once in a batch, and far fewer than 2^20
-/// batches fit in the segments that one version of the map opens.
-pub fn version_of_lost(now: MapVersion) -> u64 {
-    now.0.saturating_mul(1 << 20).clamp(1, 1 << (Slot::VERSION_BITS - 1))
+/// in a log from which a stale table catches up. This is no lower than any that is published, and below the next.
+pub fn version_of_lost(ctx: &Context, shard: ShardId) -> u64 {
+    let row = ctx.shard(shard);
+    row.start.max(if row.placement.steward == ctx.me { ctx.watermark } else { 0 }).max(1)
 }
 
 pub struct Reconciling<'a> {
@@ -121,7 +121,7 @@ impl<'a> Reconciling<'a> {
         let (lost, tables) =
             (shape.lost_at(position), self.ctx.shard(self.shard.id).tables.clone());
         if cells.len() == tables.all_replicas().count() {
-            return Some(lost.with_version(version_of_lost(self.ctx.map.version)));
+            return Some(lost.with_version(version_of_lost(self.ctx, self.shard.id)));
         }
         self.ctx.need_servers(Place::Tables(self.shard.id), tables.all_replicas());
         let bucket = shape.bucket_of(position);
@@ -176,8 +176,6 @@ impl<'a> Reconciling<'a> {
 
 #[cfg(test)]
 mod tests {
-    use hotshard_format::ids::ShardId;
-
     use super::super::with_tables;
     use super::*;
 

@@ -110,7 +110,7 @@ impl Renewer {
         if tables.are_lost() {
             for position in Vec::from_iter(shard.index.awaited()) {
                 let lost = tables.shape().lost_at(position);
-                shard.index.settle(position, lost.with_version(version_of_lost(ctx.map.version)));
+                shard.index.settle(position, lost.with_version(version_of_lost(ctx, shard.id)));
             }
         } else if !shard.renewal.is_reading && shard.renewal.asking.due(ctx.now, ASK_AGAIN) {
             self.queue.push(shard.id);

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use hotshard_format::former;
 use hotshard_format::ids::{BatchNumber, Epoch, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::rules::{Rule, upheld};
@@ -15,6 +16,7 @@ use super::index::{Index, Retired};
 use super::stage::Stage;
 use super::{ShardState, Shards};
 use crate::context::Context;
+use crate::steward::log::Log;
 
 const LONG_FREEZE: Duration = Duration::from_millis(10);
 
@@ -61,25 +63,28 @@ impl Reshaper {
         }
     }
 
-    /// Takes each reshape as far as it can go, given that the batches before `finished` are.
-    pub fn poll(&mut self, ctx: &mut Context, shards: &mut Shards, finished: BatchNumber) {
+    /// Takes each reshape as far as it can go.
+    pub fn poll(&mut self, ctx: &mut Context, shards: &mut Shards, log: &Log) {
         self.reshaping.retain(|&id| {
             let Some(shard) = shards.get_mut(id) else { return false };
             follow_advice(ctx, shard);
-            propose_when_flushed(ctx, shard, finished);
+            propose_when_flushed(ctx, shard, log.finished);
             if let Stage::Proposed { goal, adopt, ref mut repeat } = shard.stage
                 && repeat.proposal_due(ctx.now)
             {
                 let (epoch, placement) = (shard.epoch, goal.placement);
                 let bequeaths = placement.steward != ctx.me && shard.index.keys().is_some();
-                ctx.proposals.push(match bequeaths {
-                    true => Proposal::Bequeath {
-                        shard: id,
-                        epoch,
-                        placement,
-                        sees_table: sees_table(ctx, id),
-                    },
-                    false => Proposal::Reshape { shard: id, epoch, placement, adopt },
+                let sees_table = bequeaths.then(|| sees_table(ctx, id));
+                let converts = adopt.is_some() && shard.index.shape().is_former;
+                let start =
+                    log.last_version().max(if converts { former::ABOVE_VERSIONS } else { 0 });
+                ctx.proposals.push(Proposal::EndEpoch {
+                    shard: id,
+                    epoch,
+                    placement,
+                    adopt,
+                    sees_table,
+                    start,
                 });
             }
             !shard.stage.is_serving()

@@ -30,7 +30,7 @@ pub enum Stage {
     Advised(Goal),
     /// It begins no write either. Only a new epoch thaws it.
     Frozen(Goal),
-    /// Still frozen, and the coordinators are asked to end its epoch. Every repeat says the same.
+    /// Still frozen, and the coordinators are asked to end its epoch. Every repeat asks for the same.
     Proposed {
         goal: Goal,
         /// The draft that becomes its tables.

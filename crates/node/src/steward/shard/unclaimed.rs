@@ -19,23 +19,39 @@ use crate::context::Context;
 use crate::log_reader::{Checked, Found, LogReader, Reply};
 use crate::purpose::Purpose;
 
-/// The latest update that has been seen for each tag and position. It outlasts rounds, or each would
+/// The latest updates that have been seen for each tag and position. It outlasts rounds, or each would
 /// spare another of a hot key's records.
 #[derive(Default)]
-pub struct Latest(FxHashMap<(u32, u32), (Epoch, Slot)>);
+pub struct Latest(FxHashMap<(u32, u32), Seen>);
+
+/// Each is an epoch and a slot.
+struct Seen {
+    latest: (Epoch, Slot),
+    /// The latest that another of its epoch has followed. The last one may not have been committed.
+    committed: Option<(Epoch, Slot)>,
+}
+
+fn order(&(epoch, slot): &(Epoch, Slot)) -> (Epoch, u64) {
+    (epoch, slot.version())
+}
 
 impl Latest {
     fn add(&mut self, Update { epoch, position, slot, .. }: Update) {
-        let latest = self.0.entry((slot.tag(), position)).or_insert((epoch, slot));
-        if epoch > latest.0 || epoch == latest.0 && slot.is_after(latest.1) {
-            *latest = (epoch, slot);
-        }
+        let first = Seen { latest: (epoch, slot), committed: None };
+        let seen = self.0.entry((slot.tag(), position)).or_insert(first);
+        let mut pair = [seen.latest, (epoch, slot)];
+        pair.sort_by_key(order);
+        let [earlier, latest] = pair;
+        let followed = (earlier.0 == latest.0 && latest.1.is_after(earlier.1)).then_some(earlier);
+        *seen = Seen {
+            latest,
+            committed: seen.committed.into_iter().chain(followed).max_by_key(order),
+        };
     }
 
-    /// The latest update may not have been committed, but the one before it was.
     fn outdoes(&self, Update { epoch, position, slot, .. }: Update) -> bool {
-        let latest = self.0.get(&(slot.tag(), position));
-        latest.is_some_and(|latest| latest.0 >= epoch && latest.1.is_after(slot.after(slot)))
+        let committed = self.0.get(&(slot.tag(), position)).and_then(|seen| seen.committed);
+        committed.is_some_and(|later| later.0 >= epoch && later.1.is_after(slot))
     }
 }
 
@@ -164,7 +180,7 @@ mod tests {
             Update { shard: ShardId(0), epoch: Epoch(epoch), position, slot }
         };
         let mut latest = Latest::default();
-        for seen in [update(2, 5, 9), update(2, 5, 3), update(1, 5, 40)] {
+        for seen in [update(2, 5, 30), update(2, 5, 3), update(2, 5, 8), update(1, 5, 40)] {
             latest.add(seen);
         }
         let others =

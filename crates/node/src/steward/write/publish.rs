@@ -1,9 +1,8 @@
-//! The second half of a write: once it is committed, write it back, and once nobody can read the
-//! old value any more, publish it and acknowledge it.
+//! The second half of a write: once it is committed, write it back, and once all current tables
+//! have it, publish it and acknowledge it.
 
 use hotshard_format::Fingerprint;
 use hotshard_format::checksum::Address;
-use hotshard_format::rules::{Rule, upheld};
 
 use super::queue_table::QueueId;
 use super::work::{Change, Fresh, Logged};
@@ -26,14 +25,14 @@ impl Writes {
     fn commit(&mut self, ctx: &mut Context, parts: &mut Parts<'_>, id: QueueId, at: Address) {
         let (of, Some(logged)) = (id.of, self.queues.commit(id)) else { return };
         logged.new = logged.new.placed(at.segment, at.offset);
-        let has_table = !ctx.shard(of.shard()).tables.replicas.is_empty();
-        logged.awaits_primary = logged.exposed && has_table && upheld(Rule::WriteThrough);
-        parts.write_back.begin(ctx, parts.log, of, logged);
+        // An evicted steward may have loaded its heir's slot, but commits nothing after that.
+        assert!(logged.new.is_after(logged.old), "a slot's version only rises");
+        logged.awaited = parts.write_back.begin(ctx, parts.log, of, logged);
     }
 
-    /// Takes note that the primary table has a key queue's change, or is no longer in the map.
-    pub fn in_primary(&mut self, of: Fingerprint) {
-        self.queues.logged_mut(of).into_iter().for_each(|logged| logged.awaits_primary = false);
+    /// Takes note that a table has a key queue's change, or is out of use.
+    pub fn in_table(&mut self, of: Fingerprint) {
+        self.queues.logged_mut(of).into_iter().for_each(|logged| logged.awaited -= 1);
     }
 
     /// Makes a key queue's committed change visible if it may be. If not, a later poll tries again.
@@ -41,7 +40,7 @@ impl Writes {
         let of = id.of;
         let Some(shard) = parts.shards.get_mut(of.shard()) else { return };
         let may_publish = |shard: &mut ShardState, logged: &Logged| {
-            !logged.awaits_primary && shard.barriers_passed(ctx)
+            logged.awaited == 0 && shard.barriers_passed(ctx)
         };
         let Some(logged) = self.queues.publish(id, shard, may_publish) else { return };
         shard.publish(&logged);
@@ -50,9 +49,6 @@ impl Writes {
         }
         parts.log.published(logged.batch);
         logged.replies.into_iter().for_each(|(asker, result)| asker.reply(ctx, result));
-        for asker in logged.readers.into_iter().flat_map(|readers| *readers) {
-            parts.reads.answer(ctx, (parts.shards, &mut self.queues, parts.log), asker, of);
-        }
         self.advance(ctx, parts, id, Fresh::Nothing);
     }
 }

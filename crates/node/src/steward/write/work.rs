@@ -73,13 +73,10 @@ pub struct Logged {
     pub old: Slot,
     /// Relative to the batch until that is committed.
     pub new: Slot,
-    /// Direct readers will see it once the primary table has it.
-    pub exposed: bool,
-    pub awaits_primary: bool,
+    /// How many tables it waits for, once it is committed.
+    pub awaited: u8,
     pub change: Change,
     pub replies: Replies,
-    /// Lookups that wait for an exposed change. They are rare, and must not take a queue past four cache lines.
-    pub readers: Option<Box<SmallVec<[Asker; 2]>>>,
 }
 
 /// What has just been read for a key queue, and is still in the frame that brought it.

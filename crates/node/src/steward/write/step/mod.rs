@@ -86,7 +86,7 @@ impl WriteStep<'_> {
     }
 
     fn step_with(&mut self, task: Task, readings: Readings<'_>) -> Result<(), Pause> {
-        let reads_only = self.log.is_backed_up();
+        let reads_only = self.log.is_backed_up() || self.has_late_table();
         if !self.shard.takes_writes(self.ctx) || reads_only && !self.has_unlogged_read() {
             return Err(Pause::Stalled);
         }
@@ -128,6 +128,13 @@ impl WriteStep<'_> {
         };
         self.ctx.turn.pay(stored as usize);
         result
+    }
+
+    /// A change could not be published now. While it is not logged, it can still be refused in time.
+    #[inline]
+    fn has_late_table(&self) -> bool {
+        let tables = &self.ctx.shard(self.shard.id).tables.replicas;
+        tables.iter().any(|table| self.ctx.pool.is_stuck(table.server, self.ctx.now))
     }
 
     /// Refuses the writes that would hardly be published in time, or that are older than the steward's
@@ -187,10 +194,13 @@ impl WriteStep<'_> {
             Change::Value(Some(_)) => Stream::Hot,
             Change::Value(None) => Stream::New,
         };
+        let lead = self.log.lead();
         let (batch, builder) = self.log.open_batch(self.id, stream, dates);
-        let new = record
-            .map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums))
-            .after(old);
+        let new = record.map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums));
+        let new = match shard.index.shape().is_former {
+            true => new.after(old),
+            false => new.with_version(lead + batch.0),
+        };
         builder.entry(&Entry::Update(Update {
             shard: shard.id,
             epoch: shard.epoch,
@@ -223,24 +233,21 @@ impl WriteStep<'_> {
                 + USUAL_REPLY * replies.len();
             ctx.counters.stored_bytes += bytes as u64;
         }
-        let exposed = shard.note_logged(ctx, (position, old), batch);
+        shard.note_logged((position, old), batch);
         if let Some(entry) = shard.cache.get_mut(tag).filter(|_| matches!(change, Change::Value(_)))
         {
             entry.written(ctx.peers.len());
             entry.recall(ctx, self.id.of);
         }
-        let (awaits_primary, readers) = (false, None);
         self.queue.log(Logged {
             batch,
             stamp: dates.stamp,
             position,
             old,
             new,
-            exposed,
-            awaits_primary,
+            awaited: 0,
             change,
             replies,
-            readers,
         });
         batch
     }

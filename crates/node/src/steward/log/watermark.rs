@@ -1,0 +1,68 @@
+//! Posts the steward's [watermark](hotshard_map::Watermarks) on the memory servers.
+//!
+//! A reader that meets a fresh slot looks for the watermark on that table's server, so there it is posted at
+//! once. Any other post only joins a frame that leaves anyway, such as an idle link's heartbeat.
+
+use std::time::Duration;
+
+use hotshard_format::ids::ServerId;
+use hotshard_map::Watermarks;
+use hotshard_wire::region;
+use hotshard_wire::verb::Verb;
+
+use crate::context::Context;
+use crate::pace::Every;
+use crate::purpose::Purpose;
+
+/// A post is repeated this often, since it may have been lost, damaged or overwritten by a former life's.
+const AGAIN: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+struct Place {
+    server: ServerId,
+    posted: u64,
+    /// The highest version that has been swapped into a table there.
+    swapped: u64,
+    again: Every,
+}
+
+#[derive(Default)]
+pub struct Poster {
+    places: Vec<Place>,
+}
+
+impl Poster {
+    #[inline]
+    fn place(&mut self, server: ServerId) -> &mut Place {
+        let at = self.places.iter().position(|it| it.server == server).unwrap_or_else(|| {
+            self.places.push(Place { server, ..Place::default() });
+            self.places.len() - 1
+        });
+        &mut self.places[at]
+    }
+
+    #[inline]
+    pub fn note_swap(&mut self, server: ServerId, version: u64) {
+        let place = self.place(server);
+        place.swapped = place.swapped.max(version);
+    }
+
+    /// Runs just before the pool's frames leave.
+    pub fn post(&mut self, ctx: &mut Context) {
+        if ctx.seat.0 >= region::WATERMARK_SEATS {
+            return;
+        }
+        self.places.retain(|place| ctx.map.servers.contains_key(&place.server));
+        let bytes = Watermarks::post(&ctx.map, ctx.me, ctx.watermark);
+        let write = [Verb::Write { offset: region::watermark(ctx.seat.0), bytes: &bytes }];
+        for &server in ctx.map.servers.keys() {
+            let place = self.place(server);
+            let is_new = place.posted < ctx.watermark;
+            let is_due = is_new && place.posted < place.swapped
+                || ctx.pool.has_frame(server) && (place.again.due(ctx.now, AGAIN) || is_new);
+            if is_due && ctx.pool.send(server, &write, Purpose::Post) {
+                place.posted = ctx.watermark;
+            }
+        }
+    }
+}
