@@ -53,11 +53,11 @@ pub use flow::Flow;
 pub use hotshard_format::fields::{Fields, FieldsBuf};
 pub use hotshard_format::record::{Content, Kind};
 pub use hotshard_format::time::{LEAST_WRITE_TIME, REMEMBER_IDS_FOR, REQUEST_LIMIT, UnixMillis};
-#[doc(hidden)]
-pub use hotshard_format::write::Outline;
 pub use hotshard_format::write::{
     Condition, Error, Expiry, ExpiryGuard, Outcome, Write, WriteId, parse_counter,
 };
+#[doc(hidden)]
+pub use hotshard_format::write::{IdDigest, Outline};
 pub use hotshard_format::{MAX_ID, MAX_KEY, MAX_KEYS, MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
 pub use hotshard_link::{Secret, SecretError, ask_for_short_slices};
 pub use hotshard_map::{BadRack, Counters, Rack};

@@ -16,7 +16,7 @@ use crate::ids::ShardId;
 use crate::rules::{Rule, upheld};
 use crate::slot::Fingerprint;
 use crate::time::{REQUEST_LIMIT, UnixMillis, Uptime};
-use crate::write::{Error, Outcome, WriteId};
+use crate::write::{Error, IdDigest, Outcome};
 
 /// When an id may be forgotten: an [`Uptime`] plus [`COUNTED`].
 ///
@@ -111,7 +111,7 @@ const _: () = assert!(FAILED as usize + ERRORS.len() <= 1 << ENDING_BITS);
 impl Seen {
     /// `result` is that of a spend or an increment.
     #[inline]
-    pub fn new(id: WriteId, used: IdUse, result: &Result<Outcome, Error>, until: Until) -> Self {
+    pub fn new(id: IdDigest, used: IdUse, result: &Result<Outcome, Error>, until: Until) -> Self {
         let (number, ending) = match result {
             Ok(it) => (it.number, u8::from(it.applied) * APPLIED + u8::from(it.existed) * EXISTED),
             Err(error) => {
@@ -124,8 +124,8 @@ impl Seen {
     }
 
     #[inline]
-    pub fn id(&self) -> WriteId {
-        WriteId(self.id)
+    pub fn id(&self) -> IdDigest {
+        IdDigest(self.id)
     }
 
     #[inline]
@@ -241,7 +241,7 @@ pub fn chunk_fingerprint(shard: ShardId, chunk_key: &[u8], seed: u64) -> Fingerp
     Fingerprint::new(shard, Fingerprint::of(chunk_key, seed, 1).tag())
 }
 
-impl WriteId {
+impl IdDigest {
     /// A hash that only those who know the cluster's seed can aim.
     #[inline]
     pub fn short(self, seed: u64) -> u64 {
@@ -257,7 +257,7 @@ mod tests {
 
     #[test]
     fn every_result_of_a_counter_comes_back_but_only_to_a_write_of_its_kind() {
-        let (id, until) = (WriteId::new("a").unwrap(), Until(7));
+        let (id, until) = (crate::write::WriteId::new("a").unwrap().digest(), Until(7));
         let outcomes =
             [(true, true, i64::MIN), (true, false, 5), (false, true, 0), (false, false, 0)].map(
                 |(applied, existed, number)| Outcome {

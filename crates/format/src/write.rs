@@ -134,18 +134,18 @@ impl Write {
 
     /// The id of a write that is safe to repeat. A list has none of its own.
     #[inline]
-    pub fn id(&self) -> Option<WriteId> {
+    pub fn id(&self) -> Option<IdDigest> {
         self.id_and_use().map(|(id, _)| id)
     }
 
     /// Its id, and what it uses the id for.
     #[doc(hidden)]
     #[inline]
-    pub fn id_and_use(&self) -> Option<(WriteId, IdUse)> {
+    pub fn id_and_use(&self) -> Option<(IdDigest, IdUse)> {
         match *self {
-            Self::SpendOnce { id, .. } => Some((id, IdUse::Spend)),
-            Self::IncrementOnce { id, by: 0.., .. } => Some((id, IdUse::Add)),
-            Self::IncrementOnce { id, .. } => Some((id, IdUse::Subtract)),
+            Self::SpendOnce { id, .. } => Some((id.digest, IdUse::Spend)),
+            Self::IncrementOnce { id, by: 0.., .. } => Some((id.digest, IdUse::Add)),
+            Self::IncrementOnce { id, .. } => Some((id.digest, IdUse::Subtract)),
             _ => None,
         }
     }
@@ -208,20 +208,66 @@ pub fn most_returned(steps: &[Write]) -> usize {
 }
 
 /// What tells a repeated write from a new one on the same key.
-///
-/// It is the first half of the SHA-256 of the caller's id. Ids may come from outside, as an auction's
-/// does, so nobody must be able to make two that count as one.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct WriteId {
+    digest: IdDigest,
+    /// The caller's bytes, which only a ledger needs.
+    bytes: [u8; MAX_ID],
+    length: u8,
+}
+
+/// What a key remembers of an id: the first half of its SHA-256. Ids may come from outside, as an
+/// auction's does, so nobody must be able to make two that count as one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct WriteId(pub(crate) [u8; 16]);
+pub struct IdDigest(pub(crate) [u8; 16]);
 
 impl WriteId {
     /// Takes any bytes, up to 64.
     #[inline]
     pub fn new(id: impl AsRef<[u8]>) -> Result<Self, Error> {
-        if id.as_ref().len() > MAX_ID {
-            return Err(Error::IdTooLong);
-        }
-        Ok(Self(*Sha256::digest(id).first_chunk().expect("a digest has 32 bytes")))
+        let mut id = Self::of(IdDigest([0; 16]), id.as_ref())?;
+        id.digest.0 = *Sha256::digest(id.as_bytes()).first_chunk().expect("a digest has 32 bytes");
+        Ok(id)
+    }
+
+    #[inline]
+    pub(crate) fn of(digest: IdDigest, id: &[u8]) -> Result<Self, Error> {
+        let mut bytes = [0; MAX_ID];
+        bytes.get_mut(..id.len()).ok_or(Error::IdTooLong)?.copy_from_slice(id);
+        Ok(Self { digest, bytes, length: id.len() as u8 })
+    }
+
+    /// The id as it was given.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.length.into()]
+    }
+
+    #[doc(hidden)]
+    #[inline]
+    pub fn digest(&self) -> IdDigest {
+        self.digest
+    }
+}
+
+impl std::fmt::Debug for WriteId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "WriteId(\"{}\")", self.as_bytes().escape_ascii())
+    }
+}
+
+impl Serialize for WriteId {
+    #[inline]
+    fn serialize<S: serde::Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        (self.digest, serde_bytes::Bytes::new(self.as_bytes())).serialize(output)
+    }
+}
+
+impl<'de> Deserialize<'de> for WriteId {
+    #[inline]
+    fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let (digest, id) = <(IdDigest, &[u8])>::deserialize(input)?;
+        Self::of(digest, id).map_err(serde::de::Error::custom)
     }
 }
 
@@ -375,7 +421,7 @@ mod tests {
 
     #[test]
     fn what_every_request_carries_stays_small() {
-        assert_eq!((size_of::<Write>(), size_of::<Result<Outcome, Error>>()), (72, 40));
+        assert_eq!((size_of::<Write>(), size_of::<Result<Outcome, Error>>()), (112, 40));
     }
 
     #[test]

@@ -49,7 +49,7 @@ fn its_slots_lead_to_the_records_that_were_written() {
     assert_eq!((records["budget"].value, records["buried"].role), (&b"900"[..], Role::Tombstone));
     for (key, used, reply) in [("budget", IdUse::Spend, 900), ("buried", IdUse::Add, 7)] {
         let [seen] = Seen::all_in(&records[key].ids[size_of::<Chunks>()..]) else { panic!() };
-        assert_eq!(seen.id(), WriteId::new("auction").unwrap());
+        assert_eq!(seen.id(), WriteId::new("auction").unwrap().digest());
         assert_eq!(seen.reply_to(used).map(|it| (it.applied, it.number)), Ok((true, reply)));
     }
 }

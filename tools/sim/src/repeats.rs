@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use hotshard_format::write::{Expiry, Write, WriteId};
+use hotshard_format::write::{Expiry, IdDigest, Write};
 use hotshard_history::Reply;
 use hotshard_node::Job;
 use rustc_hash::FxHashMap;
@@ -25,7 +25,7 @@ pub struct Repeats {
     memory: Nanos,
     /// By the order of their first calls, with the time of that.
     first_calls: Vec<(Nanos, Vec<u8>, Write)>,
-    places: FxHashMap<(Vec<u8>, WriteId), usize>,
+    places: FxHashMap<(Vec<u8>, IdDigest), usize>,
     /// Those of which an attempt has ended unknown, and none has been answered since.
     doubted: BTreeSet<usize>,
 }

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use hotshard_client::{
-    Answer, Condition, Done, Entry, Error, Job, Kind, Lookups, MAX_VALUE, Outcome, Page,
-    UnixMillis, Write, WriteId, most_returned, parse_counter,
+    Answer, Condition, Done, Entry, Error, IdDigest, Job, Kind, Lookups, MAX_VALUE, Outcome, Page,
+    UnixMillis, Write, most_returned, parse_counter,
 };
 
 use super::client::Client;
@@ -55,7 +55,7 @@ pub struct State {
     /// How many writes each key has refused for being busy.
     refusals: HashMap<Vec<u8>, usize>,
     /// The first outcome of each write that had an id.
-    ids: HashMap<(Vec<u8>, WriteId), Outcome>,
+    ids: HashMap<(Vec<u8>, IdDigest), Outcome>,
 }
 
 impl Rig {

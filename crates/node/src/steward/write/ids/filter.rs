@@ -159,7 +159,7 @@ mod tests {
     use super::*;
 
     fn hash(chunk: u64, nth: u64) -> u64 {
-        WriteId::new((chunk * 1000 + nth).to_le_bytes()).unwrap().short(0)
+        WriteId::new((chunk * 1000 + nth).to_le_bytes()).unwrap().digest().short(0)
     }
 
     /// The window slides over the point at which the chunks' numbers wrap round in an entry.

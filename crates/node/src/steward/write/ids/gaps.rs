@@ -54,8 +54,12 @@ mod tests {
     #[test]
     fn an_absent_chunk_is_lost_unless_the_next_shows_that_it_has_expired() {
         let until = Until::after(Uptime(10), Duration::ZERO);
-        let ids =
-            [Seen::new(WriteId::new("a").unwrap(), IdUse::Spend, &Ok(Outcome::default()), until)];
+        let ids = [Seen::new(
+            WriteId::new("a").unwrap().digest(),
+            IdUse::Spend,
+            &Ok(Outcome::default()),
+            until,
+        )];
         let hides = |chunks: &[&[Seen]], uptime| {
             let mut gaps = Gaps::default();
             (0..chunks.len()).rev().for_each(|at| gaps.read(at as u64, chunks[at]));

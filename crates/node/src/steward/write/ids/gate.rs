@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use hotshard_format::ids::{BatchNumber, ShardId};
 use hotshard_format::seen::{Chunks, Seen};
-use hotshard_format::write::{Error, Write, WriteId};
+use hotshard_format::write::{Error, IdDigest, Write};
 use hotshard_map::Space;
 
 use super::filter::MOST_CHUNKS;
@@ -141,7 +141,7 @@ impl<'a> Gate<'a> {
     fn check_chunks(
         &mut self,
         ctx: &Context,
-        own: impl Iterator<Item = WriteId>,
+        own: impl Iterator<Item = IdDigest>,
         recent: &mut Recent,
         ids: &mut Ids,
     ) -> Option<Passage> {
@@ -170,7 +170,7 @@ impl<'a> Gate<'a> {
     fn check_search(
         &mut self,
         ctx: &Context,
-        own: impl Iterator<Item = WriteId>,
+        own: impl Iterator<Item = IdDigest>,
         recent: &mut Recent,
     ) -> Option<Passage> {
         self.unloaded = Some(recent.chunks().numbers());

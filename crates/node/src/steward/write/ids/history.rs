@@ -7,7 +7,7 @@ use hotshard_format::ids::BatchNumber;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::{Chunks, Horizon, Seen, Until};
 use hotshard_format::time::Moment;
-use hotshard_format::write::WriteId;
+use hotshard_format::write::IdDigest;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::filter::{BYTES_FOR_ID, Filter};
@@ -57,9 +57,9 @@ pub struct History {
     unasked: Range<u64>,
     unread: usize,
     /// The chunks that are being read, each with the ids that the filter says it may hold.
-    reading: FxHashMap<u64, FxHashSet<WriteId>>,
+    reading: FxHashMap<u64, FxHashSet<IdDigest>>,
     /// What those reads showed.
-    found: FxHashMap<(WriteId, u64), Option<Seen>>,
+    found: FxHashMap<(IdDigest, u64), Option<Seen>>,
     spill: Option<Spill>,
     /// Both replicas of a chunk are gone, so no id can be called new.
     pub lost: bool,
@@ -182,7 +182,7 @@ impl History {
 
     /// Says what the chunks know of an id, or else asks for those that may hold it.
     #[inline]
-    pub fn check(&mut self, id: WriteId, seed: u64, mut ask: impl FnMut(u64)) -> Verdict {
+    pub fn check(&mut self, id: IdDigest, seed: u64, mut ask: impl FnMut(u64)) -> Verdict {
         if !self.is_loaded() && upheld(Rule::LoadChunks) {
             return Verdict::Open;
         }

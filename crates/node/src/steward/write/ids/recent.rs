@@ -3,7 +3,7 @@
 use hotshard_format::record::Record;
 use hotshard_format::seen::{Chunks, Horizon, LossMark, Seen, Until};
 use hotshard_format::time::Uptime;
-use hotshard_format::write::WriteId;
+use hotshard_format::write::IdDigest;
 use rustc_hash::FxHashMap;
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -25,7 +25,7 @@ pub struct Recent {
     pub repeats: usize,
     searches: usize,
     /// The ids that were found in chunks, and after many searches all the others too.
-    table: FxHashMap<WriteId, Seen>,
+    table: FxHashMap<IdDigest, Seen>,
 }
 
 impl Recent {
@@ -124,7 +124,7 @@ impl Recent {
     }
 
     #[inline]
-    pub fn find(&mut self, id: WriteId) -> Option<Seen> {
+    pub fn find(&mut self, id: IdDigest) -> Option<Seen> {
         self.searches += 1;
         if self.searches == SEARCHES {
             let list = Seen::all_in(self.bytes.get(HEAD..).unwrap_or_default());

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use hotshard_format::seen::Seen;
 use hotshard_format::time::Moment;
-use hotshard_format::write::WriteId;
+use hotshard_format::write::IdDigest;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::gaps::Gaps;
@@ -21,7 +21,7 @@ pub struct Search {
     end: u64,
     unasked: Range<u64>,
     reading: FxHashSet<u64>,
-    sought: FxHashMap<WriteId, Option<Seen>>,
+    sought: FxHashMap<IdDigest, Option<Seen>>,
     missing: usize,
     /// Both replicas of a chunk are gone, so no id can be called new.
     pub lost: bool,
@@ -30,7 +30,7 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn new(chunks: Range<u64>, ids: impl Iterator<Item = WriteId>, now: Moment) -> Self {
+    pub fn new(chunks: Range<u64>, ids: impl Iterator<Item = IdDigest>, now: Moment) -> Self {
         let sought: FxHashMap<_, _> = ids.map(|id| (id, None)).collect();
         Self {
             end: chunks.end,
@@ -45,7 +45,7 @@ impl Search {
     }
 
     pub fn bytes(&self) -> u64 {
-        (size_of::<Self>() + self.sought.capacity() * size_of::<(WriteId, Option<Seen>)>()) as u64
+        (size_of::<Self>() + self.sought.capacity() * size_of::<(IdDigest, Option<Seen>)>()) as u64
     }
 
     /// Whether this is about the chunks that the key's record names.
@@ -86,7 +86,7 @@ impl Search {
         self.missing < before || self.is_over()
     }
 
-    pub fn check(&self, id: WriteId) -> Verdict {
+    pub fn check(&self, id: IdDigest) -> Verdict {
         match self.sought.get(&id) {
             Some(Some(seen)) => Verdict::Seen(*seen),
             Some(None) if self.is_over() => Verdict::New,
