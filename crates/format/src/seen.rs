@@ -236,6 +236,11 @@ pub fn chunk_key(key: &[u8], number: u64) -> Vec<u8> {
     [key, &number.to_le_bytes()].concat()
 }
 
+/// The key whose chunk has this key of its own.
+pub fn chunk_owner(chunk_key: &[u8]) -> &[u8] {
+    &chunk_key[..chunk_key.len().saturating_sub(size_of::<u64>())]
+}
+
 /// Where the chunk with this key of its own lies: in its owner's shard, so with the same steward.
 pub fn chunk_fingerprint(shard: ShardId, chunk_key: &[u8], seed: u64) -> Fingerprint {
     Fingerprint::new(shard, Fingerprint::of(chunk_key, seed, 1).tag())

@@ -41,13 +41,21 @@ A record shows that a slot was once true, and not that it is the last, so some d
 |---|---|---|
 | A slot that its record bears out | Noise, or a slot that points at nothing | The first |
 | A slot that it has at another position too | Anything that is borne out | The second, since the first is a stray copy |
-| A used slot | A slot that was never used | The first |
+| A used slot | A slot that was never used | The first, unless it may be left over |
 | A slot that is borne out | One whose version seems to have a high bit flipped | The first, since writers passed over the second |
 | A slot whose key is elsewhere in some other way | Anything that is borne out | Lost |
 | A used slot | An emptied one, or another used one | Lost |
 
 The third row is a judgement. A cell that is copied over a never-used cell of its own bucket, whose key is then deleted before the upgrade, leaves the same bytes as a live key whose slot was wiped.
-Calling that lost would make every wiped page a loss of confirmed data beside a good replica, so the used slot wins.
+Calling that lost would make every wiped page a loss of confirmed data beside a good replica, so at first the used slot always won.
+An independent check then showed the deleted key coming back on the real programs, and a wrong answer is worse than a refusal.
+
+The two cases can mostly be told apart. A copy needs a source: a cell in the key's buckets that has a later version in the other table, in a bucket from which all of this bucket's extra cells could have come.
+A wiped bucket has none, since its dozen keys have a dozen different second buckets. And once a table has shown one wiped cell, it is the damaged one for the rest of the shard. Only what is still in doubt is lost.
+Two separate strays that each land in their key's second bucket, which is the same one, would still pass for a wipe.
+
+That check found two more faults. Another shard's bytes passed format 3's check, so their keys showed in scans after being deleted. A slot's record is now always read, and must be of this shard.
+And a wiped table of 50,000 keys never settled, because the reads for its verdicts were all forgotten at 8,192. Positions now wait their turn.
 
 The old rule for passed-over slots took any version bit. A stray empty cell with version 2 beside a true slot with version 5 fits that too, and would have made the key absent. Only bits far above the difference count now.
 

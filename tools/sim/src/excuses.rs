@@ -34,6 +34,8 @@ pub struct Excuses {
     troubles: Vec<(Trouble, Nanos, Nanos)>,
     /// The times in which the map rationed ids.
     rations: Vec<(Nanos, Nanos)>,
+    /// The times in which a former table had no other to be compared with.
+    lone_tables: Vec<(Nanos, Nanos)>,
     wall_steps: Vec<(Host, i64)>,
     /// A memory server is lost, and something that it held is still short of a replica.
     pub unrepaired_loss: bool,
@@ -41,6 +43,15 @@ pub struct Excuses {
     pub double_loss: bool,
     /// After such a double loss, the map had something with no replica left.
     pub data_lost: bool,
+}
+
+/// Keeps the `times` in which something `holds`. The last is open while it does.
+fn follow(times: &mut Vec<(Nanos, Nanos)>, holds: bool, now: Nanos) {
+    match times.last_mut().filter(|(_, until)| *until == Nanos::MAX) {
+        Some((_, until)) if !holds => *until = now,
+        None if holds => times.push((now, Nanos::MAX)),
+        _ => {}
+    }
 }
 
 impl Excuses {
@@ -61,11 +72,11 @@ impl Excuses {
     }
 
     pub fn ids_are_rationed(&mut self, are: bool, now: Nanos) {
-        match self.rations.last_mut().filter(|(_, until)| *until == Nanos::MAX) {
-            Some((_, until)) if !are => *until = now,
-            None if are => self.rations.push((now, Nanos::MAX)),
-            _ => {}
-        }
+        follow(&mut self.rations, are, now);
+    }
+
+    pub fn former_table_is_alone(&mut self, is: bool, now: Nanos) {
+        follow(&mut self.lone_tables, is, now);
     }
 
     pub fn wall_stepped(&mut self, host: Host, millis: i64) {
@@ -124,6 +135,7 @@ impl Excuses {
             || roles.into_iter().any(|role| crashes(role).count() + racks().count() > 1);
         match error {
             _ if self.data_lost => true,
+            Error::TryAgain if self.lone_tables.iter().any(|it| overlaps(it.0, it.1)) => true,
             Error::TryAgain => {
                 let crashed =
                     crashes(Hosts::ALL).chain(racks()).any(|each| end <= each.1 + AFTERMATH);

@@ -58,7 +58,7 @@ impl World {
         self.tally.add("maps with no room", (!space.has_room()).into());
         self.check_placement(delta);
         self.judge_losses();
-        self.judge_former_tables();
+        self.judge_former_tables(now);
         self.follow_drains();
     }
 

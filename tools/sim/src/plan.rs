@@ -316,7 +316,7 @@ pub enum Fault {
         one_in: u32,
     },
     /// Until this, the pool has a former format. All nodes and coordinators are then restarted, and convert its
-    /// tables. If one of those is left alone, that excuses every error but no wrong answer.
+    /// tables. While one of those is alone, that excuses `TRYAGAIN`, and every error if the other is gone.
     Upgrade {
         damaged: bool,
     },

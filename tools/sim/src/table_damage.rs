@@ -7,10 +7,10 @@ use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_format::table::{CELL_BYTES, Cell};
 use hotshard_format::{BUCKET_BYTES, POOL_FORMAT};
-use hotshard_map::Extent;
+use hotshard_map::{Extent, Tables};
 use hotshard_wire::verb::Verb;
 
-use crate::dice::{Dice, MILLI, SECOND};
+use crate::dice::{Dice, MILLI, Nanos, SECOND};
 use crate::host::{COORDINATORS, Host};
 use crate::plan::{Fault, Flips, Plan, Who};
 use crate::scenes::befall;
@@ -97,12 +97,13 @@ impl World {
         bytes
     }
 
-    /// A former table is refused while it is alone.
-    pub(crate) fn judge_former_tables(&mut self) {
-        if self.map().shards.iter().any(|row| row.tables.is_former() && !row.tables.suffice()) {
-            self.faults.excuses.data_lost = true;
-            self.tally.add("maps with a former table left alone", 1);
-        }
+    /// A former table is refused while it is alone. That is a loss only once the other is gone.
+    pub(crate) fn judge_former_tables(&mut self, now: Nanos) {
+        let any = |holds: fn(&Tables) -> bool| self.map().shards.iter().any(|it| holds(&it.tables));
+        let is_alone = any(|tables| tables.is_former() && !tables.suffice());
+        self.faults.excuses.data_lost |= any(Tables::await_acceptance);
+        self.faults.excuses.former_table_is_alone(is_alone, now);
+        self.tally.add("maps with a former table left alone", is_alone.into());
     }
 
     /// Whether the bytes on the servers that are up make some key unreadable: its shard's tables were lost

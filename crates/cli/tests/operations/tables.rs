@@ -239,11 +239,11 @@ fn zeros_in_a_new_clusters_table_make_no_key_absent_while_the_other_is_away() {
 }
 
 /// Each key's cell is overwritten by one that is sound in its own place: an unused neighbour's, another key's,
-/// or that of the next bucket. Nothing is paused or killed, and the tables are read directly.
+/// or that of the next bucket. Nothing is paused or killed, and pooled tables are read directly.
 #[test]
 fn misplaced_cells_in_either_table_change_no_answer_and_are_mended() {
-    for server in 0..2 {
-        let mut local = cluster("pooled");
+    for (policy, server) in [("static", 0), ("static", 1), ("pooled", 0), ("pooled", 1)] {
+        let mut local = cluster(policy);
         let content = local.fill(500);
         let (cells, used) = table_at_rest(&local, content.len());
         let sources: [&dyn Fn(usize) -> usize; 3] =

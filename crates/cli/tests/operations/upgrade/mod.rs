@@ -28,6 +28,10 @@ macro_rules! suite {
             old_tables::one_old_table_gives_no_older_value_and_loses_no_key_while_the_other_is_away,
             old_tables::zeros_in_an_old_table_make_no_key_absent_while_the_other_is_away,
             old_tables::slots_get_their_checks_although_bits_have_flipped_in_one_table,
+            old_tables::another_shards_bytes_in_an_old_table_add_no_key_and_cost_none,
+            old_tables::a_large_old_table_that_is_wiped_is_mended_from_the_other,
+            old_tables::a_slot_that_a_replay_has_passed_over_is_not_lost,
+            old_tables::a_stray_copy_of_a_slot_does_not_bring_its_deleted_key_back,
             old_tables::a_last_old_table_is_refused_until_it_is_accepted,
             old_tables::a_write_that_is_only_in_a_killed_nodes_log_comes_through
             $(, $more::$scenario)*

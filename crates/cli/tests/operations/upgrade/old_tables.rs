@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use hotshard_cluster::{Role, Signal};
-use hotshard_format::MIN_SEGMENT_BYTES;
+use hotshard_format::former::FormerCell;
+use hotshard_format::{BUCKET_BYTES, MIN_SEGMENT_BYTES};
 use hotshard_wire::region::FIRST_EXTENT;
 use hotshard_wire::verb::Verb;
 use redis::Commands;
@@ -342,4 +343,80 @@ pub fn slots_get_their_checks_although_bits_have_flipped_in_one_table(release: R
         assert_eq!(redis::cmd("DBSIZE").query(&mut local.redis(0)), Ok(content.len()));
         local.assert_holds(0, &content);
     }
+}
+
+/// Both shards' tables have one size, so each slot fits its place in the other, and passes any check it has.
+pub fn another_shards_bytes_in_an_old_table_add_no_key_and_cost_none(release: Release) {
+    for (keys, server) in [(40, 0), (2000, 1)] {
+        let mut local = release.cluster_with("planner", |spec| {
+            one_shard(spec);
+            (spec.nodes, spec.shards) = (NODES, 2);
+            spec.expected_keys = spec.expected_keys.map(|keys| 2 * keys);
+        });
+        let content = local.fill(keys);
+        stop_in_order(&mut local);
+        let first = cells_of::<1>(&local, server);
+        let bytes = Vec::from_iter(first.iter().flat_map(|[cell]| cell.to_le_bytes()));
+        let offset = FIRST_EXTENT + bytes.len() as u64;
+        let second = run(&local, server, &[Verb::Read { offset, length: bytes.len() as u32 }]);
+        let second = second.as_chunks().0.iter().map(|&cell| [u128::from_le_bytes(cell)]);
+        assert_eq!(first.into_iter().chain(second).filter(is_used).count(), keys);
+        run(&local, server, &[Verb::Write { offset, bytes: &bytes }]);
+        upgrade(&mut local);
+        local.assert_holds(0, &content);
+        let () = local.redis(0).del(Vec::from_iter(content.keys())).unwrap();
+        assert_eq!(local.redis(1).scan::<Vec<u8>>().unwrap().count(), 0);
+    }
+}
+
+/// Far more slots differ than a steward asks about at once. Among so many keys, about five pairs share a tag.
+pub fn a_large_old_table_that_is_wiped_is_mended_from_the_other(release: Release) {
+    const KEYS: usize = 200_000;
+    let mut local = release.cluster_with("planner", |spec| {
+        one_shard(spec);
+        (spec.nodes, spec.expected_keys) = (NODES, Some(KEYS as u64));
+    });
+    let content = local.fill(KEYS);
+    stop_in_order(&mut local);
+    // Earlier releases made a bucket for every 12 keys, and a few more.
+    let zeros = vec![0; KEYS / 12 * BUCKET_BYTES as usize];
+    run(&local, 0, &[Verb::Write { offset: FIRST_EXTENT, bytes: &zeros }]);
+    upgrade(&mut local);
+    local.assert_holds(0, &content);
+}
+
+/// A flipped bit can make a cell with no check pass for one that has it, and look newer than its replay. It then
+/// keeps pointing at the killed steward's record, while the other table gets the copy.
+pub fn a_slot_that_a_replay_has_passed_over_is_not_lost(release: Release) {
+    const LOW_VERSION_BITS: std::ops::Range<u32> = 86..96;
+    let mut local = release.cluster_with("planner", |spec| {
+        one_shard(spec);
+        spec.nodes = NODES;
+    });
+    let content = local.fill(1500);
+    let (cells, used) = tables_alike::<1>(&local, content.len());
+    kill(&mut local, everything_but_the_pool());
+    let flips = Vec::from_iter(used.into_iter().filter_map(|at| {
+        let mut bits = LOW_VERSION_BITS.map(|bit| 1 << bit);
+        Some((at, [bits.find(|bit| FormerCell(cells[at][0] ^ bit).is_sound())?]))
+    }));
+    assert!(!flips.is_empty());
+    flip(&local, 0, flips);
+    upgrade(&mut local);
+    local.assert_holds(0, &content);
+}
+
+/// The same bytes would be left if the key lived at the copy's place, and the other table had that cell wiped.
+pub fn a_stray_copy_of_a_slot_does_not_bring_its_deleted_key_back(release: Release) {
+    let mut local = release.cluster_with("planner", |spec| {
+        one_shard(spec);
+        spec.nodes = NODES;
+    });
+    let content = local.fill(1);
+    let (cells, used) = tables_alike::<1>(&local, content.len());
+    flip(&local, 1, [(used[0] + 1, xor(cells[used[0]], cells[used[0] + 1]))]);
+    let () = local.redis(0).del(Vec::from_iter(content.keys())).unwrap();
+    stop_in_order(&mut local);
+    begin_upgrade(&mut local);
+    assert_refused(&local, &content);
 }

@@ -3,33 +3,54 @@
 //! Such a table is believed only where the other agrees, or once an operator has accepted it. Where they
 //! differ, each slot must be borne out. If both are and nothing shows which is the damaged one, the slot is lost.
 
+use std::time::Duration;
+
 use arrayvec::ArrayVec;
 use hotshard_format::former::FormerCell;
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::layout::Shape;
 use hotshard_format::record::{Record, Role};
+use hotshard_format::seen::chunk_owner;
 use hotshard_format::slot::Slot;
 use hotshard_format::table::Cell;
+use hotshard_format::time::Moment;
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
+use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
+use super::unclaimed::name_of;
 use crate::context::Context;
 use crate::log_reader::Reply;
+use crate::pace::Every;
 use crate::purpose::Purpose;
 
-/// The most reads that are kept for a shard, and the most verdicts. A page can need half as many of each.
-const REMEMBERED: usize = 1 << 13;
+/// No inquiry begins while those of its shard may read this many bytes. The others wait their turn, so that
+/// damage of any extent is settled a part at a time.
+const MOST_BYTES: u64 = 8 << 20;
+/// An inquiry gives up its place if nobody has asked for its position for this long.
+const ABANDONED_AFTER: Duration = Duration::from_secs(1);
 
 /// A cell that some release could have written, and what it says.
 type Reading = (FormerCell, Slot);
 
-/// What has been read to settle differences between a shard's tables.
+/// What is being read to settle differences between a shard's tables.
 #[derive(Default)]
 pub struct Witnesses {
-    /// By the slot that they are about, the server and the offset there.
-    reads: FxHashMap<(Slot, ServerId, u64), Reply>,
-    borne_out: FxHashMap<Slot, bool>,
+    /// By position.
+    inquiries: FxHashMap<u32, Inquiry>,
+    bytes: u64,
+    sweeping: Every,
+    /// Which of the tables have shown that cells of theirs were wiped.
+    wiped: [bool; 2],
+}
+
+/// What has been read about one position. The tables are mended as verdicts fall, so it serves only one.
+struct Inquiry {
+    likely: ArrayVec<Reading, 2>,
+    asked: Moment,
+    /// By the server, and the offset and length there.
+    reads: FxHashMap<(ServerId, u64, u32), Reply>,
 }
 
 impl Witnesses {
@@ -44,8 +65,9 @@ impl Witnesses {
         let read = |cell| {
             Some((FormerCell::at_start(cell), layout.legible(position, cell.try_into().ok()?)?))
         };
-        let mut likely =
+        let likely =
             ArrayVec::<Reading, 2>::from_iter(cells.iter().filter_map(|cell| read(&cell[..])));
+        let begun = self.take(position).filter(|it| it.likely == likely);
         match likely[..] {
             [(_, only)] if cells.len() == 1 => return Some(only),
             [(_, one), (_, other)] if one.says_the_same(other) => {
@@ -53,43 +75,78 @@ impl Witnesses {
             }
             _ => {}
         }
-        if self.reads.len().max(self.borne_out.len()) >= REMEMBERED {
-            *self = Self::default();
-        }
-        let lost = shape.lost_at(position).after(FormerCell::at_start(&cells[0]).unchecked());
-        let verdicts = Vec::from_iter(likely.iter().map(|&it| self.is_borne_out(ctx, shard, it)));
-        let mut verdicts = Option::<Vec<_>>::from_iter(verdicts)?.into_iter();
-        likely.retain(|_| verdicts.next() == Some(true));
-        let [one, other] = likely[..] else { return Some(likely.first().map_or(lost, |it| it.1)) };
-        let twins =
-            [(0, one.1), (1, other.1)].map(|it| self.twin(ctx, (shard, shape, position), it));
-        self.forget_buckets(&twins, [one.1, other.1]);
-        let winner = match [twins[0]?, twins[1]?] {
-            [Twin::None, Twin::Copy] => Some(one),
-            [Twin::Copy, Twin::None] => Some(other),
-            [Twin::None, Twin::None] => undamaged(one, other),
-            _ => None,
+        let mut inquiry = match begun {
+            Some(inquiry) => inquiry,
+            None if self.has_room(ctx.now) => {
+                Inquiry { likely, asked: ctx.now, reads: FxHashMap::default() }
+            }
+            None => return None,
         };
+        let Some(winner) = inquiry.winner(ctx, (shard, shape, position), &mut self.wiped) else {
+            self.bytes += inquiry.bytes();
+            self.inquiries.insert(position, Inquiry { asked: ctx.now, ..inquiry });
+            return None;
+        };
+        let lost = shape.lost_at(position).after(FormerCell::at_start(&cells[0]).unchecked());
         Some(winner.map_or(lost, |it| it.1))
     }
 
-    /// The tables are mended as verdicts fall, so what was read of them serves only one.
-    fn forget_buckets(&mut self, twins: &[Option<Twin>], slots: [Slot; 2]) {
-        if twins.iter().all(Option::is_some) {
-            self.reads.retain(|(slot, ..), _| !slots.contains(slot));
+    fn take(&mut self, position: u32) -> Option<Inquiry> {
+        self.inquiries.remove(&position).inspect(|inquiry| self.bytes -= inquiry.bytes())
+    }
+
+    fn has_room(&mut self, now: Moment) -> bool {
+        if self.sweeping.due(now, ABANDONED_AFTER) {
+            let abandoned = self.inquiries.extract_if(|_, it| now - it.asked >= ABANDONED_AFTER);
+            self.bytes -= abandoned.map(|(_, inquiry)| inquiry.bytes()).sum::<u64>();
         }
+        self.bytes < MOST_BYTES
+    }
+}
+
+impl Inquiry {
+    /// What it usually reads: two replicas of each slot's record and of its two buckets.
+    fn bytes(&self) -> u64 {
+        self.likely.iter().map(|(_, slot)| 2 * (u64::from(slot.size()) + 2 * BUCKET_BYTES)).sum()
+    }
+
+    /// The true one, if there is any, once that is known.
+    fn winner(
+        &mut self,
+        ctx: &mut Context,
+        place @ (shard, ..): (ShardId, Shape, u32),
+        wiped: &mut [bool; 2],
+    ) -> Option<Option<Reading>> {
+        let mut likely = self.likely.clone();
+        let verdicts = Vec::from_iter(likely.iter().map(|&it| self.is_borne_out(ctx, shard, it)));
+        let mut verdicts = Option::<Vec<_>>::from_iter(verdicts)?.into_iter();
+        likely.retain(|_| verdicts.next() == Some(true));
+        let [one, other] = likely[..] else { return Some(likely.first().copied()) };
+        let twins = [(0, one.1), (1, other.1)].map(|it| self.twin(ctx, place, it));
+        Some(match [twins[0]?, twins[1]?] {
+            [Twin::None, Twin::Copy] => Some(one),
+            [Twin::Copy, Twin::None] => Some(other),
+            [Twin::LeftOver, Twin::None] if wiped[1] => Some(one),
+            [Twin::None, Twin::LeftOver] if wiped[0] => Some(other),
+            [Twin::None, Twin::None] => {
+                for (nth, [(_, own), (_, rival)]) in [(0, [one, other]), (1, [other, one])] {
+                    wiped[nth] |= own == Slot::UNUSED && !rival.is_empty() && !rival.is_lost();
+                }
+                undamaged(one, other)
+            }
+            _ => None,
+        })
     }
 
     /// The bytes, once they have come. It asks again if the link broke.
     fn read(
         &mut self,
         ctx: &mut Context,
-        key: (Slot, ServerId, u64),
-        length: u32,
+        key @ (server, offset, length): (ServerId, u64, u32),
     ) -> Option<Reply> {
         let reply = self.reads.entry(key).or_insert_with(|| {
-            let (reply, read) = (Reply::default(), Verb::Read { offset: key.2, length });
-            if !ctx.pool.send(key.1, &[read], Purpose::Log(reply.clone())) {
+            let (reply, read) = (Reply::default(), Verb::Read { offset, length });
+            if !ctx.pool.send(server, &[read], Purpose::Log(reply.clone())) {
                 reply.clone().set(None);
             }
             reply
@@ -101,8 +158,9 @@ impl Witnesses {
         Some(reply.clone())
     }
 
-    /// Whether the slot points at a record that it was made for, once that is known. One that has passed a
-    /// check needs only a segment, since a later value must not yield to an earlier for being unreadable.
+    /// Whether the slot points at a record of this shard that it was made for, once that is known. A check
+    /// passes in any shard's table. It counts only if the record is unreadable, so that a later value does
+    /// not yield to an earlier.
     fn is_borne_out(
         &mut self,
         ctx: &mut Context,
@@ -112,35 +170,46 @@ impl Witnesses {
         if slot.is_empty() || slot.is_lost() {
             return Some(true);
         }
-        let Some((at, length)) = ctx.known_record(slot, ctx.map.version).filter(|it| it.1 > 0)
-        else {
+        if ctx.known_record(slot, ctx.map.version).is_none_or(|(_, length)| length == 0) {
             return Some(false);
-        };
-        let replicas = ctx.map.segment(at.segment)?.replicas.clone();
-        if cell.has_a_check() || replicas.is_empty() {
-            return Some(true);
         }
-        if let Some(&verdict) = self.borne_out.get(&slot) {
-            return Some(verdict);
-        }
-        let (mut is_own, mut are_heard) = (false, true);
-        for replica in replicas {
-            let key = (slot, replica.server, replica.offset + u64::from(at.offset));
-            let reply = self.read(ctx, key, length);
-            let record =
-                reply.as_ref().and_then(|it| Record::decode(it.get()?, at, &ctx.checksums));
-            is_own |= record.is_some_and(|record| is_slot_of(ctx, (shard, slot), record));
-            are_heard &= reply.is_some();
-        }
-        (is_own || are_heard).then(|| {
-            self.reads.retain(|key, _| key.0 != slot);
-            self.borne_out.insert(slot, is_own);
-            is_own
-        })
+        let is_gone = ctx.map.segment(slot.segment())?.replicas.is_empty();
+        let is_own =
+            self.record(ctx, slot, |ctx, record| is_slot_of(ctx, (shard, slot), record))?;
+        Some(is_own.unwrap_or(is_gone || cell.has_a_check()))
     }
 
-    /// Looks for the slot's tag elsewhere in its buckets, since a misplaced copy is borne out as well as the
-    /// true slot, and a key must not end up with two.
+    /// What `see` makes of the slot's record if any replica has a good one, once that is known.
+    fn record<T>(
+        &mut self,
+        ctx: &mut Context,
+        slot: Slot,
+        see: impl FnOnce(&Context, Record<'_>) -> T,
+    ) -> Option<Option<T>> {
+        let Some((at, length @ 1..)) = ctx.known_record(slot, ctx.map.version) else {
+            return Some(None);
+        };
+        let mut are_heard = true;
+        for Extent { server, offset } in ctx.map.segment(at.segment)?.replicas.clone() {
+            let reply = self.read(ctx, (server, offset + u64::from(at.offset), length));
+            let record =
+                reply.as_ref().and_then(|it| Record::decode(it.get()?, at, &ctx.checksums));
+            if let Some(record) = record {
+                return Some(Some(see(ctx, record)));
+            }
+            are_heard &= reply.is_some();
+        }
+        are_heard.then_some(None)
+    }
+
+    /// Whether their records show that two slots with one tag are of different keys, once that is known.
+    fn are_strangers(&mut self, ctx: &mut Context, slots: [Slot; 2]) -> Option<bool> {
+        let [one, other] = slots.map(|slot| self.record(ctx, slot, |_, record| name_of(record)));
+        Some(one?.zip(other?).is_some_and(|(one, other)| one != other))
+    }
+
+    /// Looks for the slot's key elsewhere in its buckets, since a misplaced copy is borne out as well as the
+    /// true slot, and a key must not end up with two. A lost slot there may have been any key's.
     fn twin(
         &mut self,
         ctx: &mut Context,
@@ -150,11 +219,11 @@ impl Witnesses {
         if slot.is_empty() || slot.is_lost() {
             return Some(Twin::None);
         }
-        let (mut twins, mut are_heard) = (Vec::new(), true);
+        let (mut tables, mut are_heard) = ([Vec::new(), Vec::new()], true);
         for bucket in shape.buckets_of(slot.tag()) {
-            for (nth, table) in ctx.shard(shard).tables.replicas.clone().into_iter().enumerate() {
-                let key = (slot, table.server, table.offset + u64::from(bucket) * BUCKET_BYTES);
-                let reply = self.read(ctx, key, BUCKET_BYTES as u32);
+            for (table, read) in ctx.shard(shard).tables.replicas.clone().iter().zip(&mut tables) {
+                let offset = table.offset + u64::from(bucket) * BUCKET_BYTES;
+                let reply = self.read(ctx, (table.server, offset, BUCKET_BYTES as u32));
                 are_heard &= reply.is_some();
                 let cells = reply
                     .iter()
@@ -162,25 +231,65 @@ impl Witnesses {
                     .flat_map(|it| it.chunks(shape.cell_bytes()));
                 let slots =
                     shape.positions(bucket..bucket + 1).zip(cells.map(FormerCell::at_start));
-                let slots = slots.filter_map(|(position, cell)| Some((position, cell.slot()?)));
-                let others =
-                    slots.filter(|&(position, it)| position != own && it.tag() == slot.tag());
-                twins.extend(others.map(|(_, twin)| {
-                    match nth == source && twin.says_the_same(slot) {
-                        true => Twin::Copy,
-                        false => Twin::Rival,
-                    }
-                }));
+                read.extend(slots.filter_map(|(position, cell)| Some((position, cell.slot()?))));
             }
         }
-        are_heard.then(|| twins.into_iter().max().unwrap_or(Twin::None))
+        let twins = (0..).zip(&tables).flat_map(|(nth, table)| {
+            let others = table.iter().filter(|&&(position, it)| {
+                let is_lost = it.is_lost() && shape.fits(position, it);
+                position != own && (it.tag() == slot.tag() || is_lost)
+            });
+            others.map(move |&(_, twin)| (nth, twin))
+        });
+        let twins = Vec::from_iter(twins.map(|(nth, twin)| {
+            Some(match nth == source && twin.says_the_same(slot) {
+                true => Twin::Copy,
+                false if self.are_strangers(ctx, [slot, twin])? => Twin::None,
+                false => Twin::Rival,
+            })
+        }));
+        let twins = Option::<Vec<_>>::from_iter(twins).filter(|_| are_heard)?;
+        let left_over = may_be_left_over(shape, (own, slot), &tables[source], &tables[1 - source]);
+        Some(
+            twins
+                .into_iter()
+                .chain(left_over.then_some(Twin::LeftOver))
+                .max()
+                .unwrap_or(Twin::None),
+        )
     }
+}
+
+/// Whether a slot whose position the `other` table never used may be a stray copy of one that has changed
+/// since, as by a delete. The tables are given by the slots in its buckets, with their positions.
+fn may_be_left_over(
+    shape: Shape,
+    (own, slot): (u32, Slot),
+    table: &[(u32, Slot)],
+    other: &[(u32, Slot)],
+) -> bool {
+    let is_extra = |&&(position, it): &&(u32, Slot)| {
+        let is_near = shape.bucket_of(position) == shape.bucket_of(own);
+        is_near && !it.is_empty() && other.contains(&(position, Slot::UNUSED))
+    };
+    let could_all_come_from = |bucket| {
+        table
+            .iter()
+            .filter(is_extra)
+            .all(|(_, it)| shape.buckets_of(it.tag()).any(|it| it == bucket))
+    };
+    let is_source = |&(position, it): &(u32, Slot)| {
+        shape.is_after(it, slot) && could_all_come_from(shape.bucket_of(position))
+    };
+    is_extra(&&(own, slot)) && other.iter().any(is_source)
 }
 
 /// What other slots with a slot's tag say of it, the most telling last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Twin {
     None,
+    /// Its key may have been elsewhere, and deleted there.
+    LeftOver,
     /// Its key may be elsewhere, and nothing says which place is the true one.
     Rival,
     /// Its own table has it twice, and so is the damaged one.
@@ -202,9 +311,10 @@ fn undamaged(one: Reading, other: Reading) -> Option<Reading> {
 
 /// Whether a steward would have made this slot, but for its version, for the record that it points at.
 fn is_slot_of(ctx: &Context, (shard, slot): (ShardId, Slot), record: Record<'_>) -> bool {
-    let of = Fingerprint::of(record.key, ctx.map.settings.seed, ctx.map.settings.shards);
-    let own = record.slot(of.tag(), 0).placed(slot.segment(), slot.offset());
-    own.says_the_same(slot) && (of.shard() == shard || record.role == Role::Chunk)
+    let of = |key| Fingerprint::of(key, ctx.map.settings.seed, ctx.map.settings.shards);
+    let own = record.slot(of(record.key).tag(), 0).placed(slot.segment(), slot.offset());
+    let owner = if record.role == Role::Chunk { chunk_owner(record.key) } else { record.key };
+    own.says_the_same(slot) && of(owner).shard() == shard
 }
 
 #[cfg(test)]
@@ -217,6 +327,19 @@ mod tests {
 
     fn bare(slot: Slot) -> Reading {
         (FormerCell::at_start(&slot.to_bytes()), slot)
+    }
+
+    #[test]
+    fn a_wiped_bucket_is_not_taken_for_copies_however_often_other_slots_have_changed() {
+        let shape = Shape { buckets: 100, is_former: true };
+        let tags = (1..).map(|nth| nth * 7919).filter(|&it| shape.buckets_of(it).next() == Some(0));
+        let slots = tags.map(|tag| Slot::in_batch(tag, 0, 24, false).with_version(1));
+        let table = Vec::from_iter((0..12).zip(slots));
+        let far = shape.buckets_of(table[0].1.tag()).last().unwrap() * shape.width();
+        let wiped = (0..16).map(|position| (position, Slot::UNUSED));
+        let other = Vec::from_iter(wiped.chain([(far, Slot::UNUSED.with_version(2))]));
+        assert!(!may_be_left_over(shape, table[0], &table, &other));
+        assert!(may_be_left_over(shape, table[0], &table[..1], &other));
     }
 
     #[test]

@@ -56,7 +56,7 @@ impl Latest {
 }
 
 /// A chunk of ids may have the same bytes for its key as a value.
-fn name_of(record: Record<'_>) -> (Vec<u8>, bool) {
+pub(super) fn name_of(record: Record<'_>) -> (Vec<u8>, bool) {
     (record.key.to_vec(), record.role == Role::Chunk)
 }
 
