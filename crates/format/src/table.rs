@@ -72,6 +72,15 @@ pub(crate) fn two_of(tag: u32, range: u32) -> [u32; 2] {
     [first, if second >= range { second - range } else { second }]
 }
 
+/// What some of a tag's buckets say of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Search {
+    /// Only the record can say whether this is the key's slot.
+    Hit(Slot),
+    /// `newest` is the highest version of any slot that the key can have left.
+    Miss { newest: u64 },
+}
+
 /// Makes and checks the cells of one shard's tables. Any other bytes pass once in 2^64 times: noise, zeros,
 /// and the cells of another position, shard, generation or cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +129,38 @@ impl Checks {
             *slot = self.slot(position, cell).filter(|slot| !slot.is_lost())?;
         }
         Some(slots)
+    }
+
+    /// Looks for a tag in the buckets with these numbers, whose `bytes` follow each other. With `None`, only
+    /// the steward can answer.
+    ///
+    /// A key has one slot, so a hit needs only its own cell to be sound.
+    #[inline]
+    pub fn search<const N: usize>(
+        self,
+        tag: u32,
+        numbers: [u32; N],
+        bytes: &[u8],
+    ) -> Option<Search> {
+        let buckets = || numbers.into_iter().zip(bytes.chunks(BUCKET_BYTES as usize));
+        for (number, bytes) in buckets() {
+            let cells = bytes.as_chunks().0.iter().zip(number * BUCKET_CELLS as u32..);
+            for (cell, position) in cells.filter(|(cell, _)| cell.starts_with(&tag.to_le_bytes())) {
+                let slot = self.slot(position, cell)?;
+                if slot.is_visible() {
+                    return Some(Search::Hit(slot));
+                }
+            }
+        }
+        let mut newest = 0;
+        for (number, bytes) in buckets() {
+            let left = self
+                .bucket(number, bytes)?
+                .into_iter()
+                .filter(|it| it.is_empty() || it.tag() == tag);
+            newest = left.map(Slot::version).fold(newest, u64::max);
+        }
+        Some(Search::Miss { newest })
     }
 
     /// The cell's slot, if at most one bit has flipped. Among so few tries, only what was written can pass.

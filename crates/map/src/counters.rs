@@ -31,6 +31,8 @@ counters! {
     lookups_owner,
     /// Lookups made directly in the pool
     lookups_direct,
+    /// Lookups that the reader left to the rest of the node
+    lookups_referred,
     /// Lookups that shared another's request
     lookups_shared,
     /// Lookups whose records another thread of this node read

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use arrayvec::ArrayVec;
-use hotshard_format::ids::{Incarnation, MapVersion, ServerId};
+use hotshard_format::ids::{Incarnation, MapVersion, Seat, ServerId};
 use hotshard_format::rules::{Rule, upheld};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +80,34 @@ impl Shard {
 }
 
 impl Map {
+    /// Whether [`Shard::is_same_since`] holds for every shard.
+    #[inline]
+    pub fn is_same_since(&self, asked: MapVersion) -> bool {
+        self.globals.last_retabling <= asked
+    }
+
+    /// The circle for the node in this seat to read: one whose worst server has the least `trouble`, with as
+    /// many servers as can be on the node's side. A server with `None` is out of reach.
+    pub fn circle_for<T: Ord>(
+        &self,
+        seat: Seat,
+        trouble: impl Fn(ServerId) -> Option<T>,
+    ) -> Option<&Circle> {
+        let (all, own) = (&self.circles.current, self.side_for(seat));
+        let cost = |circle: &Circle| {
+            let worst =
+                circle.iter().try_fold(None, |worst, id| Some(worst.max(Some(trouble(*id)?))))?;
+            Some((
+                worst,
+                circle.iter().filter(|id| own.is_some() && self.side_of(**id) != own).count(),
+            ))
+        };
+        // Neighbouring seats are on different sides, so each side's nodes begin at all places in turn.
+        let in_turn = all.iter().cycle().skip(seat.index() % all.len().max(1)).take(all.len());
+        let priced = in_turn.filter_map(|circle| Some((cost(circle)?, circle)));
+        priced.min_by(|one, other| one.0.cmp(&other.0)).map(|(_, circle)| circle)
+    }
+
     /// The version that writes and recoveries wait for the floor to reach.
     pub fn awaited_floor(&self) -> MapVersion {
         self.globals.last_retabling.max(self.globals.last_eviction)

@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId};
 use hotshard_format::layout::Layout;
+use hotshard_format::slot::Slot;
 use hotshard_format::time::{UnixMillis, Uptime};
 use serde::{Deserialize, Serialize};
 
@@ -175,6 +177,17 @@ pub struct Delta {
 }
 
 impl Map {
+    /// The place and length of the record for a slot that was asked for when the map had `version`.
+    ///
+    /// A segment that was in the map then, and still is, is the one that the slot meant. A younger
+    /// one may have taken over its id since.
+    #[inline]
+    pub fn known_record(&self, slot: Slot, version: MapVersion) -> Option<(Address, u32)> {
+        let born = self.segment(slot.segment()).filter(|row| row.born <= version)?.born;
+        let length = slot.size().min(self.settings.segment_bytes.saturating_sub(slot.offset()));
+        Some((Address { segment: slot.segment(), born, offset: slot.offset() }, length))
+    }
+
     /// Changes one row. The caller moves the version.
     pub fn change(&mut self, change: Change) {
         match change {

@@ -51,6 +51,10 @@ pub struct Tuning {
     /// what batches gain (journal/design/lookups/hot-keys.md).
     #[cfg(feature = "comparisons")]
     pub unbatched_invalidations: bool,
+    /// Look keys up through the reader, which asks no steward. It is off because it has no copies yet, and tells
+    /// the planner nothing. Turn it on to measure or test it (journal/design/lookups/reader.md).
+    #[cfg(feature = "comparisons")]
+    pub reads_tables: bool,
     /// The pace at which tables are loaded and written, in place of the default. The cleaner goes
     /// faster when it must.
     pub bulk_bytes_per_second: Option<u64>,
@@ -74,6 +78,14 @@ impl Tuning {
         return !self.no_copies;
         #[cfg(not(feature = "comparisons"))]
         true
+    }
+
+    #[inline]
+    pub(crate) fn reads_tables(&self) -> bool {
+        #[cfg(feature = "comparisons")]
+        return self.reads_tables;
+        #[cfg(not(feature = "comparisons"))]
+        false
     }
 
     #[inline]

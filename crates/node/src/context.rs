@@ -175,18 +175,7 @@ impl Context {
         self.read_span(Span { segment: slot.segment(), offset: slot.offset(), length }, reader)
     }
 
-    /// The place and length of the record for a slot that was asked for when the map had `version`.
-    ///
-    /// A segment that was in the map then, and still is, is the one that the slot meant. A younger
-    /// one may have taken over its id since.
-    #[inline]
-    pub fn known_record(&self, slot: Slot, version: MapVersion) -> Option<(Address, u32)> {
-        let born = self.map.segment(slot.segment()).filter(|row| row.born <= version)?.born;
-        let length = slot.size().min(self.map.settings.segment_bytes.saturating_sub(slot.offset()));
-        Some((Address { segment: slot.segment(), born, offset: slot.offset() }, length))
-    }
-
-    /// Reads that record.
+    /// Reads the [known record](Map::known_record) of a slot.
     #[inline]
     pub fn read_known_record(
         &mut self,
@@ -194,7 +183,7 @@ impl Context {
         version: MapVersion,
         reader: Reader,
     ) -> Result<(), Unreadable> {
-        let (at, length) = self.known_record(slot, version).ok_or(Unreadable::ForNow)?;
+        let (at, length) = self.map.known_record(slot, version).ok_or(Unreadable::ForNow)?;
         self.pool.read_segment(&self.map, at, length, Purpose::Segment(at, reader))
     }
 

@@ -5,6 +5,7 @@ use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion, RequestId, ShardId};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
+use hotshard_reader::ParcelId;
 
 use crate::advance::Advance;
 use crate::channel::pool::Token;
@@ -37,6 +38,8 @@ pub enum Purpose {
     Post,
     /// The floor word as it was, when it was read or swapped in order to raise it.
     Floor,
+    /// The reader's reads.
+    Parcel(ParcelId),
     /// Buckets for the steward's index.
     Buckets(Fetch),
     /// Unused slots for one of a new cluster's tables.
@@ -84,7 +87,10 @@ impl Token for Purpose {
                 matches!(reader, Reader::Lookup(_) | Reader::LargeLookup(..))
             }
             Self::Buckets(fetch) => matches!(fetch.waiter, Waiter::Lookup(_)),
-            other => matches!(other, Self::Direct(..) | Self::Circle(_) | Self::Watermarks(_)),
+            other => matches!(
+                other,
+                Self::Parcel(_) | Self::Direct(..) | Self::Circle(_) | Self::Watermarks(_)
+            ),
         }
     }
 

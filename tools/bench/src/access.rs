@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::args::{Access, Load, Via};
+use crate::args::{Access, Load, LookupRoute, Via};
 use crate::generator::{Dataset, Incident, Plan, Route, TICKS_PER_SECOND};
 use crate::limits::{Limits, duration};
 use crate::rig::{sizes, valkey};
@@ -91,7 +91,7 @@ impl Access {
         );
         ensure!(self.caller.is_none(), "--caller is for the library");
         ensure!(
-            !self.no_copies && !self.unbatched_invalidations,
+            !self.no_copies && !self.unbatched_invalidations && self.route == LookupRoute::Auto,
             "the comparison switches work only through the library"
         );
         ensure!(self.via != Via::Valkey || !workload.budget_ids, "Valkey has no writes with an id");
@@ -125,6 +125,7 @@ impl Access {
             no_shards: false,
             threads: self.threads,
             no_copies: self.no_copies,
+            reads_tables: self.route == LookupRoute::Table,
             unbatched_invalidations: self.unbatched_invalidations,
             bulk_bytes_per_second: dataset.workload.cluster.bulk_bytes_per_second,
             gather: Duration::from_micros(self.gather_us.unwrap_or(0)),

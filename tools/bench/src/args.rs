@@ -134,6 +134,14 @@ pub enum Via {
     Valkey,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum LookupRoute {
+    /// As a node does by default
+    Auto,
+    /// In the pool's tables, with no message to an owner
+    Table,
+}
+
 /// How generators reach the store.
 #[derive(Debug, clap::Args)]
 pub struct Access {
@@ -169,6 +177,9 @@ pub struct Access {
     /// Valkey, else 0]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(..=10_000))]
     pub gather_us: Option<u64>,
+    /// For comparison: how nodes find keys
+    #[arg(long, value_enum, default_value_t = LookupRoute::Auto)]
+    pub route: LookupRoute,
     /// For comparison: make no copies of hot keys
     #[arg(long)]
     pub no_copies: bool,

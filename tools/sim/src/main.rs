@@ -32,6 +32,9 @@ struct Args {
     /// Also make a server, a node or a disk slow for a while
     #[arg(long)]
     slow: bool,
+    /// Look keys up through the reader
+    #[arg(long)]
+    reader: bool,
     /// Draw small and full pools, two servers, long tails and large tables
     #[arg(long, conflicts_with = "theme")]
     scarce: bool,
@@ -64,6 +67,7 @@ fn main() -> ExitCode {
         search(seeds, threads.map_or(1, usize::from), args.most_failures.get(), |seed| {
             let plan = if args.scarce { Plan::scarce(seed) } else { Plan::random(seed) };
             let plan = if args.racks { plan.with_racks() } else { plan };
+            let plan = if args.reader { plan.with_reader() } else { plan };
             let plan = if args.freeze { plan.with_freezes() } else { plan };
             let plan = if args.slow { plan.with_slowness() } else { plan };
             let plan = if args.damage { plan.with_damaged_logs() } else { plan };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hotshard_format::write::Write;
 use hotshard_history::{Options, Verdict};
+use hotshard_map::Counters;
 use hotshard_node::Job;
 
 use crate::dice::{MILLI, Nanos, SECOND};
@@ -89,7 +90,11 @@ impl World {
     fn suffer(&mut self) -> Phase {
         self.set_rate(Some(self.workload.load.rate));
         self.schedule_scenes();
+        let before = self.counters();
         self.run_for(self.workload.load.span)?;
+        let counted = self.counters().zip(&before, u64::saturating_sub);
+        self.tally.add("lookups_direct under load", counted.lookups_direct);
+        self.tally.add("lookups_referred under load", counted.lookups_referred);
         self.faults.stop_waiting_for_cues();
         while let Some(left @ 1..) = self.faults.healed_at.checked_sub(self.now()) {
             // What comes back late must meet a busy cluster.
@@ -101,6 +106,12 @@ impl World {
             self.run_for(span)?;
         }
         Ok(())
+    }
+
+    /// The sums over the nodes that run.
+    fn counters(&self) -> Counters {
+        let all = self.nodes.iter().flatten().map(|process| process.node.status().counters);
+        all.fold(Counters::default(), |sum, one| sum.zip(&one, u64::wrapping_add))
     }
 
     fn heal(&mut self) -> Phase {

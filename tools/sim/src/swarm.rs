@@ -133,6 +133,12 @@ impl Plan {
         self
     }
 
+    /// The same plan, with nodes that look keys up through the reader.
+    pub fn with_reader(mut self) -> Self {
+        self.setup.tuning.reads_tables = true;
+        self
+    }
+
     /// The plan that `seed` would stand for if it had this theme.
     pub fn themed(theme: Theme, seed: u64) -> Self {
         let mut dice = Dice::new(!seed);
@@ -263,6 +269,7 @@ fn tuning(theme: Theme, dice: &mut Dice) -> Tuning {
         bulk_bytes_per_second: dice.percent(30).then(|| dice.spread(1 << 20, 16 << 20)),
         gather: Duration::from_nanos(gather),
         guest: false,
+        reads_tables: false,
     }
 }
 

@@ -130,6 +130,7 @@ impl Node {
             }
             Purpose::Nothing | Purpose::Post => {}
             Purpose::Segment(..)
+            | Purpose::Parcel(_)
             | Purpose::Direct(..)
             | Purpose::Circle(_)
             | Purpose::Watermarks(_) => self.origin_purpose(server, purpose, result),
@@ -163,6 +164,7 @@ impl Node {
             Purpose::Direct(request) => origin.buckets_read(ctx, request, server, result),
             Purpose::Circle(number) => origin.floor_read(ctx, number, server, result),
             Purpose::Watermarks(number) => origin.watermarks_read(ctx, number, server, result),
+            Purpose::Parcel(id) => self.reader.received(ctx, id, result),
             _ => {}
         }
     }

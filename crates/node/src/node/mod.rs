@@ -5,6 +5,7 @@ mod from_coordinator;
 mod from_peer;
 mod from_pool;
 mod proving;
+mod reading;
 mod report;
 mod rounds;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Map;
+use hotshard_reader::Reader;
 use hotshard_wire::{Identity, Role};
 
 use self::report::Reporter;
@@ -62,6 +64,7 @@ pub struct Node {
     joining: Every,
     life: Life,
     origin: Origin,
+    reader: Reader,
     copies: Arc<Copies>,
     hot_keys: HotKeys,
     departure: Departure,
@@ -89,6 +92,7 @@ impl Node {
             joining: Every::default(),
             life: Life::default(),
             origin: Origin::default(),
+            reader: Reader::default(),
             copies,
             hot_keys: HotKeys::default(),
             departure: Departure::default(),
@@ -125,6 +129,7 @@ impl Node {
             self.copies.written(key, self.ctx.counters.writes);
         }
         self.input_at(now);
+        let Some(job) = self.offer_to_reader(ticket, job, deadline.at) else { return };
         self.origin.submit(&mut self.ctx, ticket, job, deadline, self.departure.takes_jobs());
     }
 
@@ -241,7 +246,10 @@ impl Node {
         if steward.is_stranded(ctx) {
             self.departure.start_over(ctx);
         }
-        let is_idle = steward.is_idle() && self.origin.is_idle() && ctx.proofs.is_empty();
+        let is_idle = steward.is_idle()
+            && self.origin.is_idle()
+            && self.reader.is_empty()
+            && ctx.proofs.is_empty();
         self.departure.poll(ctx, steward, is_idle);
         steward.advance_cutoff(ctx);
         ctx.peers.watch(ctx.now, ctx.shown());

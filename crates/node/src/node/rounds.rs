@@ -19,8 +19,12 @@ impl Node {
     pub fn poll(&mut self, now: Now, io: &mut impl Io) -> Moment {
         self.set_time(now);
         self.copies.follow_wall(now, self.ctx.wall, self.ctx.doubted_from());
+        self.poll_reader();
         self.origin.poll(&mut self.ctx);
-        let began = self.round_due() <= self.ctx.now && self.start_round();
+        let is_due = self.round_due() <= self.ctx.now;
+        let reads = is_due && self.reader.wants_round() || self.is_reader_held_up();
+        let began = is_due && self.start_round();
+        let servers = if reads { self.reader.round(&mut self.ctx) } else { 0 };
         self.deliver_own();
         self.release_proven();
         self.life.steward.answer_all(&mut self.ctx);
@@ -31,7 +35,7 @@ impl Node {
         let frames = self.ctx.counters.peer_frames;
         let mut peers = self.send_to_peers(io);
         if began {
-            self.count_round((self.ctx.counters.peer_frames - frames) as usize);
+            self.count_round((self.ctx.counters.peer_frames - frames) as usize, servers);
         }
         if self.origin.has_located()
             && self.ctx.scheduler.reads_due(peers.asked_at, self.ctx.now) <= self.ctx.now
@@ -59,7 +63,7 @@ impl Node {
     /// How many more jobs would make a poll worth while before the time that the last one returned.
     /// So would any job whose [`start_by`](crate::start_by) is before that time.
     pub fn jobs_wanted(&self) -> usize {
-        self.ctx.scheduler.jobs_wanted(self.origin.jobs(), self.ctx.now)
+        self.ctx.scheduler.jobs_wanted(self.jobs(), self.ctx.now)
     }
 
     /// Whether the queues of writes are so short that one which is submitted now will be taken.
@@ -80,7 +84,8 @@ impl Node {
     /// For how long after the start of a turn the driver should leave its sockets unread, if it may sleep.
     pub fn rest(&self) -> Duration {
         let (ctx, steward) = (&self.ctx, &self.life.steward);
-        let expects_frames = steward.has_shards() || self.origin.has_started_lookups();
+        let expects_frames =
+            steward.has_shards() || self.origin.has_started_lookups() || self.reader.has_started();
         if expects_frames {
             ctx.scheduler.rest(ctx.now).min(self.longest_wait() / 2)
         } else {
@@ -102,7 +107,8 @@ impl Node {
         }
         // The driver may be holding jobs back for the next round.
         let round = self.round_due();
-        let round = if round > self.ctx.now { round } else { self.origin.wants_round() };
+        let is_wanted = round > self.ctx.now || self.reader.wants_round();
+        let round = if is_wanted { round } else { self.origin.wants_round() };
         let located = self
             .origin
             .has_located()
@@ -110,17 +116,18 @@ impl Node {
         round
             .min(located.unwrap_or(Moment::NEVER))
             .min(self.origin.wake())
+            .min(self.reader.wake())
             .min(peers.due)
             .min(self.ctx.proofs.due())
             .min(self.pool_round_due(peers))
     }
 
     fn round_due(&self) -> Moment {
-        self.ctx.scheduler.round_due(self.origin.jobs(), self.ctx.now)
+        self.ctx.scheduler.round_due(self.jobs(), self.ctx.now)
     }
 
     fn start_round(&mut self) -> bool {
-        let (ctx, jobs) = (&mut self.ctx, self.origin.jobs());
+        let (jobs, ctx) = (self.jobs(), &mut self.ctx);
         let asked = |ctx: &Context| {
             ctx.counters.lookups_owner + ctx.counters.lookups_direct + ctx.sharer.sought
         };
@@ -132,17 +139,18 @@ impl Node {
             ctx.callers_held = ctx.now;
         }
         ctx.scheduler.watch_for_bulk(jobs, ctx.map.members.len() + ctx.pool.len(), ctx.now);
-        if asked(ctx) > before {
+        if asked(ctx) > before || self.reader.has_unasked() {
             ctx.scheduler.round_has_lookups(jobs, ctx.now);
         }
-        began
+        began || self.reader.wants_round()
     }
 
-    /// Reads follow the answers, so a round is taken to use a server for each peer, up to all on its side.
-    fn count_round(&mut self, peers: usize) {
+    /// Reads follow the answers, so a round is taken to use a server for each peer, up to all on its side,
+    /// unless the reader has `read` from more.
+    fn count_round(&mut self, peers: usize, read: usize) {
         let ctx = &mut self.ctx;
         let servers = ctx.pool.len() >> usize::from(ctx.map.side_for(Default::default()).is_some());
-        let links = peers + servers.min(peers + 1);
+        let links = peers + servers.min(peers + 1).max(read);
         ctx.scheduler.round_began(links, ctx.pool.queueing(), ctx.now);
         self.has_news = true;
     }

@@ -83,14 +83,7 @@ impl Checks {
 
 /// A circle whose servers all answer, with as many as can be on this node's side.
 fn choose(ctx: &Context) -> Option<&Circle> {
-    let (all, seat) = (&ctx.map.circles.current, ctx.seat.index());
-    let is_far = |id: &&ServerId| {
-        ctx.map.side_for(ctx.seat).is_some_and(|own| ctx.map.side_of(**id) != Some(own))
-    };
-    // Neighbouring seats are on different sides, so each side's nodes begin at all places in turn.
-    let in_turn = all.iter().cycle().skip(seat % all.len().max(1)).take(all.len());
-    let prompt = in_turn.filter(|circle| circle.iter().all(|id| !ctx.pool.is_stuck(*id, ctx.now)));
-    prompt.min_by_key(|circle| circle.iter().filter(is_far).count())
+    ctx.map.circle_for(ctx.seat, |id| (!ctx.pool.is_stuck(id, ctx.now)).then_some(()))
 }
 
 impl Origin {

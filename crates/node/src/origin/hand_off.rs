@@ -89,7 +89,7 @@ impl Origin {
                 continue;
             };
             // A key with no read stays open, and so comes back to the node.
-            if let Some((at, length)) = ctx.known_record(slot, asked.version)
+            if let Some((at, length)) = ctx.map.known_record(slot, asked.version)
                 && let Ok((server, offset)) =
                     ctx.pool.best_replica(&ctx.map, at, |server| reads[server].1.len())
             {

@@ -14,6 +14,7 @@ use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_map::{Extent, Shard};
+use hotshard_reader::Asked;
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
@@ -23,7 +24,6 @@ use super::vouchers::Vouchers;
 use super::{LARGE, Locating, Origin, Running, Work, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::lookups::Asked;
 use crate::purpose::{Purpose, Reader};
 use crate::{Answer, Done, Lookups};
 

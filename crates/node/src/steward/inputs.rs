@@ -351,7 +351,7 @@ mod tests {
             steward.writes.queues.ask_upkeep(shard, 7);
 
             let queue = steward.writes.queues.find(Fingerprint::new(id, 7)).unwrap();
-            let (at, _) = ctx.known_record(slot, ctx.map.version).unwrap();
+            let (at, _) = ctx.map.known_record(slot, ctx.map.version).unwrap();
             let read = ctx.check_record(ServerId(1), at, Some(&[0; 64]));
             steward.record_read(ctx, queue, slot, read);
             let shard = steward.shards.get(id).unwrap();

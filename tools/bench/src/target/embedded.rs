@@ -41,6 +41,7 @@ pub struct NodeSetup {
     pub unbatched_invalidations: bool,
     pub bulk_bytes_per_second: Option<u64>,
     pub gather: Duration,
+    pub reads_tables: bool,
     /// Without one, a process with a single core drives and any other has a pipeline.
     pub caller: Option<Caller>,
 }
@@ -65,6 +66,7 @@ impl NodeSetup {
         config.tuning = Tuning {
             guest: false,
             no_copies: self.no_copies,
+            reads_tables: self.reads_tables,
             unbatched_invalidations: self.unbatched_invalidations,
             bulk_bytes_per_second: self.bulk_bytes_per_second,
             gather: self.gather,

@@ -10,6 +10,7 @@ mod ids;
 mod last_index;
 mod links;
 mod racks;
+mod reader;
 mod regressions;
 mod sabotage;
 mod script;

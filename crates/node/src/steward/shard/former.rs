@@ -170,7 +170,7 @@ impl Inquiry {
         if slot.is_empty() || slot.is_lost() {
             return Some(true);
         }
-        if ctx.known_record(slot, ctx.map.version).is_none_or(|(_, length)| length == 0) {
+        if ctx.map.known_record(slot, ctx.map.version).is_none_or(|(_, length)| length == 0) {
             return Some(false);
         }
         let is_gone = ctx.map.segment(slot.segment())?.replicas.is_empty();
@@ -186,7 +186,7 @@ impl Inquiry {
         slot: Slot,
         see: impl FnOnce(&Context, Record<'_>) -> T,
     ) -> Option<Option<T>> {
-        let Some((at, length @ 1..)) = ctx.known_record(slot, ctx.map.version) else {
+        let Some((at, length @ 1..)) = ctx.map.known_record(slot, ctx.map.version) else {
             return Some(None);
         };
         let mut are_heard = true;

@@ -108,7 +108,7 @@ impl Unclaimed {
     /// read claims nothing.
     fn read_keys(&mut self, ctx: &mut Context) -> Option<()> {
         while let Some(&slot) = self.claimed.last() {
-            if let Some((at, length)) = ctx.known_record(slot, ctx.map.version) {
+            if let Some((at, length)) = ctx.map.known_record(slot, ctx.map.version) {
                 let reply = self.reply.get_or_insert_with(|| {
                     let reply = Reply::default();
                     let read = Purpose::Log(reply.clone());

@@ -88,7 +88,7 @@ impl Account {
     }
 
     /// What it keeps from the others meanwhile. Only half of what is free is lent, so a loan counts twice.
-    pub(crate) fn burden(&self) -> usize {
+    pub fn burden(&self) -> usize {
         self.waiting.load(Relaxed).saturating_sub(self.refunded()) + 2 * self.drawn.load(Relaxed)
     }
 }

@@ -16,7 +16,7 @@ use crate::credit::{Account, Loan};
 /// The most bytes to prefetch at once.
 const CLAIM: usize = 1024;
 /// A value this long is kept apart. In the one buffer, it would be copied each time that grew.
-const LARGE: usize = 4 << 10;
+pub(crate) const LARGE: usize = 4 << 10;
 
 /// What a lookup found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +50,8 @@ pub struct Lookups {
     /// By key, what has been taken from the allowance for its records.
     reserved: Vec<u32>,
     /// A fetcher has had it, so the keys that are still open need the node itself.
-    pub(crate) was_fetched: bool,
+    #[doc(hidden)]
+    pub was_fetched: bool,
     was_begun: bool,
     /// The lookups that its caller had under way when it sent this batch.
     ahead: usize,
@@ -95,7 +96,7 @@ const _: () = assert!(size_of::<Item>() == 32);
 /// How a key that has no answer yet was last asked for.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(Rust, packed)]
-pub(crate) struct Asked {
+pub struct Asked {
     /// The asker's map at that time.
     pub version: MapVersion,
     /// The steward whose reply is awaited, or zero.
@@ -225,12 +226,14 @@ impl Lookups {
         }
     }
 
-    pub(crate) fn account(&self) -> Option<&Arc<Account>> {
+    #[doc(hidden)]
+    pub fn account(&self) -> Option<&Arc<Account>> {
         Some(&self.allowance.as_ref()?.loan.as_ref()?.account)
     }
 
     /// The bytes of its keys and values.
-    pub(crate) fn held(&self) -> usize {
+    #[doc(hidden)]
+    pub fn held(&self) -> usize {
         self.bytes.len() + self.large_bytes
     }
 
@@ -262,8 +265,9 @@ impl Lookups {
 
     /// Sets room aside for a record before it is read, or else puts its key off and returns false.
     /// A key reads one record at a time, so however many it tries, it pays only for the largest.
+    #[doc(hidden)]
     #[inline]
-    pub(crate) fn reserve(&mut self, index: usize, bytes: u32) -> bool {
+    pub fn reserve(&mut self, index: usize, bytes: u32) -> bool {
         let Some(left) = &mut self.allowance else { return true };
         self.reserved.resize(self.items.len(), 0);
         let more = bytes.saturating_sub(self.reserved[index]);
@@ -403,14 +407,21 @@ impl Lookups {
         };
     }
 
+    /// Opens the key at `index` again, since its answer turned out not to count.
+    pub(crate) fn take_back(&mut self, index: usize) {
+        self.open += usize::from(!self.is_open(index));
+        self.items[index].state = State::Open(Asked::default());
+    }
+
     /// For benchmarks: the places of the keys that copies answered in the last attempt.
     #[doc(hidden)]
     pub fn copied(&self) -> impl Iterator<Item = usize> {
         self.copied.iter().map(|&index| index.into())
     }
 
+    #[doc(hidden)]
     #[inline]
-    pub(crate) fn note_copied(&mut self, index: usize) {
+    pub fn note_copied(&mut self, index: usize) {
         self.copied.push(index as u16);
     }
 
@@ -421,15 +432,17 @@ impl Lookups {
     }
 
     /// Starts to move the keys' states from the caller's core to this one, and perhaps the `keys`.
+    #[doc(hidden)]
     #[inline]
-    pub(crate) fn claim(&self, keys: bool) {
+    pub fn claim(&self, keys: bool) {
         claim(self.items.as_ptr(), size_of_val(&self.items[..]).min(CLAIM));
         claim(self.bytes.as_ptr(), if keys { self.bytes.len().min(CLAIM) } else { 0 });
     }
 
     /// Starts to load the map's rows for the first keys' shards.
+    #[doc(hidden)]
     #[inline]
-    pub(crate) fn prefetch_shards(&self, map: &Map) {
+    pub fn prefetch_shards(&self, map: &Map) {
         for item in self.items.iter().take(64) {
             if let Some(row) = map.shards.get(item.fingerprint.shard().index()) {
                 prefetch(&row.placement);
@@ -438,38 +451,43 @@ impl Lookups {
     }
 
     /// Starts to load the state of the key at `index`.
+    #[doc(hidden)]
     #[inline]
-    pub(crate) fn prefetch_item(&self, index: usize) {
+    pub fn prefetch_item(&self, index: usize) {
         prefetch_at(self.items.as_ptr().wrapping_add(index).cast());
         prefetch_at(self.items.as_ptr().wrapping_add(index + 1).cast::<u8>().wrapping_sub(1));
     }
 
     /// Starts to load the key at `index`, if all keys are as long.
+    #[doc(hidden)]
     #[inline]
-    pub(crate) fn prefetch_key(&self, index: usize) {
+    pub fn prefetch_key(&self, index: usize) {
         prefetch_at(self.bytes.as_ptr().wrapping_add(index * self.last_key_length));
     }
 
     /// Starts to move the memory that the next value will go to. Done for each key, a round trip
     /// before its value comes, this spreads the moves out and hides them.
+    #[doc(hidden)]
     #[inline]
-    pub(crate) fn expect(&mut self, length: u32) {
+    pub fn expect(&mut self, length: u32) {
         let from = self.claimed.max(self.bytes.len());
         self.claimed = (from + (length as usize).min(CLAIM)).min(self.bytes.capacity());
         claim(self.bytes.as_ptr().wrapping_add(from), self.claimed.saturating_sub(from));
     }
 
     /// How the key at `index` was asked for, if there is such a key and it has no answer yet.
+    #[doc(hidden)]
     #[inline]
-    pub(crate) fn asked(&mut self, index: usize) -> Option<&mut Asked> {
+    pub fn asked(&mut self, index: usize) -> Option<&mut Asked> {
         match &mut self.items.get_mut(index)?.state {
             State::Open(asked) => Some(asked),
             _ => None,
         }
     }
 
+    #[doc(hidden)]
     #[inline]
-    pub(crate) fn fingerprint(&mut self, index: usize, settings: &Settings) -> Fingerprint {
+    pub fn fingerprint(&mut self, index: usize, settings: &Settings) -> Fingerprint {
         if self.items[index].fingerprint == Fingerprint(0) {
             self.cluster = settings.cluster;
             self.items[index].fingerprint =

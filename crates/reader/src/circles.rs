@@ -1,0 +1,85 @@
+//! The readings of [floor words](FloorCheck). Each speaks for every slot that had come before it was sent,
+//! and the stewards' watermarks are read beside it where a slot waits for one.
+
+use hotshard_format::ids::{MapVersion, ServerId};
+use hotshard_map::{FloorCheck, Watermarks};
+use hotshard_wire::region;
+
+use crate::parcels::{Parcels, Want};
+use crate::{Host, Reach};
+
+/// Counts the readings from one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CheckNumber(u64);
+
+#[derive(Default)]
+pub(crate) struct Circles {
+    pub watermarks: Watermarks,
+    /// The latest reading that has passed, and the latest that has passed or failed.
+    pub passed: CheckNumber,
+    pub decided: CheckNumber,
+    /// Something waits for a reading that has not been sent.
+    pub is_wanted: bool,
+    /// The servers whose watermarks are to be read with it.
+    posting: Vec<ServerId>,
+    last: CheckNumber,
+    under_way: Vec<(CheckNumber, FloorCheck)>,
+}
+
+impl Circles {
+    /// Asks for a reading that is sent after now.
+    #[inline]
+    pub fn next(&mut self) -> CheckNumber {
+        self.is_wanted = true;
+        CheckNumber(self.last.0 + 1)
+    }
+
+    /// Asks for the watermarks on the server of a fresh slot, since that is where they are posted first.
+    pub fn watch(&mut self, server: ServerId) {
+        self.is_wanted = true;
+        if !self.posting.contains(&server) {
+            self.posting.push(server);
+        }
+    }
+
+    /// Adds a reading to the parcels if one is wanted. With no circle in reach, it fails at once.
+    pub fn read(&mut self, host: &impl Host, parcels: &mut Parcels) {
+        if !std::mem::take(&mut self.is_wanted) {
+            return;
+        }
+        self.last.0 += 1;
+        let map = host.map();
+        for server in self.posting.drain(..).filter(|id| host.reach(*id) != Reach::Stuck) {
+            parcels.read(server, [Watermarks::read(map)], Want::Watermarks);
+        }
+        let trouble = |id| Some(host.reach(id)).filter(|reach| *reach != Reach::Stuck);
+        let Some(circle) = host.seat().and_then(|seat| map.circle_for(seat, trouble)) else {
+            self.decided = self.last;
+            return;
+        };
+        let ranges = [(region::FLOOR, 8)];
+        circle.iter().for_each(|id| parcels.read(*id, ranges, Want::Floor(self.last)));
+        self.under_way.push((self.last, FloorCheck::new(circle)));
+    }
+
+    pub fn heard(&mut self, host: &impl Host, number: CheckNumber, server: ServerId, word: &[u8]) {
+        let (map, floor) = (host.map(), word.first_chunk().expect("a floor word was read"));
+        let Some(at) = self.under_way.iter().position(|(it, _)| *it == number) else { return };
+        let check = &mut self.under_way[at].1;
+        check.heard(server, MapVersion(u64::from_le_bytes(*floor)));
+        if !check.unanswered().is_empty() {
+            return;
+        }
+        if check.passes(map.version, &map.circles.current) && host.seat().is_some() {
+            self.passed = self.passed.max(number);
+        }
+        self.decided = self.decided.max(number);
+        self.under_way.swap_remove(at);
+    }
+
+    /// One of a reading's words will not come, so another circle must be read.
+    pub fn lost(&mut self, number: CheckNumber) {
+        self.under_way.retain(|(it, _)| *it != number);
+        self.is_wanted |= number > self.decided;
+    }
+}

@@ -1,0 +1,32 @@
+//! Looks keys up in the pool with no word from their stewards, as a state machine with no sockets,
+//! threads or clock.
+//!
+//! ```text
+//!   first round     the key's home bucket ──► a slot, or a miss
+//!   second round    its record, or the overflow buckets       ┐ side by side
+//!                   a circle's floor words, and watermarks    ┘
+//! ```
+//!
+//! An answer goes into its batch as soon as it is read, but only as a *claim*. The batch leaves the reader
+//! when each claim has been borne out or taken back. A claim holds if:
+//!
+//! - the steward's lease held when the bucket came, so no write that has ended can still reach the table;
+//! - a circle's floor words were read after that, so the table was still getting every write;
+//! - the slot is settled, so the other table has it too, and no later read can return what it replaced.
+//!
+//! The reader knows only the usual case. It leaves any other key open, and its driver gives the batch to the node.
+
+mod batch;
+mod circles;
+mod credit;
+mod host;
+mod lookup;
+mod lookups;
+mod parcels;
+mod reader;
+
+pub use credit::{Account, Credit};
+pub use host::{Host, Reach};
+pub use lookups::{Answer, Asked, Lookups};
+pub use parcels::ParcelId;
+pub use reader::{Finished, Reader, Tally};

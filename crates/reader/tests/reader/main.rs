@@ -1,0 +1,148 @@
+//! What a lookup costs, and each reason for which the reader leaves one to the node.
+
+mod pool;
+
+use hotshard_format::ids::{MapVersion, ServerId};
+use hotshard_format::record::Record;
+use hotshard_format::slot::Slot;
+use hotshard_format::time::UnixMillis;
+use hotshard_reader::Lookups;
+use hotshard_wire::region;
+
+use crate::pool::{Pool, START};
+
+/// A floor word on each of three servers.
+const CIRCLE_VERBS: usize = 3;
+
+fn record(key: &str) -> Record<'_> {
+    Record { key: key.as_bytes(), value: b"value", ..Record::default() }
+}
+
+/// The key `a` is in its home with this version, and `b` in its home since before the start.
+fn pool(version: u64) -> Pool {
+    let mut pool = Pool::new();
+    pool.put("a", record("a"), Pool::places("a")[0], version);
+    pool.put("b", record("b"), Pool::places("b")[0] + 1, START);
+    pool
+}
+
+fn shown((lookups, trips): (Lookups, usize)) -> (Vec<&'static str>, usize) {
+    let show = |part| match lookups.content(part) {
+        _ if lookups.is_open(part) => "open",
+        Ok(Some(content)) if content.value == b"value" => "value",
+        Ok(None) => "absent",
+        other => panic!("{other:?}"),
+    };
+    ((0..lookups.len()).map(show).collect(), trips)
+}
+
+fn calmly(pool: &mut Pool, keys: &[&str]) -> (Vec<&'static str>, usize) {
+    shown(pool.look_up(keys, |_, _| {}))
+}
+
+#[test]
+fn a_hit_takes_two_round_trips_and_two_reads_and_a_miss_one_read_more() {
+    let mut pool = pool(START);
+    assert_eq!(calmly(&mut pool, &["a", "b"]), (vec!["value"; 2], 2));
+    assert_eq!(pool.verbs, 2 * 2 + CIRCLE_VERBS);
+    assert_eq!(calmly(&mut pool, &["c"]), (vec!["absent"], 2));
+    assert_eq!(pool.verbs, 3 + CIRCLE_VERBS);
+}
+
+#[test]
+fn a_key_outside_its_home_takes_a_third_round_trip() {
+    let mut pool = pool(START);
+    pool.put("c", record("c"), Pool::places("c")[1] + 7, START);
+    assert_eq!(calmly(&mut pool, &["c"]), (vec!["value"], 3));
+}
+
+#[test]
+fn a_fresh_slot_counts_only_once_its_watermark_has_come() {
+    let mut pool = pool(START + 2);
+    pool.post(START + 1);
+    assert_eq!(calmly(&mut pool, &["a", "b"]), (vec!["open", "value"], 7));
+    let late = |pool: &mut Pool, trips| pool.post(START + trips as u64 - 1);
+    assert_eq!(shown(pool.look_up(&["a"], late)), (vec!["value"], 4));
+    assert_eq!(calmly(&mut pool, &["a"]), (vec!["value"], 2));
+}
+
+#[test]
+fn a_delete_that_is_not_published_makes_no_key_absent() {
+    for (position, settled_trips) in Pool::places("c").into_iter().zip([2, 3]) {
+        let mut pool = pool(START);
+        pool.set_slot(position + 5, Slot::UNUSED.with_version(START + 1));
+        assert_eq!(calmly(&mut pool, &["c"]).0, ["open"]);
+        pool.post(START + 1);
+        assert_eq!(calmly(&mut pool, &["c"]), (vec!["absent"], settled_trips));
+    }
+}
+
+#[test]
+fn nothing_counts_if_the_floor_passes_the_map_before_the_circle_is_read() {
+    let raise = |pool: &mut Pool, _| pool.write(region::FLOOR, &6u64.to_le_bytes());
+    assert_eq!(shown(pool(START).look_up(&["a", "c"], raise)), (vec!["open"; 2], 2));
+}
+
+#[test]
+fn a_newer_map_serves_only_for_a_shard_whose_tables_are_the_same() {
+    for (retabled, expected) in [(5, "value"), (6, "open")] {
+        let follow = |pool: &mut Pool, _| {
+            pool.write(region::FLOOR, &6u64.to_le_bytes());
+            (pool.map.version, pool.map.globals.last_retabling) = (MapVersion(6), MapVersion(6));
+            pool.map.shards[0].retabled = MapVersion(retabled);
+        };
+        assert_eq!(shown(pool(START).look_up(&["a"], follow)).0, [expected]);
+    }
+}
+
+#[test]
+fn nothing_counts_without_the_stewards_lease() {
+    let mut pool = pool(START);
+    pool.is_leased = false;
+    assert_eq!(calmly(&mut pool, &["a", "c"]), (vec!["open"; 2], 1));
+}
+
+#[test]
+fn an_unusual_key_costs_only_itself() {
+    let cases: [fn(&mut Pool, u32); 6] = [
+        |pool, at| pool.write(Pool::cell_offset(at), &[0; 32]),
+        |pool, at| pool.write(Pool::cell_offset(at) + 9, &[0xAA]),
+        |pool, at| _ = pool.put("a", record("another key"), at, START),
+        |pool, at| _ = pool.put("a", Record { value: &[0; 5000], ..record("a") }, at, START),
+        |pool, at| {
+            let offset = pool.put("a", record("a"), at, START);
+            pool.write(offset + 25, b"x");
+        },
+        |pool, at| {
+            pool.put("a", Record { expires: Some(UnixMillis(9)), ..record("a") }, at, START);
+            pool.wall = UnixMillis(9);
+        },
+    ];
+    for (nth, spoil) in cases.into_iter().enumerate() {
+        let mut pool = pool(START);
+        spoil(&mut pool, Pool::places("a")[0]);
+        assert_eq!(calmly(&mut pool, &["a", "b"]), (vec!["open", "value"], 2), "case {nth}");
+    }
+}
+
+#[test]
+fn reads_go_elsewhere_once_their_server_is_stuck() {
+    for (server, from) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
+        let mut pool = pool(START);
+        let stop = |pool: &mut Pool, trips| {
+            pool.silent = (trips >= from).then_some(ServerId(server));
+            pool.stuck = pool.silent.filter(|_| trips >= 3);
+        };
+        stop(&mut pool, 0);
+        let (answers, trips) = shown(pool.look_up(&["a", "b", "c"], stop));
+        assert_eq!(answers, ["value", "value", "absent"]);
+        assert!((5..=6).contains(&trips), "{trips}");
+    }
+}
+
+#[test]
+fn a_deadline_takes_back_the_answers_that_no_circle_has_borne_out() {
+    let mut pool = pool(START);
+    pool.silent = Some(ServerId(2));
+    assert_eq!(calmly(&mut pool, &["a", "c"]), (vec!["open"; 2], 20));
+}
