@@ -44,6 +44,7 @@ A record shows that a slot was once true, and not that it is the last, so some d
 | A used slot | A slot that was never used | The first, unless it may be left over |
 | A slot that is borne out | One whose version seems to have a high bit flipped | The first, since writers passed over the second |
 | A slot whose key is elsewhere in some other way | Anything that is borne out | Lost |
+| A used slot | One that leads to an equal record, as when a replay has passed over the first | The later |
 | A used slot | An emptied one, or another used one | Lost |
 
 The third row is a judgement. A cell that is copied over a never-used cell of its own bucket, whose key is then deleted before the upgrade, leaves the same bytes as a live key whose slot was wiped.

@@ -30,7 +30,6 @@ macro_rules! suite {
             old_tables::slots_get_their_checks_although_bits_have_flipped_in_one_table,
             old_tables::another_shards_bytes_in_an_old_table_add_no_key_and_cost_none,
             old_tables::a_large_old_table_that_is_wiped_is_mended_from_the_other,
-            old_tables::a_slot_that_a_replay_has_passed_over_is_not_lost,
             old_tables::a_stray_copy_of_a_slot_does_not_bring_its_deleted_key_back,
             old_tables::a_last_old_table_is_refused_until_it_is_accepted,
             old_tables::a_write_that_is_only_in_a_killed_nodes_log_comes_through
@@ -48,11 +47,17 @@ macro_rules! suite {
     };
 }
 
-suite!(from_0_1, V0_1, old_tables::one_replica_of_a_log_without_footers_is_not_believed);
+suite!(
+    from_0_1,
+    V0_1,
+    old_tables::a_slot_that_a_replay_has_passed_over_is_not_lost,
+    old_tables::one_replica_of_a_log_without_footers_is_not_believed
+);
 suite!(
     from_0_2,
     V0_2,
     scenarios::ids_and_hashes_come_through_in_a_cluster_that_has_accepted_a_loss,
+    old_tables::a_slot_that_a_replay_has_passed_over_is_not_lost,
     old_tables::one_replica_of_a_log_without_footers_is_not_believed
 );
 suite!(from_0_3, V0_3, old_tables::tables_that_would_fill_the_pool_wait_for_room);

@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 use super::unclaimed::name_of;
 use crate::context::Context;
 use crate::log_reader::Reply;
+use crate::owned_record::OwnedRecord;
 use crate::pace::Every;
 use crate::purpose::Purpose;
 
@@ -132,7 +133,12 @@ impl Inquiry {
                 for (nth, [(_, own), (_, rival)]) in [(0, [one, other]), (1, [other, one])] {
                     wiped[nth] |= own == Slot::UNUSED && !rival.is_empty() && !rival.is_lost();
                 }
-                undamaged(one, other)
+                match undamaged(one, other) {
+                    None if self.are_alike(ctx, [one.1, other.1])? => {
+                        Some(if place.1.is_after(other.1, one.1) { other } else { one })
+                    }
+                    winner => winner,
+                }
             }
             _ => None,
         })
@@ -200,6 +206,13 @@ impl Inquiry {
             are_heard &= reply.is_some();
         }
         are_heard.then_some(None)
+    }
+
+    /// Whether two slots lead to equal records, as one and its copy by a recovery are, once that is known.
+    fn are_alike(&mut self, ctx: &mut Context, slots: [Slot; 2]) -> Option<bool> {
+        let owned = |_: &Context, record: Record<'_>| OwnedRecord::from(record);
+        let [one, other] = slots.map(|slot| self.record(ctx, slot, owned));
+        Some(one?.zip(other?).is_some_and(|(one, other)| one.get() == other.get()))
     }
 
     /// Whether their records show that two slots with one tag are of different keys, once that is known.
