@@ -130,6 +130,12 @@ impl WallClocks {
         self.frozen.take_if(|(at, _)| floor.asked >= *at && wall >= floor.least(moment));
     }
 
+    /// Whether the wall clock leapt ahead in its reading at this moment.
+    #[inline]
+    pub fn leapt_at(&self, moment: Moment) -> bool {
+        self.leapt == Some(moment)
+    }
+
     /// The peer read its clock after it had a frame that left at `asked`.
     pub fn heard(&mut self, peer: Incarnation, wall: UnixMillis, [asked, arrived]: [Moment; 2]) {
         let asked = asked.max(Moment(arrived.0.saturating_sub(LONGEST_DELAY.as_nanos() as u64)));

@@ -10,13 +10,13 @@
 //!
 //! Deadlines stay on the boot clock. One that came early would end a write before it is final.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
 use hotshard_format::lease::{Bearing, Lease};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_format::time::{Moment, REQUEST_LIMIT, plus_drift};
+use hotshard_format::time::{FINAL_AFTER, Moment, REQUEST_LIMIT, plus_drift};
 use hotshard_map::Map;
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
@@ -69,6 +69,8 @@ pub struct MissedTime {
     shown_by_pool: Moment,
     /// The last step, on the boot clock.
     stepped: Moment,
+    /// The steps within [`FINAL_AFTER`] of that, each with the total before it.
+    steps: VecDeque<(Moment, Duration)>,
     watching: Every,
     /// The servers whose clocks were read for the direct reads of this moment.
     guarded: (Moment, Vec<ServerId>),
@@ -78,6 +80,14 @@ impl MissedTime {
     #[inline]
     pub fn total(&self) -> Duration {
         self.total
+    }
+
+    /// A write's deadline on the clock that peers are shown. A step that came in its last [`FINAL_AFTER`] is
+    /// left out, or the frames before that step would seem early enough to stamp it.
+    #[inline]
+    pub fn shown_deadline(&self, deadline: Moment) -> Moment {
+        let early = self.steps.partition_point(|(at, _)| *at < deadline.before(FINAL_AFTER));
+        deadline + self.steps.get(early).map_or(self.total, |(_, before)| *before)
     }
 
     /// Every freeze up to this moment has been noticed.
@@ -154,6 +164,8 @@ impl MissedTime {
             lead.bearing.get_or_insert(later).follow(later);
         }
         if missed >= LEAST_STEP {
+            while self.steps.pop_front_if(|(at, _)| now - *at > FINAL_AFTER).is_some() {}
+            self.steps.push_back((now, self.total));
             (self.total, self.stepped) = (self.total + missed, now);
         }
         if self.counts(witness, now) {
@@ -204,7 +216,10 @@ pub fn read_clock(pool: &mut Pool<Purpose>, server: ServerId, now: Moment) -> bo
 
 #[cfg(test)]
 mod tests {
+    use hotshard_format::peer::Head;
+
     use super::*;
+    use crate::channel::read_leases::ReadLeases;
 
     fn at(millis: u64) -> Moment {
         Moment(millis * 1_000_000)
@@ -223,6 +238,22 @@ mod tests {
         assert!(missed.heard(SECOND, at(47), [at(140), at(152)]).is_none());
         assert!(missed.heard(SECOND, at(2_067), [at(160), at(161)]).is_none());
         assert_eq!(missed.total(), Duration::from_millis(1999));
+    }
+
+    /// The origin finds at 2120 that it was frozen for 400 ms. Its frames echo the time at which they left.
+    #[test]
+    fn a_freeze_that_is_found_late_gives_no_write_a_stamp_from_its_last_second() {
+        let (mut missed, mut steward) = (MissedTime::default(), ReadLeases::default());
+        missed.heard(FIRST, at(100), [at(100), at(100)]);
+        for millis in [1900, 2000, 2100, 2150] {
+            if millis == 2150 {
+                missed.heard(FIRST, at(2520), [at(2120), at(2120)]);
+            }
+            let [clock, echo] = [at(millis) + missed.total(), at(millis)].map(|it| it.0.into());
+            let _ = steward.receive(&Head { clock, echo, ..Head::default() }, at(0), at(millis));
+        }
+        let stamp = |deadline| steward.date(missed.shown_deadline(at(deadline))).0.stamp;
+        assert_eq!([2800, 2950, 3050, 3200].map(stamp), [0, 1900, 2000, 2150].map(at));
     }
 
     #[test]

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Map;
 use hotshard_reader::Reader;
@@ -111,6 +112,10 @@ impl Node {
     fn set_time(&mut self, now: Now) {
         (self.ctx.now, self.ctx.own_wall) = (now.moment.max(self.ctx.now), now.wall);
         self.wall_clocks.follow_own(now);
+        // The leap is too new to be believed, but it may be all that shows a freeze.
+        if self.wall_clocks.leapt_at(now.moment) && upheld(Rule::LeapBound) {
+            self.ctx.wall_bound.heard(now.wall, self.ctx.shown());
+        }
         let (wall, from) = self.wall_clocks.read(now);
         let passed = self.ctx.map.passed.time;
         (self.ctx.wall.0, self.ctx.expiry_from) = (wall.0.max(passed), from);

@@ -69,7 +69,7 @@ impl Writing {
                 Err(Error::TryAgain)
             };
         }
-        let deadline = deadline + ctx.missed.total();
+        let deadline = ctx.missed.shown_deadline(deadline);
         let (patience, write) = (self.patience, Cow::Borrowed(&self.write));
         session.send(&Message::Write { request, deadline, patience, key: &self.key, write });
         self.steward = Some(steward);

@@ -35,6 +35,21 @@ pub fn reads_of_a_replaced_table(seed: u64) -> Plan {
     plan
 }
 
+/// A guest's direct reads are held up while tables grow, and the old ones' memory is used again.
+#[test]
+fn late_reads_of_outgrown_tables_count_for_nothing() {
+    assert_reaches(&["lookups_direct"], 20, |seed| {
+        let mut plan = plan(seed);
+        (plan.setup.policy, plan.setup.guest) = (Policy::Pooled, true);
+        (plan.setup.shards, plan.setup.first_buckets) = (8, 1);
+        (plan.load.keys, plan.load.filled_percent, plan.load.rate) = (1000, 5, 5000);
+        let guest = Who::Host(Host::Node(plan.setup.nodes - 1));
+        let hold = Fault::Hold { others: Hosts::SERVERS, way: Way::Out, span: 200 * MILLI };
+        plan.scenes = (0..7).map(|nth| at(100 + 250 * nth, guest, &[(0, guest, hold)])).collect();
+        plan
+    });
+}
+
 /// A reader is frozen together with a server and its clock. The others do without that server and evict
 /// the reader, which wakes with its lease and reaches every server.
 pub fn evicted_reader_of_a_stale_table(seed: u64) -> Plan {

@@ -1,6 +1,7 @@
 //! Nodes that are stopped together with their clocks, and so wake up believing in their leases.
 
 use hotshard_control::Policy;
+use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
 use crate::script::{assert_passes, assert_reaches, at, crash, cut, on, plan, server};
@@ -270,7 +271,11 @@ pub fn frozen_reader_of_expired_keys(seed: u64) -> Plan {
 
 #[test]
 fn a_frozen_reader_serves_no_expired_key_of_another_node() {
-    assert_reaches(&["expirations"], 24, frozen_reader_of_expired_keys);
+    // Its own wall clock leaps as it wakes, which not every host's does.
+    assert_reaches(&["expirations"], 24, |seed| {
+        switch_off([Rule::LeapBound]);
+        frozen_reader_of_expired_keys(seed)
+    });
 }
 
 #[test]
@@ -323,6 +328,37 @@ pub fn frozen_past_expiry(seed: u64) -> Plan {
 #[test]
 fn frozen_nodes_serve_no_expired_key() {
     assert_reaches(&["expirations"], 60, frozen_past_expiry);
+}
+
+/// The node is frozen with the whole pool, and they wake cut off from the rest. Only its wall clock shows
+/// the time.
+fn frozen_with_the_pool(mut plan: Plan, node: Host) -> Plan {
+    (plan.load.keys, plan.load.expiring_percent, plan.load.write_percent) = (40, 100, 20);
+    let outside = Hosts::ALL.without(Hosts::SERVERS).without(Hosts::only(node));
+    let faults = [cut(outside, Way::Both, LONG + 300), Fault::Freeze(LONG * MILLI)];
+    let island = Hosts::SERVERS.iter().take(plan.setup.servers).chain([node]);
+    let acts = island.flat_map(|host| faults.map(|fault| (0, Who::Host(host), fault)));
+    plan.scenes = vec![at(500, Who::Host(node), &Vec::from_iter(acts))];
+    plan
+}
+
+/// Its leases for the tables still hold when it wakes.
+pub fn guest_frozen_with_the_pool(seed: u64) -> Plan {
+    let mut plan = frozen(seed, Policy::Pooled, &[], Hosts(0), LONG);
+    (plan.setup.guest, plan.setup.fetchers) = (true, seed.is_multiple_of(2));
+    frozen_with_the_pool(plan, Host::Node(3))
+}
+
+#[test]
+fn a_reader_that_was_frozen_with_the_pool_serves_no_expired_key() {
+    assert_reaches(&["expirations", "lookups_direct"], 24, guest_frozen_with_the_pool);
+}
+
+/// A steward must not believe a leap that no other host bears out, or it would delete keys early.
+#[test]
+#[should_panic(expected = "Linearizable")]
+fn keys_expire_late_at_a_steward_that_was_frozen_with_the_pool() {
+    assert_passes(24, |seed| frozen_with_the_pool(frozen_past_expiry(seed), Host::Node(0)));
 }
 
 /// A short freeze ends before the sharer is evicted.

@@ -13,7 +13,8 @@ use crate::frozen::{
     frozen_among_old_servers, frozen_before_own_writes, frozen_direct_reader, frozen_giver,
     frozen_in_a_move, frozen_owner, frozen_past_expiry, frozen_past_limits,
     frozen_reader_of_expired_keys, frozen_while_coordinators_restart,
-    frozen_with_all_witnesses_and_no_client, frozen_with_coordinators, lost_invalidation,
+    frozen_with_all_witnesses_and_no_client, frozen_with_coordinators, guest_frozen_with_the_pool,
+    lost_invalidation,
 };
 use crate::ids::{
     busy_counters, death_before_a_chunk_has_its_slot, records_lost_while_ids_spill,
@@ -239,6 +240,7 @@ rules! {
     cutoff_for_asker: CutoffForAsker, frozen_with_all_witnesses_and_no_client;
     direct_lease: DirectLease, late_swaps;
     wall_bound: WallBound, frozen_reader_of_expired_keys;
+    leap_bound: LeapBound, guest_frozen_with_the_pool;
     missed_time: MissedTime, frozen_past_limits;
     proof_for_writes: ProofForWrites, frozen_before_own_writes;
     time_from_pool: TimeFromPool, frozen_with_coordinators;
