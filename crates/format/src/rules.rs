@@ -127,8 +127,8 @@ pub enum Rule {
     DirectLease,
     /// A reader leaves a key to its steward if it may have expired by a peer's wall clock.
     WallBound,
-    /// It does so too if the key has expired by its own wall clock, when that has just leapt ahead.
-    LeapBound,
+    /// A node whose wall clock leaps ahead asks for its lease anew, since that may be all that shows a freeze.
+    RenewAfterLeap,
     /// A steward's cutoff follows a clock that makes up for the time in which the boot clock stood still.
     MissedTime,
     /// A steward takes a write up only with a proof, and so with a reading of other clocks.

@@ -120,20 +120,18 @@ impl WallClocks {
     }
 
     /// Forgets a freeze once the wall clock leaps ahead, or later grants show that it is not behind.
+    /// Says whether it has leapt by more than drift explains.
     #[inline]
-    pub fn follow_own(&mut self, now: Now) {
+    pub fn follow_own(&mut self, now: Now) -> bool {
         let (last, Now { moment, wall }) = (self.own.replace(now).unwrap_or(now), now);
-        if Duration::from_millis(wall.0.saturating_sub(last.wall.0)) > moment - last.moment + LEAP {
+        let gone = Duration::from_millis(wall.0.saturating_sub(last.wall.0));
+        if gone > moment - last.moment + LEAP {
             (self.leapt, self.frozen) = (Some(moment), None);
         }
-        let Some([floor, _]) = &self.bounds else { return };
-        self.frozen.take_if(|(at, _)| floor.asked >= *at && wall >= floor.least(moment));
-    }
-
-    /// Whether the wall clock leapt ahead in its reading at this moment.
-    #[inline]
-    pub fn leapt_at(&self, moment: Moment) -> bool {
-        self.leapt == Some(moment)
+        if let Some([floor, _]) = &self.bounds {
+            self.frozen.take_if(|(at, _)| floor.asked >= *at && wall >= floor.least(moment));
+        }
+        gone > plus_drift(moment - last.moment) + LEAP
     }
 
     /// The peer read its clock after it had a frame that left at `asked`.

@@ -78,3 +78,21 @@ Reading the old code also showed two gaps inside the new assumption: a copy was 
 `frozen.rs` has both sides of the line. `UNKNOWN` is final at a running node whoever else was frozen, also if it was cut off or the shard moves, and at frozen nodes while the servers run. It is not final when the reader and the servers are all frozen.
 
 A write under 1 s is now mostly refused at once, so the old scripts would have tested nothing. Hurried writes got 800 ms more, and the freezes and holds that must outlast them got as much.
+
+## What an independent check found
+
+**A freeze that is noticed late made a stamp too fresh.** An origin put all the time that it had missed on a write's deadline. Its frames from between the freeze and the noticing lacked that time, so they seemed to be over 1 s
+before the deadline when they were not. With a freeze of 400 ms, a write with 650 ms left got a stamp that was 50 ms old, and so could outlast its `UNKNOWN`. A step in a write's last second is now left out of its deadline.
+This was found by reading, and has a unit test in `missed_time.rs`.
+
+**A node that was frozen with the whole pool served expired keys.** No boot clock that it could reach had run. Its wall clock was right again as it woke, but it took that leap for a wrong clock, since its last grants said otherwise.
+All wall clocks agreed, so no assumption excused that. A frozen host is promised to answer nothing stale.
+
+| Try | Outcome |
+|---|---|
+| A reader leaves a key to its steward if it has expired by the leapt clock. | That mends readers only. A steward must not believe a lone leap, or it would delete keys early, so its own clients still got expired keys. |
+| Name it as a limit of the second assumption. | That would have weakened a promise of 0.3.0. |
+| **A leap ends the node's lease.** | Chosen. Fresh grants then say whether the leap was right. It serves readers and stewards, and costs one round trip to the coordinators for each step of over 25 ms. |
+
+The simulator's wall clocks always leap after a freeze, so this rule would hide all others about freezes. The scripts with a freeze therefore run without it, but for the two that test it.
+If the wall clock stands still too, nothing can show the time. That is the far side of the line: the wall clocks then disagree, and keys expire late.

@@ -111,10 +111,9 @@ impl Node {
     #[inline]
     fn set_time(&mut self, now: Now) {
         (self.ctx.now, self.ctx.own_wall) = (now.moment.max(self.ctx.now), now.wall);
-        self.wall_clocks.follow_own(now);
-        // The leap is too new to be believed, but it may be all that shows a freeze.
-        if self.wall_clocks.leapt_at(now.moment) && upheld(Rule::LeapBound) {
-            self.ctx.wall_bound.heard(now.wall, self.ctx.shown());
+        // Only fresh grants tell a freeze, in which keys have expired, from a wrong clock.
+        if self.wall_clocks.follow_own(now) && upheld(Rule::RenewAfterLeap) {
+            self.doubt_lease();
         }
         let (wall, from) = self.wall_clocks.read(now);
         let passed = self.ctx.map.passed.time;

@@ -92,10 +92,15 @@ impl Node {
         if let Some(stop) = ctx.missed.heard(witness, clock, [asked, ctx.now]) {
             tracing::warn!(missed = ?stop.frozen, "this host's clock may have stood still");
             self.wall_clocks.stood_still(stop, ctx.now);
-            ctx.lease = Moment::default();
-            if ctx.is_member() {
-                self.coordinators.restart_lease(ctx.now);
-            }
+            self.doubt_lease();
+        }
+    }
+
+    #[cold]
+    pub(super) fn doubt_lease(&mut self) {
+        self.ctx.lease = Moment::default();
+        if self.ctx.is_member() {
+            self.coordinators.restart_lease(self.ctx.now);
         }
     }
 

@@ -1,10 +1,11 @@
 //! Nodes that are stopped together with their clocks, and so wake up believing in their leases.
 
 use hotshard_control::Policy;
-use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, assert_reaches, at, crash, cut, on, plan, server};
+use crate::script::{
+    assert_all_pass, assert_passes, assert_reaches, at, crash, cut, on, plan, server,
+};
 
 const LONG: u64 = 1500;
 /// As long as a hurried write lasts.
@@ -271,11 +272,7 @@ pub fn frozen_reader_of_expired_keys(seed: u64) -> Plan {
 
 #[test]
 fn a_frozen_reader_serves_no_expired_key_of_another_node() {
-    // Its own wall clock leaps as it wakes, which not every host's does.
-    assert_reaches(&["expirations"], 24, |seed| {
-        switch_off([Rule::LeapBound]);
-        frozen_reader_of_expired_keys(seed)
-    });
+    assert_reaches(&["expirations"], 24, frozen_reader_of_expired_keys);
 }
 
 #[test]
@@ -349,16 +346,15 @@ pub fn guest_frozen_with_the_pool(seed: u64) -> Plan {
     frozen_with_the_pool(plan, Host::Node(3))
 }
 
-#[test]
-fn a_reader_that_was_frozen_with_the_pool_serves_no_expired_key() {
-    assert_reaches(&["expirations", "lookups_direct"], 24, guest_frozen_with_the_pool);
+pub fn steward_frozen_with_the_pool(seed: u64) -> Plan {
+    frozen_with_the_pool(frozen_past_expiry(seed), Host::Node(0))
 }
 
-/// A steward must not believe a leap that no other host bears out, or it would delete keys early.
 #[test]
-#[should_panic(expected = "Linearizable")]
-fn keys_expire_late_at_a_steward_that_was_frozen_with_the_pool() {
-    assert_passes(24, |seed| frozen_with_the_pool(frozen_past_expiry(seed), Host::Node(0)));
+fn nodes_that_were_frozen_with_the_pool_serve_no_expired_key() {
+    for script in [guest_frozen_with_the_pool, steward_frozen_with_the_pool] {
+        assert_all_pass(0..24, 2, |seed| run(&script(seed), false));
+    }
 }
 
 /// A short freeze ends before the sharer is evicted.

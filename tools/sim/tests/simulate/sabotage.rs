@@ -1,7 +1,7 @@
 //! With any one safety rule switched off, some run must fail, and pass with the rule in force.
 
 use hotshard_control::Policy;
-use hotshard_format::rules::{Rule, switch_off};
+use hotshard_format::rules::Rule;
 use hotshard_sim::*;
 
 use crate::clocks::ahead_with_no_room;
@@ -14,14 +14,14 @@ use crate::frozen::{
     frozen_in_a_move, frozen_owner, frozen_past_expiry, frozen_past_limits,
     frozen_reader_of_expired_keys, frozen_while_coordinators_restart,
     frozen_with_all_witnesses_and_no_client, frozen_with_coordinators, guest_frozen_with_the_pool,
-    lost_invalidation,
+    lost_invalidation, steward_frozen_with_the_pool,
 };
 use crate::ids::{
     busy_counters, death_before_a_chunk_has_its_slot, records_lost_while_ids_spill,
     steward_in_the_past,
 };
 use crate::last_index;
-use crate::script::{SEGMENT, at, crash, cut, on, plan};
+use crate::script::{SEGMENT, at, crash, cut, on, plan, run_without};
 use crate::watermarks::{
     late_word_of_a_catch_up, uneven_tables, uneven_tables_after_a_recovery,
     uneven_tables_after_moves,
@@ -33,21 +33,20 @@ const SEEDS: u64 = 2000;
 fn assert_caught(rule: Rule, script: impl Fn(u64) -> Plan) {
     // The frames behind a late write mostly show a freeze too. So the proof is tried, both ways, without them.
     let hiding = matches!(rule, Rule::ProofForWrites).then_some(Rule::CutoffForAsker);
-    switch_off(hiding.into_iter().chain([rule]));
-    let caught = (0..SEEDS).find_map(|seed| Some((seed, run(&script(seed), false).failure?)));
-    switch_off(hiding);
+    let sabotaged = |seed| run_without(hiding.into_iter().chain([rule]), &script(seed));
+    let caught = (0..SEEDS).find_map(|seed| Some((seed, sabotaged(seed).failure?)));
     let (seed, failure) = caught.unwrap_or_else(|| panic!("nothing failed without {rule:?}"));
     println!("without {rule:?}, run {seed} failed: {failure}");
-    let failure = run(&script(seed), false).failure;
-    switch_off(None);
+    let Report { failure, .. } = match rule {
+        Rule::RenewAfterLeap => run(&script(seed), false),
+        _ => run_without(hiding, &script(seed)),
+    };
     assert_eq!(failure, None, "run {seed} fails with {rule:?} too");
 }
 
 fn print_catch_rate(rule: Rule, script: impl Fn(u64) -> Plan + Sync) {
-    let Findings { seeds, failures, .. } = search(0..300, 8, 30, |seed| {
-        switch_off(Some(rule));
-        run(&script(seed), false)
-    });
+    let Findings { seeds, failures, .. } =
+        search(0..300, 8, 30, |seed| run_without([rule], &script(seed)));
     println!("{rule:?}: {} of {seeds}", failures.len());
 }
 
@@ -159,6 +158,11 @@ fn missed_time_for_expiry() {
     assert_caught(Rule::MissedTime, frozen_past_expiry);
 }
 
+#[test]
+fn renew_after_leap_at_a_steward() {
+    assert_caught(Rule::RenewAfterLeap, steward_frozen_with_the_pool);
+}
+
 macro_rules! rules {
     ($($test:ident: $rule:ident, $script:expr;)*) => {
         $(#[test]
@@ -240,7 +244,7 @@ rules! {
     cutoff_for_asker: CutoffForAsker, frozen_with_all_witnesses_and_no_client;
     direct_lease: DirectLease, late_swaps;
     wall_bound: WallBound, frozen_reader_of_expired_keys;
-    leap_bound: LeapBound, guest_frozen_with_the_pool;
+    renew_after_leap: RenewAfterLeap, guest_frozen_with_the_pool;
     missed_time: MissedTime, frozen_past_limits;
     proof_for_writes: ProofForWrites, frozen_before_own_writes;
     time_from_pool: TimeFromPool, frozen_with_coordinators;

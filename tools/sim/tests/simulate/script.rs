@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hotshard_control::Policy;
+use hotshard_format::rules::{Rule, switch_off};
 use hotshard_sim::*;
 
 pub const SEGMENT: u64 = 16 << 10;
@@ -93,7 +94,7 @@ fn threads() -> usize {
 
 /// Runs a script with many seeds, so that it keeps reaching its bug when timings change.
 pub fn assert_passes(seeds: u64, script: impl Fn(u64) -> Plan + Sync) -> Tally {
-    assert_all_pass(0..seeds, threads(), |seed| run(&script(seed), false))
+    assert_all_pass(0..seeds, threads(), |seed| run_without(None, &script(seed)))
 }
 
 /// Runs every seed of a script that shows an open bug, and counts those that fail. At most `most` may,
@@ -104,7 +105,7 @@ pub fn assert_passes_but_for(
     script: impl Fn(u64) -> Plan + Sync,
 ) -> (usize, Tally) {
     let Findings { failures, tally, .. } =
-        search(0..seeds, threads(), usize::MAX, |seed| run(&script(seed), false));
+        search(0..seeds, threads(), usize::MAX, |seed| run_without(None, &script(seed)));
     for (seed, failure) in &failures {
         assert!(failure.to_string().contains(complaint), "seed {seed} failed: {failure}");
     }
@@ -112,7 +113,18 @@ pub fn assert_passes_but_for(
     (failures.len(), tally)
 }
 
-fn assert_all_pass(
+/// Runs a plan with some rules switched off. A wall clock here always leaps at the end of a freeze, which a
+/// real one need not. So no node takes that hint, or it would hide every other rule about freezes.
+pub fn run_without(rules: impl IntoIterator<Item = Rule>, plan: &Plan) -> Report {
+    let mut acts = plan.scenes.iter().flat_map(|scene| &scene.acts);
+    let freezes = acts.any(|act| matches!(act.2, Fault::Freeze(_)));
+    switch_off(rules.into_iter().chain(freezes.then_some(Rule::RenewAfterLeap)));
+    let report = run(plan, false);
+    switch_off(None);
+    report
+}
+
+pub fn assert_all_pass(
     seeds: impl Iterator<Item = u64> + Send,
     threads: usize,
     attempt: impl Fn(u64) -> Report + Sync,
@@ -132,7 +144,7 @@ pub fn assert_reaches(paths: &[&str], times: u64, script: impl Fn(u64) -> Plan +
     let seeds = (0..most).take_while(|_| reached.load(Relaxed) < times);
     // Each further thread would run a seed that is not needed.
     let tally = assert_all_pass(seeds, 2, |seed| {
-        let report = run(&script(seed), false);
+        let report = run_without(None, &script(seed));
         let all = paths.iter().all(|path| report.tally.counts.contains_key(path));
         reached.fetch_add(all.into(), Relaxed);
         report
