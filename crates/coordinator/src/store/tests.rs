@@ -139,3 +139,17 @@ async fn open_fixture(name: &str) {
     assert_eq!((map.servers.len(), map.shards.len()), (2, 4));
     assert_eq!(map.settings.cluster, log.notes().cluster);
 }
+
+#[tokio::test]
+async fn a_vote_is_stored_at_once_and_its_win_with_the_next_entry() {
+    let (folder, monitor) = (TempDir::new().unwrap(), Monitor::default());
+    let (desk, _events) = mpsc::channel(1024);
+    let (mut log, machine) = open(folder.path(), 0, 3, desk, &monitor).unwrap();
+    log.save_vote(&Vote::new(2, 1)).await.unwrap();
+    assert_eq!(log.stored().term, 2);
+    log.save_vote(&Vote::new_committed(2, 1)).await.unwrap();
+    log.blocking_append(blanks(2, 1..2)).await.unwrap();
+    drop((log, machine));
+    let (log, ..) = open_in(&folder).unwrap();
+    assert_eq!((monitor.counters().syncs, log.vote()), (2, Some(Vote::new_committed(2, 1))));
+}
