@@ -67,6 +67,9 @@ struct RunArgs {
     /// Reports missed timing limits without failing, for a busy or small machine.
     #[arg(long)]
     ignore_timing: bool,
+    /// Passes a run whose missed timing limits hold without the host's pauses.
+    #[arg(long, conflicts_with = "ignore_timing")]
+    excuse_pauses: bool,
     #[arg(long)]
     json: bool,
 }
@@ -137,7 +140,8 @@ fn run(args: &RunArgs) -> Result<bool> {
         }
         summaries.push(summary);
     }
-    let pass = summaries.iter().all(|it| it.correct && (it.timely || args.ignore_timing));
+    let is_in_time = |it: &Summary| it.timely && (args.excuse_pauses || !it.needs_excuse());
+    let pass = summaries.iter().all(|it| it.correct && (args.ignore_timing || is_in_time(it)));
     if args.json {
         println!("{:#}", json!({ "pass": pass, "scenarios": summaries }));
     }

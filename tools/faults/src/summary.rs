@@ -73,17 +73,20 @@ impl Summary {
             runs,
         }
     }
+
+    /// Whether a limit holds only without the host's pauses.
+    pub fn needs_excuse(&self) -> bool {
+        let mut misses = self.runs.iter().map(|run| &run.timing).chain([&self.medians]);
+        misses.any(|it| !it.excused.is_empty())
+    }
 }
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut misses = self.runs.iter().map(|run| &run.timing).chain([&self.medians]);
         let verdict = match (self.correct, self.timely) {
             (false, _) => "FAILED",
             (true, false) => "correct, but LATE",
-            (true, true) if misses.any(|it| !it.excused.is_empty()) => {
-                "correct, and late only by the HOST"
-            }
+            (true, true) if self.needs_excuse() => "correct, and late only by the HOST",
             (true, true) => "passed",
         };
         writeln!(f, "{}: {verdict}", self.name)?;

@@ -16,6 +16,8 @@ const CORES: usize = 8;
 static RUNNING: Mutex<usize> = Mutex::new(0);
 static ONE_ENDED: Condvar = Condvar::new();
 
+const EXCUSE: &[&str] = &["--excuse-pauses"];
+
 /// Whether the runner passed, and all that it said. `meanwhile` gets its process.
 fn run(args: &[&str], meanwhile: impl FnOnce(Pid)) -> (bool, String) {
     let most = (thread::available_parallelism().unwrap().get() / CORES).max(1);
@@ -70,12 +72,12 @@ mod signals {
 
 /// Runs a calm scenario with these limits. The runner's processes share its fate in a real pause, but
 /// here it is enough that its clients and its watch on the host stand still for 0.4 s in each second.
-fn run_with_pauses(limits: &str) -> (bool, String) {
+fn run_with_pauses(flags: &[&str], limits: &str) -> (bool, String) {
     let folder = tempfile::tempdir().unwrap();
     let file = folder.path().join("calm.toml");
     std::fs::write(&file, format!("about = 'Calm'\nsteps = [{{ wait = 4000 }}]\n{limits}"))
         .unwrap();
-    let (passed, report) = run(&[file.to_str().unwrap()], |runner| {
+    let (passed, report) = run(&[flags, &[file.to_str().unwrap()]].concat(), |runner| {
         let if_ended = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         while waitid(WaitId::Pid(runner), if_ended).unwrap().is_none() {
             for (signal, millis) in [(Signal::STOP, 400), (Signal::CONT, 600)] {
@@ -90,16 +92,18 @@ fn run_with_pauses(limits: &str) -> (bool, String) {
 }
 
 #[test]
-fn a_miss_that_the_hosts_pauses_account_for_is_reported_and_passes() {
-    let (passed, report) = run_with_pauses("timing.longest_request_ms.max = 300");
-    assert!(passed && report.contains("excused: longest_request_ms"), "{report}");
+fn a_miss_that_the_hosts_pauses_account_for_passes_only_if_that_is_asked_for() {
+    for (flags, passes) in [(EXCUSE, true), (&[], false)] {
+        let (passed, report) = run_with_pauses(flags, "timing.longest_request_ms.max = 300");
+        assert!(passed == passes && report.contains("excused: longest_request_ms"), "{report}");
+    }
 }
 
 #[test]
 fn no_pause_excuses_any_other_miss() {
-    let (passed, report) = run_with_pauses("timing.operations.max = 1");
+    let (passed, report) = run_with_pauses(EXCUSE, "timing.operations.max = 1");
     assert!(!passed && report.contains("late: operations"), "{report}");
-    let (passed, report) = run_with_pauses("require.longest_request_ms.max = 300");
+    let (passed, report) = run_with_pauses(EXCUSE, "require.longest_request_ms.max = 300");
     assert!(!passed && report.contains("failed: longest_request_ms"), "{report}");
 }
 

@@ -19,10 +19,14 @@ const LAST_REPEATS: usize = 40;
 const REUSED_ONE_IN: usize = 8;
 /// The least time in which a repeat is worth sending.
 const LEAST_TIME: Nanos = SENDABLE + 100 * MILLI;
+/// The same in a run with no fault, where it is answered at once.
+const LEAST_CALM_TIME: Nanos = 50 * MILLI;
 
 pub struct Repeats {
     /// For how long after its first call the store is sure to know an id.
     memory: Nanos,
+    /// That is shorter than any deadline, but no fault will hold a repeat up.
+    is_calm: bool,
     /// By the order of their first calls, with the time of that.
     first_calls: Vec<(Nanos, Vec<u8>, Write)>,
     places: FxHashMap<(Vec<u8>, IdDigest), usize>,
@@ -33,7 +37,9 @@ pub struct Repeats {
 impl Repeats {
     pub fn new(plan: &Plan) -> Self {
         let (first_calls, places, doubted) = Default::default();
-        Self { memory: plan.setup.id_memory, first_calls, places, doubted }
+        let memory = plan.setup.id_memory;
+        let is_calm = memory < LEAST_TIME && plan.scenes.is_empty() && plan.cuts.is_empty();
+        Self { memory, is_calm, first_calls, places, doubted }
     }
 }
 
@@ -82,6 +88,8 @@ impl World {
     pub(crate) fn repeat(&mut self, place: usize) {
         let (first_call, key, write) = self.repeats.first_calls[place].clone();
         let left = (first_call + self.repeats.memory).saturating_sub(self.now()) / 10 * 9;
+        let is_prompt = self.repeats.is_calm && self.workload.rate == Some(self.workload.load.rate);
+        let left = if is_prompt && left >= LEAST_CALM_TIME { PATIENT } else { left };
         if left >= LEAST_TIME
             && let n = self.dice.below(self.setup.nodes)
             && !self.workload.deserted_nodes.contains(&n)

@@ -14,6 +14,16 @@ pub fn busy_counters(seed: u64) -> Plan {
     plan
 }
 
+/// Amid faults, no repeat can be sent in the last second for which its id is remembered.
+#[test]
+fn ids_are_remembered_to_the_end_of_their_time() {
+    assert_reaches(&["repeats"], 8, |seed| {
+        let mut plan = Plan { scenes: Vec::new(), ..busy_counters(seed) };
+        (plan.setup.id_memory, plan.load.span) = (SECOND, 5 * SECOND);
+        plan
+    });
+}
+
 /// The table is full, so a chunk waits for a larger one while its key is written again.
 fn chunks_without_slots(seed: u64) -> Plan {
     let mut plan = busy_counters(seed);

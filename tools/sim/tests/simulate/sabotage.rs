@@ -21,7 +21,7 @@ use crate::ids::{
     steward_in_the_past,
 };
 use crate::last_index;
-use crate::script::{SEGMENT, at, crash, cut, on, plan, run_without};
+use crate::script::{SEGMENT, assert_reaches, at, crash, cut, on, plan, run_without};
 use crate::watermarks::{
     late_word_of_a_catch_up, uneven_tables, uneven_tables_after_a_recovery,
     uneven_tables_after_moves,
@@ -151,6 +151,16 @@ fn misplaced_cells(seed: u64) -> Plan {
     let damage = Fault::DamageTables { flips: Flips::Misplace, one_in: 30 };
     plan.scenes = vec![at(300, Who::AnyServer, &[(0, Who::Subject, damage)])];
     plan
+}
+
+/// A pooled shard's steward has its appends held up, or gets no grants, while the others read its tables.
+#[test]
+fn direct_readers_miss_no_write_of_a_stuck_steward() {
+    assert_reaches(&["lookups_direct"], 24, |seed| {
+        let faults = [held(Hosts::SERVERS, 1400), cut(Hosts::COORDINATORS, Way::Both, 1700)];
+        let stuck = unpunished(faults[seed as usize % 2]);
+        hurried(seed, Policy::Pooled, vec![on(300, Cue::Write, &stuck)])
+    });
 }
 
 #[test]
