@@ -146,8 +146,7 @@ impl Map {
 
     /// Whether an evicted node's shards may go to others: nobody can believe its answers any more, or
     /// read a table that its tail has not reached.
-    pub fn is_out_of_sight(&self, evicted: Incarnation) -> bool {
-        let floor = self.globals.floor;
+    pub fn is_out_of_sight(&self, evicted: Incarnation, floor: MapVersion) -> bool {
         let mut left = self.shards.iter().filter(|row| row.placement.steward == evicted);
         (self.globals.last_eviction <= floor || !upheld(Rule::DealAfterEviction))
             && (left.all(|row| row.retabled <= floor) || !upheld(Rule::DealAfterRetabling))

@@ -56,6 +56,8 @@ pub struct Context {
     pub grown: i64,
     /// All changes of this life up to this version are published, and later ones get higher versions.
     pub watermark: u64,
+    /// This node has seen a word of at least this version in every circle.
+    pub shut: MapVersion,
     pub proposals: Vec<Proposal>,
     pub surveys: Vec<Survey>,
     pub counters: Counters,
@@ -101,6 +103,7 @@ impl Context {
             turn: Turn::UNTIMED,
             grown: 0,
             watermark: 0,
+            shut: MapVersion::default(),
             proposals: Vec::new(),
             surveys: Vec::new(),
             counters: Counters::default(),
@@ -135,6 +138,12 @@ impl Context {
     #[inline]
     pub fn holds_lease(&self) -> bool {
         self.now < self.lease
+    }
+
+    /// No lookup passes any more by an older map.
+    #[inline]
+    pub fn floor(&self) -> MapVersion {
+        self.map.globals.floor.max(self.shut)
     }
 
     /// Whether a steward may answer from its own memory.

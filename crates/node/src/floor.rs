@@ -1,7 +1,8 @@
 //! Raises the [floor](hotshard_map::FloorCheck) over the nodes that confirm nothing: those that are
 //! evicted, and those that are late.
 //!
-//! Every member does, so the floor rises if any member reaches a server of each circle.
+//! Every member does, so the floor rises if any member reaches a server of each circle. The map only
+//! records that, so a member that has seen the words itself need not wait for the commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,7 +37,14 @@ pub struct Raiser {
 impl Raiser {
     /// A node that `is_recovering` another gives no grace for evictions, since writes wait for it.
     pub fn poll(&mut self, ctx: &mut Context, is_recovering: bool) {
-        let (floor, eviction) = (ctx.map.globals.floor, ctx.map.globals.last_eviction);
+        self.shut_circles(ctx, is_recovering);
+        if ctx.shut > ctx.map.globals.floor && self.repeat.proposal_due(ctx.now) {
+            ctx.proposals.push(Proposal::Floor(ctx.shut));
+        }
+    }
+
+    fn shut_circles(&mut self, ctx: &mut Context, is_recovering: bool) {
+        let (floor, eviction) = (ctx.floor(), ctx.map.globals.last_eviction);
         self.awaited.take_if(|(version, _)| *version <= floor);
         if is_recovering && eviction > floor && self.awaited != Some((eviction, Moment::default()))
         {
@@ -51,15 +59,15 @@ impl Raiser {
         let is_raised = |id| self.words.get(&id) >= Some(&version);
         if !ctx.map.shuts_all_circles(is_raised) {
             self.raise(ctx, version);
-        } else if self.repeat.proposal_due(ctx.now) {
-            ctx.proposals.push(Proposal::Floor(version));
+        } else {
+            ctx.shut = version;
+            self.repeat.reset();
         }
     }
 
     fn begin(&mut self, version: MapVersion, due: Moment) {
         self.awaited = Some((version, due));
         self.words.clear();
-        self.repeat.reset();
     }
 
     /// Only a server that has just answered gets a swap, since one that hangs would hold up barriers.

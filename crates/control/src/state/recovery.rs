@@ -123,7 +123,7 @@ impl State {
             |id: &ShardId| self.map.shards[id.index()].retabled <= self.map.globals.settled;
         let may_deal = match self.map.before(Rules::V0_4) {
             true => left.iter().all(is_settled),
-            false => self.map.is_out_of_sight(evicted),
+            false => self.map.is_out_of_sight(evicted, self.map.globals.floor),
         };
         if !may_deal {
             return;

@@ -303,6 +303,7 @@ impl Node {
         }
         let ctx = &mut self.ctx;
         (ctx.pool, ctx.peers, ctx.me, ctx.lease, ctx.grown, ctx.watermark) = Default::default();
+        ctx.shut = MapVersion::default();
         ctx.proposals.clear();
         ctx.surveys.clear();
         ctx.counters.rejoins += u64::from(self.departure.stage == Stage::Staying);

@@ -116,7 +116,8 @@ impl Task {
             Stage::Copying(copying, log) => copying.poll(ctx, evicted, row, log),
             Stage::Placing(placing) => placing.poll(ctx, evicted, row.attempt),
             Stage::Replaying(replaying) => replaying.poll(ctx, evicted, row).filter(|proposal| {
-                !matches!(proposal, Proposal::Recovered { .. }) || ctx.map.is_out_of_sight(evicted)
+                !matches!(proposal, Proposal::Recovered { .. })
+                    || ctx.map.is_out_of_sight(evicted, ctx.floor())
             }),
         };
         match proposal {

@@ -157,7 +157,7 @@ impl ShardState {
     pub fn barriers_passed(&self, ctx: &Context) -> bool {
         let (row, globals) = (ctx.shard(self.id), &ctx.map.globals);
         (self.released || row.handed_over <= globals.settled || !upheld(Rule::Barrier))
-            && (row.retabled <= globals.floor || !upheld(Rule::PublishAfterFloor))
+            && (row.retabled <= ctx.floor() || !upheld(Rule::PublishAfterFloor))
     }
 
     /// A slot that is wiped in unwritten tables would pass for an unused one, so those must have no key.
