@@ -50,11 +50,11 @@ mod workers;
 
 pub use config::{Config, JoinError};
 pub use flow::Flow;
-pub use hotshard_format::fields::{Fields, FieldsBuf};
+pub use hotshard_format::fields::{Field, Fields, FieldsBuf};
 pub use hotshard_format::record::{Content, Kind};
 pub use hotshard_format::time::{LEAST_WRITE_TIME, REMEMBER_IDS_FOR, REQUEST_LIMIT, UnixMillis};
 pub use hotshard_format::write::{
-    Condition, Error, Expiry, ExpiryGuard, Outcome, Write, WriteId, parse_counter,
+    Condition, Error, Expiry, ExpiryGuard, Outcome, Retimed, Write, WriteId, parse_counter,
 };
 #[doc(hidden)]
 pub use hotshard_format::write::{IdDigest, Outline};

@@ -174,7 +174,20 @@ impl Store {
         self.write_once(key, id, |id| Write::IncrementOnce { by, id, expiry })
     }
 
-    fn write_once(
+    /// [`increment_once`](Self::increment_once), but only if the sum is no more than `most`.
+    /// [`Outcome::applied`] tells whether it was, and [`Outcome::number`] what the counter holds.
+    pub fn increment_up_to(
+        &self,
+        key: impl AsRef<[u8]>,
+        by: i64,
+        most: i64,
+        id: impl AsRef<[u8]>,
+        expiry: Expiry,
+    ) -> Pending<Outcome> {
+        self.write_once(key, id, |id| Write::IncrementUpTo { by, most, id, expiry })
+    }
+
+    pub(crate) fn write_once(
         &self,
         key: impl AsRef<[u8]>,
         id: impl AsRef<[u8]>,

@@ -1,5 +1,8 @@
 //! The value of a hash: its fields in the order in which they were added, each as a name and a value
 //! with their lengths before them, so that a reader finds one in place.
+//!
+//! A field that expires has a *mark* with its time before it, and a hash with such fields begins with a
+//! mark of the earliest. A mark starts as a length in a spelling that no length has.
 
 use std::collections::HashMap;
 use std::fmt;
@@ -8,9 +11,23 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::append;
+use crate::time::UnixMillis;
 
 /// Past this many names, a table finds them sooner than a search for each.
 const FEW_NAMES: usize = 16;
+
+const EXPIRES: [u8; 2] = [0x80, 0];
+const EARLIEST: [u8; 2] = [0x81, 0];
+/// The length of either mark.
+pub const MARK_BYTES: usize = EXPIRES.len() + size_of::<UnixMillis>();
+
+/// One field of a hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Field<'a> {
+    pub name: &'a [u8],
+    pub value: &'a [u8],
+    pub expires: Option<UnixMillis>,
+}
 
 /// The fields of a hash, borrowed from where its value lies.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -30,8 +47,19 @@ impl<'a> Fields<'a> {
     /// The names and values, oldest field first.
     #[inline]
     pub fn iter(self) -> impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone {
-        let mut rest = self.0;
-        std::iter::from_fn(move || Some((take_part(&mut rest)?, take_part(&mut rest)?)))
+        self.entries().map(|field| (field.name, field.value))
+    }
+
+    /// The same, with their expiry times.
+    #[inline]
+    pub fn entries(mut self) -> impl Iterator<Item = Field<'a>> + Clone {
+        std::iter::from_fn(move || Some(self.take_first()?.0))
+    }
+
+    /// When the first of a stored hash's fields expires. This reads only its start.
+    #[inline]
+    pub fn earliest(mut self) -> Option<UnixMillis> {
+        take_mark(&mut self.0, EARLIEST)
     }
 
     /// The value of one field.
@@ -45,10 +73,19 @@ impl<'a> Fields<'a> {
         self,
         names: impl ExactSizeIterator<Item = impl AsRef<[u8]>>,
     ) -> impl ExactSizeIterator<Item = Option<&'a [u8]>> {
-        let table = (names.len() > FEW_NAMES).then(|| self.iter().collect::<HashMap<_, _>>());
+        self.find_many(names).map(|field| Some(field?.value))
+    }
+
+    /// The same, with their expiry times.
+    pub fn find_many(
+        self,
+        names: impl ExactSizeIterator<Item = impl AsRef<[u8]>>,
+    ) -> impl ExactSizeIterator<Item = Option<Field<'a>>> {
+        let by_name = || self.entries().map(|it| (it.name, it)).collect::<HashMap<_, _>>();
+        let table = (names.len() > FEW_NAMES).then(by_name);
         names.map(move |name| match &table {
             Some(table) => table.get(name.as_ref()).copied(),
-            None => self.get(name),
+            None => self.entries().find(|field| field.name == name.as_ref()),
         })
     }
 
@@ -67,33 +104,52 @@ impl<'a> Fields<'a> {
         self.0
     }
 
-    /// The oldest field's name and value, and the fields after it.
+    /// Whether these bytes are a hash as the store keeps one.
     #[doc(hidden)]
-    #[inline]
-    pub fn split_first(mut self) -> Option<(&'a [u8], &'a [u8], Self)> {
-        Some((take_part(&mut self.0)?, take_part(&mut self.0)?, self))
+    pub fn is_whole(self) -> bool {
+        let mut again = FieldsBuf::stored(self.entries().filter_map(|it| it.expires).min(), 0);
+        again.extend(self.entries());
+        !self.is_empty() && again.0 == self.0
+    }
+
+    /// Takes the oldest field away. Also gives its encoding, less any marks.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn take_first(&mut self) -> Option<(Field<'a>, Self)> {
+        let mut expires = None;
+        if *self.0.first()? >= EXPIRES[0] {
+            take_mark(&mut self.0, EARLIEST);
+            expires = take_mark(&mut self.0, EXPIRES);
+        }
+        let (start, name, value) = (self.0, take_part(&mut self.0)?, take_part(&mut self.0)?);
+        Some((Field { name, value, expires }, Self(&start[..start.len() - self.0.len()])))
     }
 
     /// These fields with the `given` ones set, and the number of those that are new. Unless
     /// `replace` is set, a field that exists keeps its value.
     pub fn with(self, given: Fields<'_>, replace: bool) -> (FieldsBuf, usize) {
         let mut all = FieldsBuf(Vec::with_capacity(self.0.len() + given.0.len()));
-        let mut unused: IndexMap<_, _> =
-            given.iter().map(|(name, new)| (name, Some(new))).collect();
-        for (name, old) in self.iter() {
-            let new = unused.get_mut(name).and_then(Option::take);
-            all.push(name, new.filter(|_| replace).unwrap_or(old));
-        }
-        let new = unused.into_iter().filter_map(|(name, value)| Some((name, value?)));
-        let added = new.map(|(name, value)| all.push(name, value)).count();
-        (all, added)
+        let mut unused: IndexMap<_, _> = given.entries().map(|new| (new.name, Some(new))).collect();
+        all.extend(self.entries().map(|old| {
+            let new = unused.get_mut(old.name).and_then(Option::take);
+            new.filter(|_| replace).unwrap_or(old)
+        }));
+        all.extend(unused.values().flatten().copied());
+        (all, unused.values().flatten().count())
     }
 
     /// The fields whose names are among `names`, or with `named` false, those that are not.
     pub fn select(self, names: Fields<'_>, named: bool) -> FieldsBuf {
         let names: IndexMap<_, _> = names.iter().collect();
-        self.iter().filter(|(name, _)| names.contains_key(name) == named).collect()
+        self.entries().filter(|field| names.contains_key(field.name) == named).collect()
     }
+}
+
+#[inline]
+fn take_mark(bytes: &mut &[u8], mark: [u8; 2]) -> Option<UnixMillis> {
+    let time;
+    (time, *bytes) = bytes.strip_prefix(&mark)?.split_first_chunk()?;
+    Some(UnixMillis(u64::from_le_bytes(*time)))
 }
 
 #[inline]
@@ -124,6 +180,30 @@ impl FieldsBuf {
         }
     }
 
+    /// The start of a hash to store, with room for its `length`.
+    #[doc(hidden)]
+    pub fn stored(earliest: Option<UnixMillis>, length: usize) -> Self {
+        let mut all = Self(Vec::with_capacity(length));
+        all.push_mark(EARLIEST, earliest);
+        all
+    }
+
+    /// Adds fields that have no marks, the first of which `expires`.
+    #[doc(hidden)]
+    #[inline]
+    pub fn push_encoded(&mut self, expires: Option<UnixMillis>, fields: Fields<'_>) {
+        self.push_mark(EXPIRES, expires);
+        self.0.extend_from_slice(fields.0);
+    }
+
+    #[inline]
+    fn push_mark(&mut self, mark: [u8; 2], time: Option<UnixMillis>) {
+        if let Some(time) = time {
+            self.0.extend(mark);
+            self.0.extend(time.0.to_le_bytes());
+        }
+    }
+
     /// The fields, to read.
     #[inline]
     pub fn fields(&self) -> Fields<'_> {
@@ -146,6 +226,23 @@ impl<N: AsRef<[u8]>, V: AsRef<[u8]>> FromIterator<(N, V)> for FieldsBuf {
     fn from_iter<I: IntoIterator<Item = (N, V)>>(fields: I) -> Self {
         let mut all = Self::new();
         fields.into_iter().for_each(|(name, value)| all.push(name, value));
+        all
+    }
+}
+
+impl<'a> Extend<Field<'a>> for FieldsBuf {
+    fn extend<I: IntoIterator<Item = Field<'a>>>(&mut self, fields: I) {
+        for Field { name, value, expires } in fields {
+            self.push_mark(EXPIRES, expires);
+            self.push(name, value);
+        }
+    }
+}
+
+impl<'a> FromIterator<Field<'a>> for FieldsBuf {
+    fn from_iter<I: IntoIterator<Item = Field<'a>>>(fields: I) -> Self {
+        let mut all = Self::new();
+        all.extend(fields);
         all
     }
 }

@@ -9,6 +9,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::{Address, Checksums};
 use crate::fields::Fields;
+use crate::rules::{Rule, upheld};
 use crate::seen::LossMark;
 use crate::slot::Slot;
 use crate::time::{NotAhead, UnixMillis};
@@ -149,10 +150,20 @@ impl<'a> Record<'a> {
         Content { kind: self.kind, value: self.value, expires: self.expires }
     }
 
-    /// Whether a value's expiry time has come.
+    /// When it expires, or the first of its fields does. From then on, only its steward can say what is left.
+    #[inline]
+    pub fn first_expiry(&self) -> Option<UnixMillis> {
+        let is_hash = self.kind == Kind::Hash && upheld(Rule::EarliestField);
+        match is_hash.then(|| Fields::new(self.value).earliest()).flatten() {
+            Some(of_field) => Some(self.expires.map_or(of_field, |own| own.min(of_field))),
+            None => self.expires,
+        }
+    }
+
+    /// Whether that time has come.
     #[inline]
     pub fn has_expired(&self, wall: NotAhead) -> bool {
-        self.expires.is_some_and(|at| wall.has_reached(at))
+        self.first_expiry().is_some_and(|at| wall.has_reached(at))
     }
 
     /// The length without padding.
@@ -165,7 +176,7 @@ impl<'a> Record<'a> {
     /// A slot for it at `offset` in a batch that has no place yet.
     #[inline]
     pub fn slot(&self, tag: u32, offset: u32) -> Slot {
-        let slot = Slot::in_batch(tag, offset, self.length() as u32, self.expires.is_some());
+        let slot = Slot::in_batch(tag, offset, self.length() as u32, self.first_expiry().is_some());
         if self.role == Role::Value { slot } else { slot.hidden() }
     }
 

@@ -139,6 +139,8 @@ pub enum Rule {
     ShownClock,
     /// Grants are a proof only once a witness from before has shown the time.
     OldWitness,
+    /// A hash is left to its steward from the time at which the first of its fields expires.
+    EarliestField,
     /// A write is a repeat only if it is of the same kind as the first with its id.
     IdHasOneUse,
     /// A key that is deleted or expires leaves its ids in a tombstone.

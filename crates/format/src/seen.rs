@@ -79,6 +79,11 @@ pub enum IdUse {
     Spend = 1,
     Add = 2,
     Subtract = 3,
+    AddUpTo = 4,
+    SubtractUpTo = 5,
+    /// A spend from fields has an [entry for each](crate::write::Write::ids).
+    FirstField = 6,
+    LaterField = 7,
 }
 
 impl IdUse {
@@ -105,7 +110,8 @@ const APPLIED: u8 = 1;
 const EXISTED: u8 = 2;
 const FAILED: u8 = 4;
 /// The errors that come from what the key held, and so are a write's result as much as a sum is.
-const ERRORS: [Error; 3] = [Error::NotAnInteger, Error::Overflow, Error::WrongType];
+const ERRORS: [Error; 4] =
+    [Error::NotAnInteger, Error::Overflow, Error::WrongType, Error::FieldNotAnInteger];
 const _: () = assert!(FAILED as usize + ERRORS.len() <= 1 << ENDING_BITS);
 
 impl Seen {

@@ -1,5 +1,6 @@
 //! The operations that a key's steward orders, and how they end.
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -53,7 +54,8 @@ pub enum Write {
     /// Stores a hash with just these fields if `condition` holds. With none it deletes the key.
     PutHash { fields: FieldsBuf, condition: Condition, expiry: Expiry },
     /// Sets fields of a hash, which it creates if need be. Unless `replace` is set, those that exist
-    /// are left alone. The expiry stays, and `number` counts the new fields.
+    /// are left alone. The key's expiry stays, and a field that is set has only the one that it comes
+    /// with. `number` counts the new fields.
     SetFields { fields: FieldsBuf, replace: bool },
     /// Removes the fields with these names, and the key with its last field. `number` counts them.
     DeleteFields(FieldsBuf),
@@ -76,7 +78,41 @@ pub enum Write {
     /// Gives only this much of a value, so that a list returns no more than its caller shows.
     #[doc(hidden)]
     Outline(Outline),
+    /// Sets fields of a hash, and gives each this expiry. `if_key` says whether the key must exist or
+    /// must not, and `if_fields` says so of all the fields. `number` counts the new ones.
+    PutFields { fields: FieldsBuf, expiry: Expiry, if_key: Option<bool>, if_fields: Option<bool> },
+    /// Changes the expiry of each named field, if `guard` allows. A past time deletes the field.
+    /// [`Outcome::numbers`] has a [`Retimed`] for each.
+    ExpireFields { names: FieldsBuf, expiry: Expiry, guard: ExpiryGuard },
+    /// [`GetFields`](Self::GetFields), which also changes their expiry. With a past time it deletes
+    /// them, and `number` counts those.
+    GetAndExpireFields { names: FieldsBuf, expiry: Expiry },
+    /// [`IncrementFloat`](Self::IncrementFloat) for a field.
+    IncrementFieldFloat {
+        #[serde(with = "serde_bytes")]
+        name: Vec<u8>,
+        #[serde(with = "serde_bytes")]
+        by: Vec<u8>,
+    },
+    /// Takes every amount from the field of that name, or else none, and is as safe to repeat as
+    /// [`SpendOnce`](Self::SpendOnce). [`Outcome::numbers`] has what is left of each.
+    SpendFieldsOnce { amounts: Vec<(Vec<u8>, u64)>, id: WriteId },
+    /// [`IncrementOnce`](Self::IncrementOnce), applied only if the sum is no more than `most`.
+    IncrementUpTo { by: i64, most: i64, id: WriteId, expiry: Expiry },
 }
+
+/// What [`Write::ExpireFields`] did to one field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Retimed {
+    Absent = -2,
+    /// The guard did not allow it.
+    Kept = 0,
+    Changed = 1,
+    Deleted = 2,
+}
+
+/// The most bytes that one of an outcome's numbers takes.
+const NUMBER_BYTES: usize = 10;
 
 /// The first four are given in `number`, and the others in `old`, as a hash whose other parts are empty.
 #[doc(hidden)]
@@ -132,10 +168,44 @@ impl Write {
         })
     }
 
+    /// Whether this step's outcome may hold a part of the key's value.
+    #[doc(hidden)]
+    #[inline]
+    pub fn shows_value(&self) -> bool {
+        matches!(
+            self,
+            Self::Put { return_old: true, .. }
+                | Self::Delete { return_old: true }
+                | Self::Inspect
+                | Self::GetAndExpire(_)
+                | Self::GetFields(_)
+                | Self::GetAndExpireFields { .. }
+                | Self::Outline(Outline::Names | Outline::Values)
+        )
+    }
+
     /// The id of a write that is safe to repeat. A list has none of its own.
     #[inline]
     pub fn id(&self) -> Option<IdDigest> {
         self.id_and_use().map(|(id, _)| id)
+    }
+
+    /// The entries that it leaves among its key's ids. Each holds one number, so a spend from several
+    /// fields has one for each, under the ids that lead up to its own. That one comes last, and so
+    /// is the last to be forgotten.
+    #[doc(hidden)]
+    #[inline]
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = (IdDigest, IdUse)> + use<> {
+        let own = self.id_and_use();
+        let count = match self {
+            Self::SpendFieldsOnce { amounts, .. } => amounts.len(),
+            _ => own.is_some().into(),
+        };
+        (0..count).map(move |nth| {
+            let (id, used) = own.expect("it has entries");
+            let id = u128::from_le_bytes(id.0).wrapping_sub((count - 1 - nth) as u128);
+            (IdDigest(id.to_le_bytes()), if nth == 0 { used } else { IdUse::LaterField })
+        })
     }
 
     /// Its id, and what it uses the id for.
@@ -146,6 +216,11 @@ impl Write {
             Self::SpendOnce { id, .. } => Some((id.digest, IdUse::Spend)),
             Self::IncrementOnce { id, by: 0.., .. } => Some((id.digest, IdUse::Add)),
             Self::IncrementOnce { id, .. } => Some((id.digest, IdUse::Subtract)),
+            Self::IncrementUpTo { id, by: 0.., .. } => Some((id.digest, IdUse::AddUpTo)),
+            Self::IncrementUpTo { id, .. } => Some((id.digest, IdUse::SubtractUpTo)),
+            Self::SpendFieldsOnce { id, ref amounts } if !amounts.is_empty() => {
+                Some((id.digest, IdUse::FirstField))
+            }
             _ => None,
         }
     }
@@ -185,12 +260,19 @@ impl Write {
             Self::Put { value, condition, .. } => [value.len(), compared(condition)],
             Self::PutHash { fields, condition, .. } => [encoded(fields), compared(condition)],
             Self::SetFields { fields, .. }
+            | Self::PutFields { fields, .. }
+            | Self::ExpireFields { names: fields, .. }
+            | Self::GetAndExpireFields { names: fields, .. }
             | Self::DeleteFields(fields)
             | Self::GetFields(fields) => [encoded(fields), 0],
             Self::IncrementFloat(bytes)
             | Self::IncrementField { name: bytes, .. }
             | Self::Outline(Outline::HasField(bytes) | Outline::FieldLength(bytes)) => {
                 [bytes.len(), 0]
+            }
+            Self::IncrementFieldFloat { name, by } => [name.len(), by.len()],
+            Self::SpendFieldsOnce { amounts, .. } => {
+                [amounts.iter().map(|(name, _)| name.len() + NUMBER_BYTES).sum(), 0]
             }
             Self::DeleteIfEquals(value) => [0, value.len()],
             _ => [0, 0],
@@ -336,6 +418,20 @@ impl Outcome {
     /// The result of each step of a [`Write::Atomic`]. They are encoded in `old`, which keeps the
     /// outcome of every other write small.
     pub fn steps(&self) -> impl Iterator<Item = Result<Self, Error>> {
+        self.parts()
+    }
+
+    /// A number for each field of a [`Write::SpendFieldsOnce`] or a [`Write::ExpireFields`].
+    pub fn numbers(&self) -> impl Iterator<Item = i64> {
+        self.parts()
+    }
+
+    #[doc(hidden)]
+    pub fn push_number(&mut self, number: i64) {
+        crate::encoding::append(&number, self.old.get_or_insert_default());
+    }
+
+    fn parts<T: DeserializeOwned>(&self) -> impl Iterator<Item = T> {
         let mut rest = self.old.as_deref().unwrap_or_default();
         std::iter::from_fn(move || {
             let result;
@@ -397,6 +493,10 @@ pub enum Error {
         "this id was used on this key for another kind of command, so nothing was changed; give a refund or any other new command an id of its own"
     )]
     IdReused,
+    #[error("hash value is not a float")]
+    FieldNotAFloat,
+    #[error("value is NaN or Infinity")]
+    InfiniteAmount,
 }
 
 /// Reads a counter: a decimal `i64` in its one shortest spelling.
@@ -421,7 +521,7 @@ mod tests {
 
     #[test]
     fn what_every_request_carries_stays_small() {
-        assert_eq!((size_of::<Write>(), size_of::<Result<Outcome, Error>>()), (112, 40));
+        assert_eq!((size_of::<Write>(), size_of::<Result<Outcome, Error>>()), (120, 40));
     }
 
     #[test]

@@ -11,3 +11,4 @@ These decisions are about puts, spends, transactions, ids and when a write is fi
 | [steward-parts](steward-parts.md) | 2027-01-06 | How the steward is divided into parts that own their state. |
 | [steward-time](steward-time.md) | 2027-01-06 | What a write and a relocation cost a steward, and why there are so many relocations. |
 | [operation-gaps](operation-gaps.md) | 2027-01-05 | Why some operations were much slower than others. Partly replaced by [put-believed-a-records-flags](../../bugs/writes/put-believed-a-records-flags.md). |
+| [field-expiry](field-expiry.md) | 2027-01-08 | How single fields expire, and how a spend from several fields keeps its reply. |

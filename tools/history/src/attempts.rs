@@ -42,7 +42,8 @@ pub fn join(attempts: impl Iterator<Item = Step>, steps: &mut Vec<Step>) {
 
 fn is_same_kind(one: &Step, other: &Step) -> bool {
     match (one.verb, other.verb) {
-        (Verb::Increment(one), Verb::Increment(other)) => (one < 0) == (other < 0),
+        (Verb::Increment(one), Verb::Increment(other))
+        | (Verb::IncrementUpTo(one, _), Verb::IncrementUpTo(other, _)) => (one < 0) == (other < 0),
         (one, other) => std::mem::discriminant(&one) == std::mem::discriminant(&other),
     }
 }

@@ -3,7 +3,7 @@
 //! Each cut only loosens the history, so a violation in the part is a violation in the whole. That
 //! also decides many bad histories whose whole is too large to search.
 
-use crate::model::{Life, State, Tables};
+use crate::model::{Life, State, Tables, Value};
 use crate::search::search;
 use crate::step::Step;
 use crate::{Operation, Options, Reply, Verdict, Violation, translate};
@@ -35,7 +35,7 @@ pub fn check_key(key: &[u8], operations: &[Operation], options: &Options) -> Fin
     let violated = |part: &Part| search(part.start, &part.steps) == Verdict::Violated;
     let whole = |steps| Part { anchor: None, start: State::default(), steps };
     let prefix = shortest_failing_prefix(&steps, search);
-    let found = endings(&prefix).chain([whole(prefix.clone())]).find(violated);
+    let found = endings(&prefix, tables).chain([whole(prefix.clone())]).find(violated);
     let Some(mut part) = found.or_else(|| (verdict == Verdict::Violated).then(|| whole(steps)))
     else {
         return Finding::Undecided;
@@ -68,9 +68,17 @@ fn shortest_failing_prefix(
 }
 
 /// Ever longer endings of `steps`, each starting at a step that shows what the key holds.
-fn endings(steps: &[Step]) -> impl Iterator<Item = Part> {
+fn endings(steps: &[Step], tables: &Tables) -> impl Iterator<Item = Part> {
     let any_life = Life { earliest: 0, latest: u64::MAX };
     let life = steps.iter().any(Step::may_set_expiry).then_some(any_life);
+    let fields_expire = steps.iter().any(|step| step.may_time_fields(tables));
+    let lives = move |value| match value {
+        Some(Value::Hash(hash)) if fields_expire => {
+            let names = tables.hashes.get(hash).into_keys();
+            Some(tables.lives.number(names.map(|name| (name, any_life)).collect()))
+        }
+        _ => None,
+    };
     let mut anchors: Vec<_> = (steps.iter())
         .filter_map(|step| {
             let value = if step.only_reads() { step.before() } else { step.written() };
@@ -81,7 +89,7 @@ fn endings(steps: &[Step]) -> impl Iterator<Item = Part> {
     let spaced = anchors.into_iter().zip(0u64..).filter(|(_, n)| *n < 8 || n.is_power_of_two());
     spaced.map(move |((end, value, anchor), _)| Part {
         anchor: Some(*anchor),
-        start: State { value, life: value.and(life) },
+        start: State { value, life: value.and(life), lives: lives(value) },
         steps: (steps.iter())
             .filter(|step| step.origin != anchor.origin)
             .filter(|step| step.end.or(step.lapses).is_none_or(|ended| ended >= anchor.call))

@@ -5,7 +5,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
-use crate::model::{Value, Verb};
+use crate::model::{State, Tables, Value, Verb};
 use crate::step::Step;
 
 type ByValue = BTreeSet<(Option<Value>, u64, usize)>;
@@ -25,11 +25,12 @@ pub struct Lookahead {
     trend: Option<Ordering>,
     against_trend: BTreeSet<(u64, usize)>,
     expires: bool,
+    fields_expire: bool,
 }
 
 impl Lookahead {
     /// Optional steps are never removed, which only makes the lookahead more lenient.
-    pub fn new(steps: &[Step], expires: bool) -> Self {
+    pub fn new(steps: &[Step], start: State, tables: &Tables) -> Self {
         let unknown_sum = |step: &&Step| {
             step.answer.is_none() && matches!(step.verb, Verb::Increment(_) | Verb::Spend(_))
         };
@@ -41,7 +42,9 @@ impl Lookahead {
             makes: steps.iter().filter_map(make).collect(),
             any_number_from: steps.iter().filter(unknown_sum).map(|step| step.call).min(),
             opaque: steps.iter().filter_map(opaque).collect(),
-            expires: expires || steps.iter().any(Step::may_set_expiry),
+            expires: start.life.is_some() || steps.iter().any(Step::may_set_expiry),
+            fields_expire: start.lives.is_some()
+                || steps.iter().any(|it| it.may_time_fields(tables)),
         }
     }
 
@@ -97,6 +100,7 @@ impl Lookahead {
         let otherwise = match value {
             None => self.expires.then_some(0),
             Some(Value::Number(_)) => self.any_number_from,
+            Some(Value::Hash(_)) => self.fields_expire.then_some(0),
             Some(_) => None,
         };
         let anything = self.opaque.first().map(|&(call, _)| call);

@@ -27,6 +27,28 @@ pub struct Life {
 pub struct State {
     pub value: Option<Value>,
     pub life: Option<Life>,
+    /// Those of its fields, if any has one.
+    pub lives: Option<u32>,
+}
+
+impl State {
+    /// Whether the key or one of its fields must have expired before `time`.
+    pub fn is_over_at(self, time: u64, tables: &Tables) -> bool {
+        self.life.into_iter().chain(self.lives(tables).into_values()).any(|life| time > life.latest)
+    }
+
+    /// What it may become through one expiry, no later than `time`.
+    pub fn expiries(self, time: u64, tables: &Tables) -> impl Iterator<Item = Self> {
+        let whole = self.life.filter(|life| life.earliest <= time).map(|_| Self::default());
+        let due = self.lives(tables).into_iter().filter(move |(_, life)| life.earliest <= time);
+        whole
+            .into_iter()
+            .chain(due.map(move |(name, _)| Verb::DeleteField(name).run(self, tables).0))
+    }
+
+    fn lives(self, tables: &Tables) -> Lives {
+        self.lives.map(|lives| tables.lives.get(lives)).unwrap_or_default()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,6 +89,14 @@ pub enum Verb {
     DeleteField(Value),
     IncrementField(Value, i64),
     Atomic(u32),
+    PutFields(u32, NewLife),
+    ExpireFields {
+        names: u32,
+        life: NewLife,
+        return_old: bool,
+    },
+    SpendFields(u32),
+    IncrementUpTo(i64, i64),
     /// No client's doing. It marks the time after which some optional steps cannot happen.
     Lapse,
 }
@@ -91,11 +121,14 @@ pub enum Answer {
 
 /// A hash's values by their names.
 pub type Fields = BTreeMap<Value, Value>;
+pub type Lives = BTreeMap<Value, Life>;
 
 /// Numbers for what is too large to copy in every try.
 #[derive(Default)]
 pub struct Tables {
     pub hashes: Table<Fields>,
+    pub lives: Table<Lives>,
+    pub amounts: Table<Vec<(Value, u64)>>,
     pub lists: Table<Vec<Verb>>,
     pub answers: Table<Vec<Answer>>,
 }
@@ -133,6 +166,14 @@ impl Test {
 }
 
 impl NewLife {
+    fn give(self, name: Value, lives: &mut Lives) {
+        match self {
+            Self::Keep => None,
+            Self::Set(Some(life)) => lives.insert(name, life),
+            Self::Set(None) => lives.remove(&name),
+        };
+    }
+
     fn after(self, old: State) -> Option<Life> {
         match self {
             Self::Keep => old.life,
@@ -170,6 +211,9 @@ impl Verb {
                 | Self::SetFields { .. }
                 | Self::DeleteField(_)
                 | Self::IncrementField(..)
+                | Self::PutFields(..)
+                | Self::ExpireFields { .. }
+                | Self::SpendFields(_)
         )
     }
 
@@ -183,27 +227,50 @@ impl Verb {
     }
 
     fn run_on_hash(self, old: State, mut fields: Fields, tables: &Tables) -> (State, Answer) {
-        let before = fields.len();
-        let number = match self {
+        let (before, mut lives) = (fields.len(), old.lives(tables));
+        let answer = match self {
             Self::SetFields { fields: given, replace } => {
                 let mut given = tables.hashes.get(given);
                 given.retain(|name, _| replace || !fields.contains_key(name));
+                lives.retain(|name, _| !given.contains_key(name));
                 fields.extend(given);
-                (fields.len() - before) as i64
+                Answer::Number((fields.len() - before) as i64)
             }
-            Self::DeleteField(name) => fields.remove(&name).is_some().into(),
+            Self::DeleteField(name) => Answer::Number(fields.remove(&name).is_some().into()),
             Self::IncrementField(name, amount) => {
                 let Some(number) = counter(fields.get(&name).copied()) else {
                     return (old, Answer::NotAnInteger);
                 };
                 let Some(sum) = number.checked_add(amount) else { return (old, Answer::Overflow) };
                 fields.insert(name, Value::Number(sum));
-                sum
+                Answer::Number(sum)
             }
+            Self::PutFields(given, life) => {
+                let given = tables.hashes.get(given);
+                given.keys().for_each(|name| life.give(*name, &mut lives));
+                fields.extend(given);
+                Answer::Applied(true)
+            }
+            Self::ExpireFields { names, life, return_old } => {
+                let mut names = tables.amounts.get(names);
+                names.retain(|(name, _)| fields.contains_key(name));
+                names.iter().for_each(|(name, _)| life.give(*name, &mut lives));
+                if return_old {
+                    Answer::Value(old.value)
+                } else {
+                    Answer::Number(names.len() as i64)
+                }
+            }
+            Self::SpendFields(amounts) => match spend(&mut fields, &tables.amounts.get(amounts)) {
+                Some(answers) => Answer::Steps(tables.answers.number(answers)),
+                None => return (old, Answer::NotAnInteger),
+            },
             _ => return (old, Answer::Value(old.value)),
         };
-        let value = tables.hash(fields);
-        (State { value, life: value.and(old.life) }, Answer::Number(number))
+        lives.retain(|name, _| fields.contains_key(name));
+        let (lives, value) =
+            ((!lives.is_empty()).then(|| tables.lives.number(lives)), tables.hash(fields));
+        (State { value, life: value.and(old.life), lives }, answer)
     }
 
     fn run_on_string(self, old: State) -> (State, Answer) {
@@ -213,9 +280,10 @@ impl Verb {
         };
         let holding = |number| State { value: Some(Value::Number(number)), ..old };
         match (self, counter(old.value)) {
-            (Self::Put { value, test, life, return_old }, _) if test.holds(old.value) => {
-                (State { value: Some(value), life: life.after(old) }, report(return_old, true))
-            }
+            (Self::Put { value, test, life, return_old }, _) if test.holds(old.value) => (
+                State { value: Some(value), life: life.after(old), lives: None },
+                report(return_old, true),
+            ),
             (Self::Put { return_old, .. }, _) => (old, report(return_old, false)),
             (Self::Delete { return_old }, _) => {
                 (State::default(), report(return_old, old.value.is_some()))
@@ -228,7 +296,16 @@ impl Verb {
             (Self::Expire(life), _) => {
                 (State { life: life.after(old), ..old }, Answer::Applied(true))
             }
-            (Self::Increment(_) | Self::Spend(_), None) => (old, Answer::NotAnInteger),
+            (Self::Increment(_) | Self::IncrementUpTo(..) | Self::Spend(_), None) => {
+                (old, Answer::NotAnInteger)
+            }
+            (Self::IncrementUpTo(by, most), Some(number)) => match number.checked_add(by) {
+                Some(left) if left <= most => {
+                    (holding(left), Answer::Spent { applied: true, left })
+                }
+                None if by < 0 => (old, Answer::Overflow),
+                _ => (old, Answer::Spent { applied: false, left: number }),
+            },
             (Self::Increment(amount), Some(number)) => match number.checked_add(amount) {
                 Some(sum) => (holding(sum), Answer::Number(sum)),
                 None => (old, Answer::Overflow),
@@ -252,4 +329,16 @@ fn counter(value: Option<Value>) -> Option<i64> {
         Some(Value::Number(number)) => Some(number),
         Some(_) => None,
     }
+}
+
+/// Takes all of the amounts or none, unless a field is no counter.
+fn spend(fields: &mut Fields, amounts: &[(Value, u64)]) -> Option<Vec<Answer>> {
+    let spent = amounts.iter().try_fold(fields.clone(), |mut fields, &(name, amount)| {
+        let left = counter(Some(*fields.get(&name)?))?.checked_sub_unsigned(amount)?;
+        fields.insert(name, Value::Number(left));
+        (left >= 0).then_some(fields)
+    });
+    let applied = spent.map(|spent| *fields = spent).is_some();
+    let answer = |name| Some(Answer::Spent { applied, left: counter(fields.get(name).copied())? });
+    amounts.iter().map(|(name, _)| answer(name)).collect()
 }

@@ -54,6 +54,15 @@ pub enum Action {
     /// Runs the actions with nothing in between, not even an expiry. Answers [`Reply::Steps`]. An id
     /// in a list is taken to be new.
     Atomic(Vec<Action>),
+    /// Sets fields, each with this expiry of its own. Answers [`Reply::Applied`].
+    PutFields(Vec<Field>, Expiry),
+    /// Sets the expiry of those of the fields that exist. Answers [`Reply::Fields`] with all that the hash
+    /// had if `return_old`, else [`Reply::Number`] with how many of them exist.
+    ExpireFields { names: Vec<Vec<u8>>, expiry: Expiry, return_old: bool },
+    /// Takes all of the amounts or none. Answers [`Reply::Steps`], with [`Reply::Spent`] for each.
+    SpendFields(Vec<(Vec<u8>, u64)>),
+    /// Adds only if the sum is no more than `most`. Answers [`Reply::Spent`] with the counter.
+    IncrementUpTo { by: i64, most: i64 },
 }
 
 /// A name and a value.
@@ -178,6 +187,18 @@ impl fmt::Display for Action {
             Self::DeleteField(name) => write!(f, "delete field {}", Quoted(name)),
             Self::IncrementField(name, by) => write!(f, "increment {} by {by}", Quoted(name)),
             Self::Atomic(actions) => list(f, actions),
+            Self::PutFields(fields, expiry) => {
+                write!(f, "with expiry {expiry:?}, set fields ")?;
+                list(f, fields.iter().map(show_field))
+            }
+            Self::ExpireFields { names, expiry, .. } => {
+                write!(f, "give expiry {expiry:?} to fields ")?;
+                list(f, names.iter().map(|name| Quoted(name)))
+            }
+            Self::SpendFields(amounts) => {
+                list(f, amounts.iter().map(|(name, it)| format!("spend {it} of {}", Quoted(name))))
+            }
+            Self::IncrementUpTo { by, most } => write!(f, "increment by {by} up to {most}"),
         }
     }
 }

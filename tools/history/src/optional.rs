@@ -90,8 +90,8 @@ impl Detours {
     }
 
     fn expand(&mut self, state: State, used: &Used, all: &Optional, work: &mut u64) {
-        if state.life.is_some_and(|life| life.earliest <= self.horizon) {
-            self.reach(State::default(), used.clone(), work);
+        for expired in state.expiries(self.horizon, all.tables) {
+            self.reach(expired, used.clone(), work);
         }
         for kind in &all.kinds {
             *work += kind.len() as u64;

@@ -24,8 +24,8 @@ pub fn search(start: State, steps: &[Step], tables: &Tables, effort: u64) -> Ver
     let limit = effort.saturating_add(WORK_FOR_EACH_STEP * steps.len() as u64);
     let mut steps = steps.to_vec();
     merge_unseen_values(&mut steps, tables);
-    require_seen_puts(start, &mut steps);
-    let lookahead = Lookahead::new(&steps, start.life.is_some());
+    require_seen_puts(start, &mut steps, tables);
+    let lookahead = Lookahead::new(&steps, start, tables);
     let optional = Optional::new(steps.iter().filter(|step| step.end.is_none()).copied(), tables);
     steps.retain(|step| step.end.is_some());
     steps.extend(optional.lapses());
@@ -79,11 +79,11 @@ fn merge_unseen_values(steps: &mut [Step], tables: &Tables) {
 }
 
 /// An optional put whose value was seen, and that alone writes it, did happen, and before then.
-fn require_seen_puts(start: State, steps: &mut [Step]) {
+fn require_seen_puts(start: State, steps: &mut [Step], tables: &Tables) {
     if steps.iter().all(|step| step.end.is_some()) {
         return;
     }
-    let lookahead = Lookahead::new(steps, false);
+    let lookahead = Lookahead::new(steps, start, tables);
     for step in steps.iter_mut().filter(|step| step.end.is_none()) {
         if let Some(value) = step.written()
             && value != start.value

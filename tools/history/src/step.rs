@@ -23,7 +23,7 @@ impl Step {
 
     /// The state after this step, if it can happen in `state`.
     pub fn apply(&self, state: State, tables: &Tables) -> Option<State> {
-        if self.verb != Verb::Lapse && state.life.is_some_and(|life| self.call > life.latest) {
+        if self.verb != Verb::Lapse && state.is_over_at(self.call, tables) {
             return None;
         }
         let (next, answer) = self.verb.run(state, tables);
@@ -82,12 +82,26 @@ impl Step {
 
     /// Whether it may leave a value that [`Self::written`] does not name, other than a counter's.
     pub fn is_opaque(&self) -> bool {
-        (self.verb.is_for_hashes() || matches!(self.verb, Verb::Atomic(_))) && !self.only_reads()
+        (self.verb.is_for_hashes()
+            || matches!(self.verb, Verb::Atomic(_) | Verb::IncrementUpTo(..)))
+            && !self.only_reads()
+    }
+
+    pub fn may_time_fields(&self, tables: &Tables) -> bool {
+        let does = |verb: &Verb| matches!(verb, Verb::PutFields(..) | Verb::ExpireFields { .. });
+        if let Verb::Atomic(list) = self.verb {
+            tables.lists.get(list).iter().any(does)
+        } else {
+            does(&self.verb)
+        }
     }
 
     pub fn may_set_expiry(&self) -> bool {
         match self.verb {
-            Verb::Put { life, .. } | Verb::Expire(life) => matches!(life, NewLife::Set(Some(_))),
+            Verb::Put { life, .. }
+            | Verb::Expire(life)
+            | Verb::PutFields(_, life)
+            | Verb::ExpireFields { life, .. } => matches!(life, NewLife::Set(Some(_))),
             verb => matches!(verb, Verb::Atomic(_)),
         }
     }

@@ -91,6 +91,20 @@ impl<'a> Translator<'a> {
             }
             Action::DeleteField(ref name) => Verb::DeleteField(self.value(name)),
             Action::IncrementField(ref name, by) => Verb::IncrementField(self.value(name), by),
+            Action::PutFields(ref fields, expiry) => Verb::PutFields(
+                tables.hashes.number(self.fields(fields)),
+                self.life(expiry, call, end),
+            ),
+            Action::ExpireFields { ref names, expiry, return_old } => {
+                let names =
+                    tables.amounts.number(names.iter().map(|it| (self.value(it), 0)).collect());
+                Verb::ExpireFields { names, life: self.life(expiry, call, end), return_old }
+            }
+            Action::SpendFields(ref amounts) => {
+                let amounts = amounts.iter().map(|(name, amount)| (self.value(name), *amount));
+                Verb::SpendFields(tables.amounts.number(amounts.collect()))
+            }
+            Action::IncrementUpTo { by, most } => Verb::IncrementUpTo(by, most),
             Action::Atomic(ref actions) => {
                 let verbs = actions.iter().map(|action| self.verb(action, call, end)).collect();
                 Verb::Atomic(tables.lists.number(verbs))

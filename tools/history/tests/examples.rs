@@ -192,6 +192,40 @@ fn a_key_expires_on_time_and_for_good() {
 }
 
 #[test]
+fn a_field_expires_on_time_for_good_and_alone() {
+    let named = |names: &[&str]| Vec::from_iter(names.iter().map(|&it| (it.into(), "1".into())));
+    let set = |name| (Action::SetFields { fields: named(&[name]), replace: true }, Number(0));
+    let brief = |name, span| (Action::PutFields(named(&[name]), Expiry::After(span)), OK);
+    let has = |names| (Action::GetFields, Reply::Fields(named(names)));
+    let after = |next, last| in_turn([brief("a", 99), brief("b", 15), next, last]);
+    assert_eq!(after(has(&["a", "b"]), has(&["a"])), Linearizable);
+    assert_eq!(after(set("b"), has(&["a", "b"])), Linearizable);
+    assert_eq!(after(set("b"), has(&["a"])), Violated);
+    assert_eq!(after(has(&["a"]), has(&["a"])), Violated);
+    assert_eq!(after(has(&["a", "b"]), has(&["a", "b"])), Violated);
+    assert_eq!(after(has(&["a", "b"]), has(&[])), Violated);
+
+    let back = [brief("a", 99), brief("b", 15), has(&["a"]), has(&["a", "b"])];
+    let back = history(back.into_iter().zip(0..).map(|((a, r), n)| (2 * n, 2 * n + 1, a, r)));
+    assert_eq!(back.check(&Options { expiry_slack: Duration::MAX, ..EXACT }).verdict(), Violated);
+}
+
+#[test]
+fn budgets_in_fields_are_charged_together_and_a_cap_is_never_passed() {
+    let fields = vec![("day".into(), "5".into()), ("all".into(), "9".into())];
+    let charge = |amount, applied, left: [i64; 2]| {
+        let spend = Action::SpendFields(vec![("day".into(), amount), ("all".into(), amount)]);
+        let reply = Reply::Steps(left.map(|left| spent(applied, left)).into());
+        in_turn([(Action::PutFields(fields.clone(), Expiry::Never), OK), (spend, reply)])
+    };
+    assert_eq!([charge(5, true, [0, 4]), charge(6, false, [5, 9])], [Linearizable; 2]);
+    assert_eq!([charge(6, false, [5, 3]), charge(6, true, [-1, 3])], [Violated; 2]);
+    let add = |applied, sum| (Action::IncrementUpTo { by: 2, most: 3 }, spent(applied, sum));
+    assert_eq!(in_turn([add(true, 2), add(false, 2), saw("2")]), Linearizable);
+    assert_eq!(in_turn([add(true, 2), add(true, 4)]), Violated);
+}
+
+#[test]
 fn only_the_shortest_spelling_of_a_number_is_a_counter() {
     assert_eq!(in_turn([(put("01"), OK), (Increment(1), Reply::NotAnInteger)]), Linearizable);
     assert_eq!(in_turn([(put("+1"), OK), (Increment(1), Number(2))]), Violated);

@@ -35,6 +35,9 @@ struct Args {
     /// Look keys up through the reader
     #[arg(long)]
     reader: bool,
+    /// Also use fields that expire, budgets in fields, and caps
+    #[arg(long)]
+    campaigns: bool,
     /// Draw small and full pools, two servers, long tails and large tables
     #[arg(long, conflicts_with = "theme")]
     scarce: bool,
@@ -68,6 +71,7 @@ fn main() -> ExitCode {
             let plan = if args.scarce { Plan::scarce(seed) } else { Plan::random(seed) };
             let plan = if args.racks { plan.with_racks() } else { plan };
             let plan = if args.reader { plan.with_reader() } else { plan };
+            let plan = if args.campaigns { plan.with_campaigns() } else { plan };
             let plan = if args.freeze { plan.with_freezes() } else { plan };
             let plan = if args.slow { plan.with_slowness() } else { plan };
             let plan = if args.damage { plan.with_damaged_logs() } else { plan };

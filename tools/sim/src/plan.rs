@@ -111,6 +111,8 @@ pub struct Load {
     pub delete_percent: u64,
     /// Some ids are used again for another kind of write.
     pub reuses_ids: bool,
+    /// More keys are hashes, whose fields expire and hold budgets, and some counters are caps.
+    pub campaigns: bool,
     pub expiring_percent: u64,
     /// The time at which those keys all expire. Otherwise each write draws one.
     pub expire_at: Option<Nanos>,

@@ -120,6 +120,7 @@ fn undoing(write: &Write) -> Write {
         Write::SpendOnce { amount, id } => add(amount.cast_signed(), id),
         Write::IncrementOnce { by, id, .. } if by % 2 == 0 => add(-by, id),
         Write::IncrementOnce { by, id, .. } => Write::SpendOnce { amount: by.unsigned_abs(), id },
+        Write::IncrementUpTo { id, .. } | Write::SpendFieldsOnce { id, .. } => add(-1, id),
         _ => unreachable!("{write:?} has no id"),
     }
 }

@@ -112,6 +112,13 @@ impl Plan {
         self
     }
 
+    /// Has the clients use [fields that expire, budgets in fields, and caps](Load::campaigns) too.
+    pub fn with_campaigns(mut self) -> Self {
+        self.load.campaigns = true;
+        self.load.expiring_percent = self.load.expiring_percent.max(50);
+        self
+    }
+
     /// Makes a server, a node or a disk slow too, for a while. That has dice of its own.
     pub fn with_slowness(mut self) -> Self {
         let mut dice = Dice::new(self.seed.rotate_left(16));
@@ -295,6 +302,7 @@ fn load(theme: Theme, setup: &Setup, dice: &mut Dice) -> Load {
         write_percent: dice.pick(&[10, 30, 50, 70]),
         hurried_percent: dice.pick(&[1, 1, 10, 50]),
         reuses_ids: true,
+        campaigns: false,
         delete_percent: dice.pick(&[0, 5, 10, 40]),
         expiring_percent: dice.pick(&[0, 0, 10, 50]),
         expire_at: None,

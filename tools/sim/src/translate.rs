@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use hotshard_format::fields::Fields;
 use hotshard_format::record::Kind;
-use hotshard_format::write::{self, Error, Outcome, Write, WriteId};
+use hotshard_format::write::{self, Error, Outcome, Retimed, Write, WriteId, parse_counter};
 use hotshard_history::{Action, Condition, Expiry, Field, Reply};
 use rustc_hash::FxBuildHasher;
 
@@ -45,7 +45,24 @@ pub fn action(write: &Write) -> Action {
             Action::DeleteField(name.clone())
         }
         Write::IncrementField { name, by } => Action::IncrementField(name.clone(), *by),
-        // Clients name every field that they use.
+        Write::IncrementFieldFloat { name, by } => Action::IncrementField(
+            name.clone(),
+            parse_counter(by).expect("clients add whole numbers"),
+        ),
+        Write::IncrementUpTo { by, most, id, expiry: write::Expiry::Never } => {
+            once(id, Action::IncrementUpTo { by: *by, most: *most })
+        }
+        Write::SpendFieldsOnce { amounts, id } => once(id, Action::SpendFields(amounts.clone())),
+        Write::PutFields { fields, expiry: life, if_key: None, if_fields: None } => {
+            Action::PutFields(pairs(fields.fields()), expiry(*life))
+        }
+        Write::ExpireFields { names, expiry: life, .. }
+        | Write::GetAndExpireFields { names, expiry: life } => Action::ExpireFields {
+            names: names.fields().iter().map(|(name, _)| name.into()).collect(),
+            expiry: expiry(*life),
+            return_old: write.shows_value(),
+        },
+        // Clients that want values name every field that they use.
         Write::GetFields(_) => Action::GetFields,
         Write::Atomic(steps) => Action::Atomic(steps.iter().map(action).collect()),
         _ => unreachable!("no client sends {write:?}"),
@@ -82,7 +99,9 @@ pub fn reply(action: &Action, result: Result<Outcome, Error>) -> Reply {
     let outcome = match result {
         Ok(outcome) => outcome,
         Err(Error::Unknown) => return Reply::Unknown,
-        Err(Error::NotAnInteger | Error::FieldNotAnInteger) => return Reply::NotAnInteger,
+        Err(Error::NotAnInteger | Error::FieldNotAnInteger | Error::FieldNotAFloat) => {
+            return Reply::NotAnInteger;
+        }
         Err(Error::Overflow) => return Reply::Overflow,
         Err(Error::WrongType) => return Reply::WrongType,
         Err(Error::IdReused) => return Reply::IdReused,
@@ -94,12 +113,27 @@ pub fn reply(action: &Action, result: Result<Outcome, Error>) -> Reply {
         Action::Get
         | Action::Put { return_old: true, .. }
         | Action::Delete { return_old: true } => Reply::Value(outcome.old),
-        Action::GetFields => Reply::Fields(pairs(Fields::new(&outcome.old.unwrap_or_default()))),
-        Action::Increment(_)
-        | Action::SetFields { .. }
-        | Action::DeleteField(_)
-        | Action::IncrementField(..) => Reply::Number(outcome.number),
-        Action::Spend(_) => Reply::Spent { applied: outcome.applied, left: outcome.number },
+        Action::GetFields | Action::ExpireFields { return_old: true, .. } => {
+            Reply::Fields(pairs(Fields::new(&outcome.old.unwrap_or_default())))
+        }
+        Action::Increment(_) | Action::SetFields { .. } | Action::DeleteField(_) => {
+            Reply::Number(outcome.number)
+        }
+        // A sum of floats comes as text.
+        Action::IncrementField(..) => match &outcome.old {
+            Some(text) => parse_counter(text).map_or(Reply::Value(outcome.old), Reply::Number),
+            None => Reply::Number(outcome.number),
+        },
+        Action::ExpireFields { .. } => Reply::Number(
+            outcome.numbers().filter(|it| *it != Retimed::Absent as i64).count() as i64,
+        ),
+        Action::SpendFields(_) => {
+            let spent = |left| Reply::Spent { applied: outcome.applied, left };
+            Reply::Steps(outcome.numbers().map(spent).collect())
+        }
+        Action::Spend(_) | Action::IncrementUpTo { .. } => {
+            Reply::Spent { applied: outcome.applied, left: outcome.number }
+        }
         Action::Atomic(actions) => {
             let steps = actions.iter().zip(outcome.steps());
             Reply::Steps(steps.map(|(action, result)| reply(action, result)).collect())

@@ -8,7 +8,8 @@
 //! ```
 //!
 //! Kind 0 is a string. Kind 1 is a hash, whose value is a name and a value for each field, each of
-//! them after its length in LEB128. In version 1 an entry has no kind, and is a string. Versions 1
+//! them after its length in LEB128. From version 4 on, [marks](hotshard_format::fields) say when
+//! fields expire. In version 1 an entry has no kind, and is a string. Versions 1
 //! and 2 have no [`Era`].
 //!
 //! A checksum is XXH3-64 of the block's entries, seeded with the checksum before it; the first seed
@@ -19,7 +20,7 @@ use std::io::{self, Read, Write};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hotshard_control::Era;
-use hotshard_format::fields::{Fields, FieldsBuf};
+use hotshard_format::fields::Fields;
 use hotshard_format::record::{Kind, Record};
 use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Expiry;
@@ -28,7 +29,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{Notes, Row, Rows};
 
 pub const MAGIC: &[u8; 14] = b"hotshard dump\n";
-const VERSION: u16 = 3;
+const VERSION: u16 = 4;
 /// By their numbers in an entry.
 const KINDS: [Kind; 2] = [Kind::String, Kind::Hash];
 
@@ -171,9 +172,5 @@ fn split_entry<'a>(rest: &mut &'a [u8], version: u16) -> Option<Row<'a>> {
     };
     let (key, value) = (take(key_length.into())?, take(value_length as usize)?);
     let row = Row { key: key.into(), kind, value: value.into(), expiry, gaps: None };
-    (kind == Kind::String || is_whole_hash(value)).then_some(row)
-}
-
-fn is_whole_hash(value: &[u8]) -> bool {
-    !value.is_empty() && FieldsBuf::from_iter(Fields::new(value).iter()).into_bytes() == value
+    (kind == Kind::String || Fields::new(value).is_whole()).then_some(row)
 }

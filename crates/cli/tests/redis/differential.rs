@@ -57,20 +57,40 @@ fn elements(list: &[u8]) -> Vec<Vec<u8>> {
     std::iter::from_fn(|| (!raw.0.fill_buf().unwrap().is_empty()).then(|| raw.bytes())).collect()
 }
 
+/// What comes before a reply's fields, and those fields of `each` elements, sorted.
+fn sorted(reply: &[u8], each: usize) -> (&[u8], Vec<Vec<u8>>) {
+    let page = reply.strip_prefix(b"*2\r\n$1\r\n0\r\n").filter(|page| page.starts_with(b"*"));
+    let list = page.unwrap_or(reply);
+    let mut fields = Vec::from_iter(elements(list).chunks(each).map(<[_]>::concat));
+    fields.sort();
+    (&reply[..reply.len() - fields.concat().len()], fields)
+}
+
 /// Compares the replies to the last of `commands`.
-fn agree(commands: &[Words], ours: &[u8], theirs: &[u8]) -> bool {
+fn agree(commands: &[Words], ours: &[u8], theirs: &[u8], in_order: bool) -> bool {
     let (command, before) = commands.split_last().unwrap();
     if command[0] == b"EXEC" && [ours, theirs].iter().all(|reply| reply.starts_with(b"*")) {
         let queued = before.rsplit(|words| words[0] == b"MULTI").next().unwrap();
         let [ours, theirs] = [ours, theirs].map(elements);
         let mut pairs = queued.chunks(1).zip(ours.iter().zip(&theirs));
-        return ours.len() == theirs.len() && pairs.all(|(one, (a, b))| agree(one, a, b));
+        return ours.len() == theirs.len() && pairs.all(|(one, (a, b))| agree(one, a, b, in_order));
     }
     let slack = match command[0].to_ascii_lowercase().as_slice() {
-        b"ttl" => TTL_SLACK_SECONDS,
-        b"pttl" => 1000 * TTL_SLACK_SECONDS,
-        _ => 0,
+        b"ttl" | b"expiretime" | b"httl" | b"hexpiretime" => TTL_SLACK_SECONDS,
+        b"pttl" | b"pexpiretime" | b"hpttl" | b"hpexpiretime" => 1000 * TTL_SLACK_SECONDS,
+        name @ (b"hgetall" | b"hscan" | b"hkeys" | b"hvals") if !in_order => {
+            let has_pairs =
+                name == b"hgetall" || name == b"hscan" && !command.contains(&b"NOVALUES".into());
+            let [ours, theirs] = [ours, theirs].map(|it| sorted(it, 1 + usize::from(has_pairs)));
+            return ours == theirs;
+        }
+        _ => return ours == theirs,
     };
+    if [ours, theirs].iter().all(|reply| reply.starts_with(b"*")) {
+        let [ours, theirs] = [ours, theirs].map(elements);
+        let mut pairs = ours.iter().zip(&theirs);
+        return ours.len() == theirs.len() && pairs.all(|(a, b)| agree(commands, a, b, in_order));
+    }
     let number =
         |reply| str::from_utf8(reply).ok()?.strip_prefix(':')?.trim_end().parse::<i64>().ok();
     match (number(ours), number(theirs)) {
@@ -82,6 +102,19 @@ fn agree(commands: &[Words], ours: &[u8], theirs: &[u8]) -> bool {
 #[test]
 #[ignore = "needs valkey-server"]
 fn random_commands_get_valkeys_replies() {
+    compare(random::FORMS, true);
+}
+
+#[test]
+#[ignore = "needs valkey-server"]
+fn random_commands_on_fields_that_expire_get_valkeys_replies() {
+    compare(
+        &[random::FORMS, &random::FIELD_EXPIRY_FORMS.repeat(6), &["DEL key"; 6]].concat(),
+        false,
+    );
+}
+
+fn compare(forms: &[&str], in_order: bool) {
     let rig = Rig::new();
     let valkey = Valkey::start(&rig);
     let (mut nodes, mut theirs) = ([rig.raw(0), rig.raw(1)], valkey.raw());
@@ -92,13 +125,13 @@ fn random_commands_get_valkeys_replies() {
         ours.send(&hello).reply();
         theirs.send(&hello).reply();
         let depth = rng.choice([1, 3, 40]).unwrap();
-        let commands: Vec<_> = (0..depth).flat_map(|_| random::commands(&mut rng)).collect();
+        let commands: Vec<_> = (0..depth).flat_map(|_| random::commands(&mut rng, forms)).collect();
         let bytes: Vec<_> = commands.iter().flat_map(|words| redis::pack_command(words)).collect();
         ours.send(&bytes);
         theirs.send(&bytes);
         for (index, command) in commands.iter().enumerate() {
             let (got, expected) = (ours.bytes(), theirs.bytes());
-            let agrees = agree(&commands[..=index], &got, &expected);
+            let agrees = agree(&commands[..=index], &got, &expected, in_order);
             let [got, expected] = [&got, &expected].map(|reply| reply.escape_ascii());
             let words = command.iter().map(|word| format!("\"{}\" ", word.escape_ascii()));
             history.push(format!("{} => {expected}", words.collect::<String>()));

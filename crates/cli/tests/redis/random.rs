@@ -6,7 +6,7 @@ pub type Words = Vec<Vec<u8>>;
 
 /// Each word after the name is a kind of argument, as [`argument`] draws it. A `*` repeats it up
 /// to three times, or leaves it out.
-const FORMS: &[&str] = &[
+pub const FORMS: &[&str] = &[
     "GET key",
     "MGET key key*",
     "SET key value",
@@ -33,6 +33,8 @@ const FORMS: &[&str] = &[
     "PEXPIREAT key at-millis guard*",
     "TTL key",
     "PTTL key",
+    "EXPIRETIME key",
+    "PEXPIRETIME key",
     "PERSIST key",
     "TYPE key",
     "GETEX key getex-option*",
@@ -52,9 +54,29 @@ const FORMS: &[&str] = &[
     "HLEN key",
     "HEXISTS key field",
     "HSTRLEN key field",
+    "GETSET key value",
+    "HINCRBYFLOAT key field fraction",
+    "HSCAN key number scan-option*",
+    "HGETDEL key fields",
     "PING value*",
     "ECHO value",
     "NOSUCH value*",
+];
+
+/// Once a field has had an expiry, Valkey gives its hash's fields in no order.
+pub const FIELD_EXPIRY_FORMS: &[&str] = &[
+    "HSETEX key hsetex-option* field-pairs",
+    "HSETEX key hsetex-option field-pairs",
+    "HGETEX key getex-option* fields",
+    "HEXPIRE key seconds guard* fields",
+    "HPEXPIRE key millis guard fields",
+    "HEXPIREAT key at-seconds guard* fields",
+    "HPEXPIREAT key at-millis fields",
+    "HPERSIST key fields",
+    "HTTL key fields",
+    "HPTTL key fields",
+    "HEXPIRETIME key fields",
+    "HPEXPIRETIME key fields",
 ];
 
 const KEYS: [&[u8]; 6] = [b"a", b"b", b"c", b"", b"two words", b"\xff\0\r\n"];
@@ -66,22 +88,24 @@ const NUMBERS: &str = "0 1 1 -1 7 -40 1000 9223372036854775807 -9223372036854775
 const BAD_TIMES: &str = "0 -1 -5000 x 1.5 -9223372036854775807 9223372036854775808";
 
 /// One command, or now and then a transaction on one key.
-pub fn commands(rng: &mut Rng) -> Vec<Words> {
+pub fn commands(rng: &mut Rng, forms: &[&str]) -> Vec<Words> {
     if rng.u8(..10) > 0 {
-        return vec![command(rng, &KEYS)];
+        return vec![command(rng, forms, &KEYS)];
     }
     let key = [rng.choice(KEYS).unwrap()];
     let mut all = vec![vec![b"MULTI".into()]];
     while all.len() < 8 && rng.u8(..6) > 0 {
         // A surplus word could be another key.
-        all.extend(Some(command(rng, &key)).filter(|words| words.last().unwrap() != b"extra"));
+        all.extend(
+            Some(command(rng, forms, &key)).filter(|words| words.last().unwrap() != b"extra"),
+        );
     }
     all.push(vec![if rng.u8(..10) == 0 { b"DISCARD".into() } else { b"EXEC".into() }]);
     all
 }
 
-fn command(rng: &mut Rng, keys: &[&[u8]]) -> Words {
-    let mut form = rng.choice(FORMS).unwrap().split(' ');
+fn command(rng: &mut Rng, forms: &[&str], keys: &[&[u8]]) -> Words {
+    let mut form = rng.choice(forms).unwrap().split(' ');
     let name = form.next().unwrap();
     let mut words = vec![if rng.bool() { name.into() } else { name.to_lowercase().into() }];
     for kind in form {
@@ -110,13 +134,21 @@ fn argument(kind: &str, keys: &[&[u8]], rng: &mut Rng, words: &mut Words) {
             argument(if kind == "pair" { "key" } else { "field" }, keys, rng, words);
             return argument("value", keys, rng, words);
         }
-        "set-option" | "getex-option" => {
+        "fields" | "field-pairs" => {
+            let count = rng.usize(1..4);
+            words.extend([b"FIELDS".into(), count.to_string().into()]);
+            return (0..count).for_each(|_| argument(kind.trim_end_matches('s'), keys, rng, words));
+        }
+        _ if kind.ends_with("-option") => {
             let own = match kind {
                 "set-option" => "NX XX GET get KEEPTTL IFEQ:value IFEQ:number",
+                "hsetex-option" => "NX XX FNX fxx KEEPTTL",
                 _ => "PERSIST persist",
             };
-            let option =
-                one_of(&format!("{own} EX:seconds px:millis EXAT:at-seconds PXAT:at-millis"));
+            let option = match kind {
+                "scan-option" => one_of("MATCH:field COUNT:number NOVALUES"),
+                _ => one_of(&format!("{own} EX:seconds px:millis EXAT:at-seconds PXAT:at-millis")),
+            };
             let mut parts = option.split(':');
             words.extend(parts.next().map(Vec::from));
             return parts.for_each(|kind| argument(kind, keys, rng, words));

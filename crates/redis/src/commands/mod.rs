@@ -1,10 +1,12 @@
 //! What each command means: its arguments are checked, and it is answered or turned into jobs.
 
 mod about;
+mod field_expiry;
 mod hashes;
 mod reads;
 mod session;
 mod table;
+mod times;
 mod transaction;
 mod writes;
 
@@ -16,6 +18,7 @@ use hotshard_client::{Error, MAX_ID, MAX_KEY, MAX_KEYS, UnixMillis, Write};
 pub use self::about::{Facts, Server};
 pub use self::session::Session;
 use self::table::{Access, Command};
+pub use self::times::Time;
 use self::transaction::Transaction;
 use crate::replies::{Replies, Reply, Shape, View, error_text};
 use crate::resp::{self, Encoder, Words};
@@ -213,7 +216,8 @@ fn lowercase(word: &[u8]) -> String {
 fn wrong_arity(name: &str) -> Refusal {
     let form = match name {
         "hs.spend" => "HS.SPEND key amount id",
-        "hs.incrby" => "HS.INCRBY key amount id [PX milliseconds]",
+        "hs.incrby" => "HS.INCRBY key amount id [PX milliseconds] [MAX most]",
+        "hs.hspend" => "HS.HSPEND key id field amount [field amount ...]",
         _ => return format!("ERR wrong number of arguments for '{name}' command").into(),
     };
     format!(

@@ -4,15 +4,17 @@ use std::time::Duration;
 
 use hotshard_client::{Job, Kind, MAX_KEY, REQUEST_LIMIT, less_hand_back};
 
-use super::{Context, Handled, SYNTAX, integer, lowercase, quoted};
+use super::{Context, Handled, Refusal, SYNTAX, hashes, integer, lowercase, quoted};
 use crate::glob::Glob;
-use crate::replies::{Shape, View};
+use crate::replies::{HashView, Shape, View};
 use crate::resp::Words;
 use crate::schedule::Due;
 
 /// The `COUNT` of a scan that gives none, and the largest that is followed.
 const SCAN_COUNT: u32 = 10;
 const MAX_SCAN_COUNT: i64 = 1000;
+/// All names in a hash are matched in one go. With this, that takes no longer than a page of keys can.
+const MAX_FIELD_PATTERN: usize = 255;
 /// The types that Valkey knows, and that no key has here.
 const OTHER_TYPES: [&str; 4] = ["list", "set", "zset", "stream"];
 
@@ -24,33 +26,72 @@ pub fn get_within(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     context.read_by(words.from(2), View::Answers, due)
 }
 
-/// `SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]`
-pub fn scan(context: &mut Context<'_>, words: Words<'_>) -> Handled {
-    let cursor = str::from_utf8(&words[1]).ok().and_then(|text| text.parse().ok());
-    let cursor = cursor.ok_or("ERR invalid cursor")?;
-    let (mut pattern, mut count, mut kinds) = (None, SCAN_COUNT, &[Kind::String, Kind::Hash][..]);
-    let mut options = words.from(2).iter();
-    while let Some(option) = options.next() {
-        match (lowercase(option).as_str(), options.next()) {
-            ("match", Some(word)) if word.len() > MAX_KEY => {
-                return Err("ERR a pattern is at most 4 KiB".into());
+struct ScanOptions {
+    pattern: Option<Vec<u8>>,
+    count: u32,
+    kinds: &'static [Kind],
+    with_values: bool,
+}
+
+impl ScanOptions {
+    fn parse(words: Words<'_>, of_hash: bool) -> Result<Self, Refusal> {
+        let kinds = &[Kind::String, Kind::Hash];
+        let mut it = Self { pattern: None, count: SCAN_COUNT, kinds, with_values: true };
+        let mut words = words.iter();
+        while let Some(option) = words.next() {
+            let mut argument = || words.next().ok_or(SYNTAX);
+            match lowercase(option).as_str() {
+                "match" => it.pattern = Some(argument()?.to_vec()),
+                "count" => match integer(argument()?)? {
+                    ..1 => return Err(SYNTAX),
+                    asked => it.count = asked.min(MAX_SCAN_COUNT) as u32,
+                },
+                "type" if !of_hash => it.kinds = kinds_named(argument()?)?,
+                "novalues" if of_hash => it.with_values = false,
+                "novalues" => return Err("ERR NOVALUES option can only be used in HSCAN".into()),
+                "noscores" => return Err("ERR NOSCORES option can only be used in ZSCAN".into()),
+                _ => return Err(SYNTAX),
             }
-            ("match", Some(word)) => pattern = Some(word.to_vec()),
-            ("count", Some(word)) => match integer(word)? {
-                ..1 => return Err(SYNTAX),
-                asked => count = asked.min(MAX_SCAN_COUNT) as u32,
-            },
-            ("type", Some(word)) => {
-                kinds = match lowercase(word).as_str() {
-                    "string" => &[Kind::String],
-                    "hash" => &[Kind::Hash],
-                    other if OTHER_TYPES.contains(&other) => &[],
-                    _ => return Err(format!("ERR unknown type name '{}'", quoted(word)).into()),
-                }
+        }
+        match it.pattern.as_ref().map_or(0, Vec::len) {
+            long if long > MAX_KEY => Err("ERR a pattern is at most 4 KiB".into()),
+            long if long > MAX_FIELD_PATTERN && of_hash => {
+                Err(format!("ERR a pattern for fields is at most {MAX_FIELD_PATTERN} bytes").into())
             }
-            _ => return Err(SYNTAX),
+            _ => Ok(it),
         }
     }
+}
+
+fn kinds_named(word: &[u8]) -> Result<&'static [Kind], Refusal> {
+    match lowercase(word).as_str() {
+        "string" => Ok(&[Kind::String]),
+        "hash" => Ok(&[Kind::Hash]),
+        other if OTHER_TYPES.contains(&other) => Ok(&[]),
+        _ => Err(format!("ERR unknown type name '{}'", quoted(word)).into()),
+    }
+}
+
+fn cursor(word: &[u8]) -> Result<u64, Refusal> {
+    let cursor = str::from_utf8(word).ok().and_then(|text| text.parse().ok());
+    cursor.or((word == b"-0").then_some(0)).ok_or("ERR invalid cursor".into())
+}
+
+/// `HSCAN key cursor [MATCH pattern] [COUNT count] [NOVALUES]`. A hash is read whole, so its first
+/// page is its last.
+pub fn scan_fields(context: &mut Context<'_>, words: Words<'_>) -> Handled {
+    cursor(&words[2])?;
+    let view = match ScanOptions::parse(words.from(3), true) {
+        Ok(ScanOptions { pattern, with_values, .. }) => HashView::Page { pattern, with_values },
+        Err(why) => HashView::RefusedPage(why.0),
+    };
+    hashes::read(context, words, view)
+}
+
+/// `SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]`
+pub fn scan(context: &mut Context<'_>, words: Words<'_>) -> Handled {
+    let cursor = cursor(&words[1])?;
+    let ScanOptions { pattern, count, kinds, .. } = ScanOptions::parse(words.from(2), false)?;
     // A page is matched in one go, so a costly pattern gets a shorter one.
     let cost = pattern.as_deref().map_or(1, Glob::cost);
     let count = count.min((MAX_SCAN_COUNT as usize / cost) as u32);

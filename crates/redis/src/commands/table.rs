@@ -1,7 +1,8 @@
 //! Every command, with what dispatch and `COMMAND` need to know of it.
 
-use super::writes::Time;
-use super::{Context, Handled, about, hashes, is, reads, session, transaction, writes};
+use super::{
+    Context, Handled, Time, about, field_expiry, hashes, is, reads, session, transaction, writes,
+};
 use crate::replies::{HashView, Shape, View};
 use crate::resp::Words;
 
@@ -58,6 +59,7 @@ pub static COMMANDS: &[Command] = {
         row("hs.mget", -3, Read, AFTER_ONE, reads::get_within),
         row("hs.spend", 4, Write, ONE, writes::spend),
         row("hs.incrby", -4, Write, ONE, writes::increment_once),
+        row("hs.hspend", -5, Write, ONE, hashes::spend),
         row("incr", 2, Write, ONE, |c, w| writes::increment(c, w, 1)),
         row("decr", 2, Write, ONE, |c, w| writes::increment(c, w, -1)),
         row("decrby", 3, Write, ONE, writes::decrement_by),
@@ -72,6 +74,21 @@ pub static COMMANDS: &[Command] = {
         row("hlen", 2, Read, ONE, |c, w| hashes::read(c, w, HashView::Count)),
         row("hexists", 3, Read, ONE, |c, w| hashes::read(c, w, HashView::HasField(w[2].into()))),
         row("hstrlen", 3, Read, ONE, |c, w| hashes::read(c, w, HashView::FieldLength(w[2].into()))),
+        row("hincrbyfloat", 4, Write, ONE, hashes::increment_float),
+        row("hscan", -3, Read, ONE, reads::scan_fields),
+        row("hsetex", -6, Write, ONE, field_expiry::set),
+        row("hgetex", -5, Write, ONE, field_expiry::get),
+        row("hgetdel", -5, Write, ONE, field_expiry::take),
+        row("hexpire", -6, Write, ONE, |c, w| field_expiry::expire(c, w, Time::SECONDS)),
+        row("hpexpire", -6, Write, ONE, |c, w| field_expiry::expire(c, w, Time::MILLIS)),
+        row("hexpireat", -6, Write, ONE, |c, w| field_expiry::expire(c, w, Time::AT_SECONDS)),
+        row("hpexpireat", -6, Write, ONE, |c, w| field_expiry::expire(c, w, Time::AT_MILLIS)),
+        row("hpersist", -5, Write, ONE, field_expiry::persist),
+        row("httl", -5, Read, ONE, |c, w| field_expiry::times(c, w, Time::SECONDS)),
+        row("hpttl", -5, Read, ONE, |c, w| field_expiry::times(c, w, Time::MILLIS)),
+        row("hexpiretime", -5, Read, ONE, |c, w| field_expiry::times(c, w, Time::AT_SECONDS)),
+        row("hpexpiretime", -5, Read, ONE, |c, w| field_expiry::times(c, w, Time::AT_MILLIS)),
+        row("getset", 3, Write, ONE, writes::swap),
         row("setnx", 3, Write, ONE, writes::set_if_absent),
         row("setex", 4, Write, ONE, |c, w| writes::set_expiring(c, w, Time::SECONDS)),
         row("psetex", 4, Write, ONE, |c, w| writes::set_expiring(c, w, Time::MILLIS)),
@@ -89,8 +106,10 @@ pub static COMMANDS: &[Command] = {
         row("exists", -2, Read, ALL, |c, w| c.read(w.from(1), View::Existing)),
         row("strlen", 2, Read, ONE, |c, w| c.read(w.from(1), View::Length)),
         row("type", 2, Read, ONE, |c, w| c.read(w.from(1), View::Type)),
-        row("ttl", 2, Read, ONE, |c, w| c.read(w.from(1), View::TimeToLive(1000))),
-        row("pttl", 2, Read, ONE, |c, w| c.read(w.from(1), View::TimeToLive(1))),
+        row("ttl", 2, Read, ONE, |c, w| c.read(w.from(1), View::Expiry(Time::SECONDS))),
+        row("pttl", 2, Read, ONE, |c, w| c.read(w.from(1), View::Expiry(Time::MILLIS))),
+        row("expiretime", 2, Read, ONE, |c, w| c.read(w.from(1), View::Expiry(Time::AT_SECONDS))),
+        row("pexpiretime", 2, Read, ONE, |c, w| c.read(w.from(1), View::Expiry(Time::AT_MILLIS))),
         row("scan", -2, Read, NONE, reads::scan),
         row("dbsize", 1, Read, NONE, reads::size),
         row("ping", -1, Connection, NONE, session::ping),

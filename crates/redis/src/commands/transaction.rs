@@ -9,10 +9,9 @@ use crate::replies::{Reply, Shape};
 use crate::resp::Words;
 
 const ONE_KEY: &str = "MULTI is atomic only when all its commands name one key. Use a pipeline \
-                       without a transaction (in redis-py, pipeline(transaction=False)). To charge \
-                       several budgets, HS.SPEND from each, and if one has too little, refund the \
-                       others by HS.INCRBY with a new id. Other values that must change together \
-                       can be fields of one hash";
+                       without a transaction (in redis-py, pipeline(transaction=False)). Values that \
+                       must change together can be fields of one hash. Budgets that are such fields \
+                       are charged together by HS.HSPEND key id field amount [field amount ...]";
 const TOO_LONG: &str = "a transaction has at most 10,000 commands, which carry at most 1.25 MiB";
 
 /// The commands since `MULTI`.

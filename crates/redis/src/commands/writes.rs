@@ -1,65 +1,12 @@
 //! The commands that write.
 
-use hotshard_client::{Condition, Expiry, ExpiryGuard, UnixMillis, Write, WriteId};
+use hotshard_client::{Condition, Expiry, ExpiryGuard, Write, WriteId};
 
-use super::{Context, Handled, Refusal, SYNTAX, integer, is, lowercase, quoted, wrong_arity};
+use super::times::{Time, guard, invalid_time};
+use super::{Context, Handled, SYNTAX, integer, is, lowercase, wrong_arity};
 use crate::replies::{Shape, View};
 use crate::resp::Words;
 use crate::schedule::put;
-
-/// An expiry that has passed by every clock. Zero would mean none.
-const LONG_AGO: Expiry = Expiry::At(UnixMillis(1));
-
-/// How a command counts an expiry time.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Time {
-    unit_millis: i64,
-    since_1970: bool,
-}
-
-impl Time {
-    pub const SECONDS: Self = Self { unit_millis: 1000, since_1970: false };
-    pub const MILLIS: Self = Self { unit_millis: 1, since_1970: false };
-    pub const AT_SECONDS: Self = Self { unit_millis: 1000, since_1970: true };
-    pub const AT_MILLIS: Self = Self { unit_millis: 1, since_1970: true };
-
-    /// Takes in the option `name` and its time. An option may be repeated, but not joined by another.
-    fn choose<'a>(
-        chosen: &mut Option<(Self, &'a [u8])>,
-        name: &str,
-        word: Option<&'a [u8]>,
-    ) -> Option<()> {
-        let time = match name {
-            "ex" => Self::SECONDS,
-            "px" => Self::MILLIS,
-            "exat" => Self::AT_SECONDS,
-            "pxat" => Self::AT_MILLIS,
-            _ => return None,
-        };
-        chosen.replace((time, word?)).is_none_or(|(earlier, _)| earlier == time).then_some(())
-    }
-
-    /// The expiry that `number` stands for, unless it is past the range of an `i64`.
-    fn expiry(self, number: i64, wall: UnixMillis) -> Option<Expiry> {
-        Some(match number.checked_mul(self.unit_millis)? {
-            ..=0 => LONG_AGO,
-            millis if self.since_1970 => Expiry::At(UnixMillis(millis as u64)),
-            millis => {
-                millis.checked_add_unsigned(wall.0).map(|_| Expiry::AfterMillis(millis as u64))?
-            }
-        })
-    }
-
-    /// The expiry of a put, whose time must be positive.
-    fn of_put(self, time: &[u8], name: &[u8], wall: UnixMillis) -> Result<Expiry, Refusal> {
-        let number = integer(time)?;
-        self.expiry(number, wall).filter(|_| number > 0).ok_or_else(|| invalid_time(name))
-    }
-}
-
-fn invalid_time(command: &[u8]) -> Refusal {
-    format!("ERR invalid expire time in '{}' command", lowercase(command)).into()
-}
 
 /// The options of `SET`.
 #[derive(Default)]
@@ -112,6 +59,12 @@ pub fn set(context: &mut Context<'_>, words: Words<'_>) -> Handled {
 pub fn set_if_absent(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     let (value, condition, expiry) = (words[2].to_vec(), Condition::Absent, Expiry::Never);
     context.write(words, Write::Put { value, condition, expiry, return_old: false }, Shape::Applied)
+}
+
+/// `GETSET key value`
+pub fn swap(context: &mut Context<'_>, words: Words<'_>) -> Handled {
+    let (value, condition, expiry) = (words[2].to_vec(), Condition::Always, Expiry::Never);
+    context.write(words, Write::Put { value, condition, expiry, return_old: true }, Shape::Returned)
 }
 
 /// `SETEX key time value` and `PSETEX`
@@ -176,15 +129,26 @@ pub fn spend(context: &mut Context<'_>, words: Words<'_>) -> Handled {
     context.write(words, Write::SpendOnce { amount, id: WriteId::new(&words[3])? }, Shape::Spent)
 }
 
-/// `HS.INCRBY key amount id [PX milliseconds]`
+/// `HS.INCRBY key amount id [PX milliseconds] [MAX most]`
 pub fn increment_once(context: &mut Context<'_>, words: Words<'_>) -> Handled {
-    let expiry = match words.len() {
-        4 => Expiry::Never,
-        6 if is(&words[4], "px") => Time::MILLIS.of_put(&words[5], &words[0], context.wall)?,
-        _ => return Err(SYNTAX),
-    };
+    let (mut options, mut expiry, mut most) = (words.from(4).iter(), Expiry::Never, None);
+    while let Some(option) = options.next() {
+        let word = options.next().ok_or(SYNTAX)?;
+        if is(option, "px") && expiry == Expiry::Never {
+            expiry = Time::MILLIS.of_put(word, &words[0], context.wall)?;
+        } else if is(option, "max") && most.is_none() {
+            most = Some(integer(word)?);
+        } else {
+            return Err(SYNTAX);
+        }
+    }
     let (by, id) = (integer(&words[2])?, WriteId::new(&words[3])?);
-    context.write(words, Write::IncrementOnce { by, id, expiry }, Shape::Number)
+    match most {
+        Some(most) => {
+            context.write(words, Write::IncrementUpTo { by, most, id, expiry }, Shape::Spent)
+        }
+        None => context.write(words, Write::IncrementOnce { by, id, expiry }, Shape::Number),
+    }
 }
 
 /// `DELIFEQ key value`
@@ -212,28 +176,7 @@ pub fn get_and_expire(context: &mut Context<'_>, words: Words<'_>) -> Handled {
 
 /// `EXPIRE key time [NX | XX | GT | LT]`, `PEXPIRE`, `EXPIREAT` and `PEXPIREAT`
 pub fn expire(context: &mut Context<'_>, words: Words<'_>, time: Time) -> Handled {
-    let mut guard = ExpiryGuard::default();
-    for word in words.from(3).iter() {
-        match lowercase(word).as_str() {
-            "nx" => guard.has_none = true,
-            "xx" => guard.has_one = true,
-            "gt" => guard.later = true,
-            "lt" => guard.sooner = true,
-            _ => {
-                return Err(format!(
-                    "ERR Unsupported option {}",
-                    quoted(word).trim_end_matches(['\r', '\n'])
-                )
-                .into());
-            }
-        }
-    }
-    if guard.has_none && (guard.has_one || guard.later || guard.sooner) {
-        return Err("ERR NX and XX, GT or LT options at the same time are not compatible".into());
-    }
-    if guard.later && guard.sooner {
-        return Err("ERR GT and LT options at the same time are not compatible".into());
-    }
+    let guard = guard(words.from(3).iter())?;
     let expiry =
         time.expiry(integer(&words[2])?, context.wall).ok_or_else(|| invalid_time(&words[0]))?;
     context.write(words, Write::Expire { expiry, guard }, Shape::Applied)

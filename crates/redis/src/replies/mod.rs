@@ -3,6 +3,7 @@
 //! A reply is concluded only when every job of its command has ended. The store ends a write only
 //! once that is final, so nothing of a command can take effect after its reply.
 
+mod hashes;
 mod output;
 mod shape;
 
@@ -10,9 +11,11 @@ use std::collections::VecDeque;
 
 use hotshard_client::{Done, Error, Outcome, UnixMillis};
 
+use self::hashes::MAX_FIELDS_REPLY;
+pub use self::hashes::{HashView, Names};
 use self::output::Output;
-pub use self::shape::{HashView, Shape, View, with_keys};
-use self::shape::{MAX_FIELDS_REPLY, found_by};
+use self::shape::found_by;
+pub use self::shape::{Shape, View, with_keys};
 use crate::limits::MAX_REPLY;
 use crate::resp::{Encoder, Protocol};
 use crate::schedule::Found;
@@ -137,9 +140,7 @@ impl Replies {
     }
 
     fn take_outcome(&mut self, result: &Result<Outcome, Error>) {
-        self.add(
-            |shape, out| Ok(shape.outcome_part(result.as_ref().map_err(|error| *error)?, out)),
-        );
+        self.add(|shape, out| shape.outcome_part(result.as_ref().map_err(|error| *error)?, out));
     }
 
     /// Starts the list that answers `EXEC`, and puts the replies of its commands in its place.

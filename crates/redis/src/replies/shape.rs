@@ -1,17 +1,14 @@
 //! What each kind of reply makes of one result.
 
 use hotshard_client::{
-    Content, Error, Fields, FieldsBuf, Kind, MAX_KEY, MAX_VALUE, Outcome, Outline, Page,
-    UnixMillis, Write,
+    Content, Error, Fields, Kind, MAX_KEY, Outcome, Outline, Page, Retimed, UnixMillis, Write,
 };
 
-use super::{Failure, Reply, error_code};
+use super::{Failure, HashView, Names, Reply, error_code};
+use crate::commands::Time;
 use crate::glob::Glob;
 use crate::resp::Encoder;
 use crate::schedule::Found;
-
-/// The most bytes of values in the reply to one `HMGET`, which can name a field again and again.
-pub const MAX_FIELDS_REPLY: usize = 2 * MAX_VALUE;
 
 /// How a command's results become its reply.
 #[derive(Debug)]
@@ -29,6 +26,14 @@ pub enum Shape {
     Number,
     /// Whether the spend applied, and what is left.
     Spent,
+    /// The same, with what is left of each field.
+    SpentFields,
+    /// What became of each field's expiry, with this number for one that was kept.
+    Retimed {
+        kept: i64,
+    },
+    /// These of the fields that the write returned.
+    Fields(Names),
     /// The replies to the commands of a transaction, whose results are the steps of one write, and
     /// the bytes that they hold.
     Transaction(Vec<Reply>, usize),
@@ -51,22 +56,8 @@ pub enum View {
     Existing,
     Length,
     Type,
-    /// The time to live, in units of this many milliseconds.
-    TimeToLive(u64),
+    Expiry(Time),
     Hash(HashView),
-}
-
-#[derive(Debug)]
-pub enum HashView {
-    Field(Vec<u8>),
-    HasField(Vec<u8>),
-    FieldLength(Vec<u8>),
-    /// The fields with these names, of which there are this many.
-    Fields(FieldsBuf, usize),
-    All,
-    Names,
-    Values,
-    Count,
 }
 
 impl Shape {
@@ -75,20 +66,19 @@ impl Shape {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Ready(bytes) | Self::Keys(Some(bytes), _) => bytes.len(),
-            Self::Read(View::Hash(view)) => match view {
-                HashView::Field(name) | HashView::HasField(name) | HashView::FieldLength(name) => {
-                    name.len()
-                }
-                HashView::Fields(names, _) => names.fields().as_bytes().len(),
-                _ => 0,
-            },
+            Self::Read(View::Hash(view)) => view.bytes(),
+            Self::Fields(names) => names.bytes(),
             Self::Transaction(_, bytes) => *bytes,
             _ => 0,
         }
     }
 
     /// Writes the part of the reply for one write, and says whether that applied.
-    pub(super) fn outcome_part(&self, outcome: &Outcome, out: &mut Encoder<'_>) -> bool {
+    pub(super) fn outcome_part(
+        &self,
+        outcome: &Outcome,
+        out: &mut Encoder<'_>,
+    ) -> Result<bool, Failure> {
         match self {
             Self::Ok => out.status("OK"),
             Self::Returned => out.bulk_or_null(outcome.old.as_deref()),
@@ -98,9 +88,24 @@ impl Shape {
                 out.integer(u8::from(outcome.applied));
                 out.integer(outcome.number);
             }
+            Self::SpentFields => {
+                out.array(1 + outcome.numbers().count());
+                out.integer(u8::from(outcome.applied));
+                outcome.numbers().for_each(|left| out.integer(left));
+            }
+            Self::Retimed { kept } => {
+                out.array(outcome.numbers().count());
+                for what in outcome.numbers() {
+                    out.integer(if what == Retimed::Kept as i64 { *kept } else { what });
+                }
+            }
+            Self::Fields(names) => {
+                let fields = Fields::new(outcome.old.as_deref().unwrap_or_default());
+                names.show_values(fields, outcome.number > 0, out)?;
+            }
             _ => {}
         }
-        outcome.applied
+        Ok(outcome.applied)
     }
 
     pub(super) fn page_part(&self, page: &Page, out: &mut Encoder<'_>) {
@@ -133,17 +138,9 @@ impl View {
     /// The step of a transaction that finds as much of a key as this view shows.
     pub fn step(&self) -> Write {
         match self {
-            Self::Existing | Self::Type | Self::TimeToLive(_) => Write::Describe,
+            Self::Existing | Self::Type | Self::Expiry(_) => Write::Describe,
             Self::Length => Write::Outline(Outline::StringLength),
-            Self::Hash(HashView::Count) => Write::Outline(Outline::FieldCount),
-            Self::Hash(HashView::HasField(name)) => Write::Outline(Outline::HasField(name.clone())),
-            Self::Hash(HashView::FieldLength(name)) => {
-                Write::Outline(Outline::FieldLength(name.clone()))
-            }
-            Self::Hash(HashView::Names) => Write::Outline(Outline::Names),
-            Self::Hash(HashView::Values) => Write::Outline(Outline::Values),
-            Self::Hash(HashView::Field(name)) => Write::GetFields(FieldsBuf::names([name])),
-            Self::Hash(HashView::Fields(names, _)) => Write::GetFields(names.clone()),
+            Self::Hash(view) => view.step(),
             _ => Write::Inspect,
         }
     }
@@ -181,58 +178,29 @@ impl View {
         let fields = || content.map_or(Ok(Fields::default()), |content| content.fields());
         match self {
             Self::Value => out.bulk_or_null(string?),
-            Self::Answers if string.is_err() => HashView::All.part(fields()?, out)?,
+            Self::Answers if string.is_err() => HashView::All.part(fields()?, wall, out)?,
             Self::Values | Self::Answers => out.bulk_or_null(string.unwrap_or(None)),
             Self::Existing => {}
             Self::Length => out.integer(string?.map_or(0, <[u8]>::len)),
             Self::Type => out.status(content.map_or("none", |content| type_name(content.kind))),
-            Self::TimeToLive(unit) => match content.and_then(|content| content.expires) {
-                Some(at) => {
-                    out.integer(at.0.saturating_sub(wall().0).saturating_add(unit / 2) / unit);
-                }
-                None => out.integer(content.map_or(-2, |_| -1)),
-            },
-            Self::Hash(view) => view.part(fields()?, out)?,
+            Self::Expiry(time) => show_expiry(content.map(|it| it.expires), *time, wall, out),
+            Self::Hash(view) => view.part(fields()?, wall, out)?,
         }
         Ok(content.is_some())
     }
 }
 
-impl HashView {
-    fn part(&self, fields: Fields<'_>, out: &mut Encoder<'_>) -> Result<(), Failure> {
-        match self {
-            Self::Field(name) => out.bulk_or_null(fields.get(name)),
-            Self::HasField(name) => out.integer(u8::from(fields.get(name).is_some())),
-            Self::FieldLength(name) => out.integer(fields.get(name).map_or(0, <[u8]>::len)),
-            Self::Fields(names, count) => {
-                let mut names = names.fields().iter().map(|(name, _)| name);
-                let mut room = MAX_FIELDS_REPLY;
-                out.array(*count);
-                for value in fields.get_many((0..*count).map(|_| names.next().unwrap_or_default()))
-                {
-                    let length = value.map_or(0, <[u8]>::len);
-                    room = room.checked_sub(length).ok_or(Failure::Repeated)?;
-                    out.bulk_or_null(value);
-                }
-            }
-            Self::All => {
-                out.map(fields.len());
-                for (name, value) in fields.iter() {
-                    out.bulk(name);
-                    out.bulk(value);
-                }
-            }
-            Self::Names => {
-                out.array(fields.len());
-                fields.iter().for_each(|(name, _)| out.bulk(name));
-            }
-            Self::Values => {
-                out.array(fields.len());
-                fields.iter().for_each(|(_, value)| out.bulk(value));
-            }
-            Self::Count => out.integer(fields.len()),
-        }
-        Ok(())
+/// Writes the expiry time of a key or a field, if that was `found` and has one.
+pub(super) fn show_expiry(
+    found: Option<Option<UnixMillis>>,
+    time: Time,
+    wall: impl Fn() -> UnixMillis,
+    out: &mut Encoder<'_>,
+) {
+    match found {
+        Some(Some(at)) => out.integer(time.show(at, wall)),
+        Some(None) => out.integer(-1),
+        None => out.integer(-2),
     }
 }
 

@@ -245,6 +245,11 @@ impl<'a> Words<'a> {
         Self { places: &self.places[index..], ..self }
     }
 
+    /// The words before `index`.
+    pub fn before(self, index: usize) -> Self {
+        Self { places: &self.places[..index], ..self }
+    }
+
     /// The word at `index` alone.
     pub fn only(self, index: usize) -> Self {
         Self { places: &self.places[index..=index], ..self }

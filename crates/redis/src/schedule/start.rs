@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hotshard_client::{
-    Account, Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, Outline, REQUEST_LIMIT, Write,
+    Account, Done, Error, Job, LEAST_WRITE_TIME, MAX_LIST_BYTES, REQUEST_LIMIT, Write,
 };
 
 use super::{Due, Place, ROUND, Schedule, Spares, WINDOW, Work};
@@ -198,18 +198,7 @@ impl Schedule {
 
 /// The most bytes of values that a write, or a list that it is merged into, can return.
 pub(super) fn most_returned(write: &Write) -> usize {
-    let returns = |step: &Write| {
-        matches!(
-            step,
-            Write::Put { return_old: true, .. }
-                | Write::Delete { return_old: true }
-                | Write::GetAndExpire(_)
-                | Write::GetFields(_)
-                | Write::Inspect
-                | Write::Outline(Outline::Names | Outline::Values)
-        )
-    };
-    if write.steps().iter().any(returns) { MAX_LIST_BYTES } else { 0 }
+    if write.steps().iter().any(Write::shows_value) { MAX_LIST_BYTES } else { 0 }
 }
 
 #[cfg(test)]

@@ -61,7 +61,7 @@ fn name(action: &Action) -> &'static str {
         Action::SetFields { replace: false, .. } => "HSETNX",
         Action::DeleteField(_) => "HDEL",
         Action::IncrementField(..) => "HINCRBY",
-        Action::Spend(_) | Action::Atomic(_) => unreachable!("no one command does {action}"),
+        _ => unreachable!("no client sends {action} as one command"),
     }
 }
 
@@ -99,6 +99,7 @@ fn add_arguments<'a>(command: &'a mut Cmd, action: &Action) -> &'a mut Cmd {
             .fold(command, |command, (name, value)| command.arg(name).arg(expand(value))),
         Action::DeleteField(name) => command.arg(name),
         Action::IncrementField(name, by) => command.arg(name).arg(by),
+        _ => unreachable!("no client sends {action}"),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The clients: which keys they use, and what they ask and when.
 
+mod campaigns;
 mod writes;
 
 use std::time::Duration;
@@ -198,6 +199,7 @@ impl World {
             self.workload.places.insert(name.clone(), place);
             let holds = match self.dice.percent(if load.overfull { 4 } else { 45 }) {
                 true => self.dice.pick(&[Use::Counter, Use::Counter, Use::Profile]),
+                false if load.campaigns && !load.overfull && place % 2 == 0 => Use::Profile,
                 false => Use::Text,
             };
             self.workload.keys.push(Key {

@@ -8,7 +8,7 @@ use super::{Use, Workload};
 use crate::dice::{Dice, MILLI, Nanos};
 use crate::host::FIRST_WALL;
 
-const FIELDS: [&str; 3] = ["age", "clicks", ""];
+pub(super) const FIELDS: [&str; 3] = ["age", "clicks", ""];
 /// The longest value of a profile or of one of its fields. The replies of a list then fit in a batch.
 const PROFILE_BYTES: u64 = 40;
 
@@ -44,6 +44,9 @@ impl Workload {
         if dice.percent(self.load.delete_percent) {
             return Write::Delete { return_old };
         }
+        if self.load.campaigns && key.holds != Use::Text && dice.percent(60) {
+            return self.campaign_write(place, expiry, dice);
+        }
         let condition = match (dice.below(20), &key.seen) {
             (0, _) => return Write::Inspect,
             (1..=3, _) if key.expiring && expiry != Expiry::Keep => {
@@ -65,11 +68,15 @@ impl Workload {
         Write::Put { value: self.value(place, dice), condition, expiry, return_old }
     }
 
-    /// Most counting has an id. The same ids come up on every key.
+    /// The same ids come up on every key.
+    pub(super) fn next_id(&mut self, place: usize) -> WriteId {
+        self.keys[place].ids += 1;
+        WriteId::new(self.keys[place].ids.to_le_bytes()).expect("the id is short")
+    }
+
+    /// Most counting has an id.
     fn count(&mut self, place: usize, spends: bool, dice: &mut Dice) -> Write {
-        let (key, amount) = (&mut self.keys[place], dice.between(1, 99));
-        key.ids += 1;
-        let id = WriteId::new(key.ids.to_le_bytes()).expect("the id is short");
+        let (id, amount) = (self.next_id(place), dice.between(1, 99));
         match (spends, dice.percent(70)) {
             (true, true) => Write::SpendOnce { amount, id },
             (true, false) => Write::Spend(amount),

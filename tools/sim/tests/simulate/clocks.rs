@@ -5,7 +5,7 @@ use hotshard_sim::*;
 use crate::ids::busy_counters;
 use crate::script::{assert_reaches, at, crash, cut, plan, server};
 
-const HOUR: i64 = 3_600_000;
+pub const HOUR: i64 = 3_600_000;
 
 fn coordinator(number: usize) -> Who {
     Who::Host(Host::Coordinator(number))
@@ -15,7 +15,7 @@ fn step(hosts: Hosts, millis: i64) -> Vec<(Nanos, Who, Fault)> {
     hosts.iter().map(|host| (0, Who::Host(host), Fault::StepWall { millis })).collect()
 }
 
-fn expiring_keys(seed: u64, acts: &[(Nanos, Who, Fault)]) -> Plan {
+pub fn expiring_keys(seed: u64, acts: &[(Nanos, Who, Fault)]) -> Plan {
     let mut plan = plan(seed);
     plan.load = Load { span: 3 * SECOND, expiring_percent: 100, write_percent: 20, ..plan.load };
     plan.scenes = vec![at(100, Who::Owner, acts)];

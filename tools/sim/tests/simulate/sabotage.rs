@@ -260,6 +260,7 @@ rules! {
     time_from_pool: TimeFromPool, frozen_with_coordinators;
     shown_clock: ShownClock, frozen_among_old_servers;
     old_witness: OldWitness, frozen_while_coordinators_restart;
+    earliest_field: EarliestField, |seed| plan(seed).with_campaigns();
     id_has_one_use: IdHasOneUse, busy_counters;
     delete_keeps_ids: DeleteKeepsIds, busy_counters;
     put_keeps_ids: PutKeepsIds, themed(Theme::Calm);

@@ -49,6 +49,7 @@ pub fn plan(seed: u64) -> Plan {
         hurried_percent: 1,
         delete_percent: 0,
         reuses_ids: false,
+        campaigns: false,
         expiring_percent: 0,
         expire_at: None,
         scan_every: None,

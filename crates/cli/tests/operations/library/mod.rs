@@ -1,6 +1,7 @@
 //! What a bidder does through the library, while the cluster around it changes.
 
 mod batches;
+mod campaigns;
 mod hashes;
 mod ids;
 mod lists;

@@ -32,7 +32,7 @@ pub enum End {
 impl End {
     #[inline]
     pub fn of(record: Record<'_>) -> Option<Self> {
-        record.expires.map(|at| match record.role {
+        record.first_expiry().map(|at| match record.role {
             Role::Value => Self::Key(at),
             Role::Tombstone | Role::Chunk => Self::Ids(Until::from_expiry(at)),
         })

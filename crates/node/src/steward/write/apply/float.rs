@@ -28,6 +28,10 @@ pub fn parse(text: &[u8]) -> Result<Number, Error> {
     text.and_then(|text| read(&text.to_ascii_lowercase())).ok_or(Error::NotAFloat)
 }
 
+pub fn parse_finite(text: &[u8]) -> Result<Number, Error> {
+    Some(parse(text)?).filter(|number| number.is_finite()).ok_or(Error::InfiniteAmount)
+}
+
 fn read(text: &str) -> Option<Extended> {
     let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
     let signed = |number: Extended| if text.starts_with('-') { -number } else { number };

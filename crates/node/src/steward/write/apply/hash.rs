@@ -1,13 +1,16 @@
 //! What the writes to fields do. A hash that they leave empty is removed by their caller.
 
-use hotshard_format::fields::{Fields, FieldsBuf};
+use std::collections::BTreeMap;
+
+use arrayvec::ArrayVec;
+use hotshard_format::fields::{Field, Fields, FieldsBuf};
 use hotshard_format::record::Kind;
-use hotshard_format::time::NotBehind;
+use hotshard_format::time::{NotBehind, UnixMillis};
 use hotshard_format::write::{Error, Expiry, Outcome, Outline, parse_counter};
 
-use super::table::Table;
+use super::table::{Table, is_same_name};
 use super::value::Value;
-use super::{State, TABLE_WORK, Terms};
+use super::{State, TABLE_WORK, Terms, float, resolve};
 
 impl State<'_> {
     /// The key's fields, of which an absent key has none.
@@ -32,7 +35,7 @@ impl State<'_> {
             Outline::StringLength => self.string()?.map_or(0, <[u8]>::len),
             Outline::FieldCount => self.table()?.count(),
             Outline::HasField(name) => self.table()?.get(name).is_some().into(),
-            Outline::FieldLength(name) => self.table()?.get(name).map_or(0, <[u8]>::len),
+            Outline::FieldLength(name) => self.table()?.get(name).map_or(0, |it| it.value.len()),
             Outline::Names | Outline::Values => {
                 out.old = Some(self.table()?.half(*outline == Outline::Names));
                 0
@@ -41,10 +44,15 @@ impl State<'_> {
         Ok(())
     }
 
-    pub(super) fn put_hash(&mut self, fields: &FieldsBuf, expiry: Expiry, from: NotBehind) -> bool {
-        self.expires = self.resolve(expiry, from);
+    pub(super) fn put_hash(&mut self, fields: FieldsBuf, expiry: Expiry, from: NotBehind) -> bool {
+        self.expires = resolve(expiry, self.expires, from);
+        if can_be_stored(fields.fields()) {
+            let value = Value::Bytes(fields.into_bytes().into());
+            (self.value, self.float, self.kind) = (Some(value), None, Kind::Hash);
+            return true;
+        }
         let mut table = Table::default();
-        table.set(fields.fields(), true, usize::MAX);
+        table.set(fields.fields().entries(), true, usize::MAX);
         self.hold(table);
         true
     }
@@ -57,7 +65,7 @@ impl State<'_> {
         out: &mut Outcome,
     ) -> Result<bool, Error> {
         self.work += TABLE_WORK * given.fields().as_bytes().len();
-        let added = self.table()?.set(given.fields(), replace, terms.longest_value());
+        let added = self.table()?.set(given.fields().entries(), replace, terms.longest_value());
         out.number = added.ok_or(Error::ValueTooLong)? as i64;
         Ok(out.number > 0 || replace && !given.fields().is_empty())
     }
@@ -80,13 +88,69 @@ impl State<'_> {
         out: &mut Outcome,
     ) -> Result<bool, Error> {
         let table = self.table()?;
-        let before = table.get(name).map_or(Some(0), parse_counter);
-        out.number =
-            before.ok_or(Error::FieldNotAnInteger)?.checked_add(by).ok_or(Error::Overflow)?;
-        let field = FieldsBuf::from_iter([(name, out.number.to_string())]);
-        table
-            .set(field.fields(), true, terms.longest_value())
-            .map(|_| true)
-            .ok_or(Error::ValueTooLong)
+        let (before, expires) = counter(table.get(name))?;
+        out.number = before.checked_add(by).ok_or(Error::Overflow)?;
+        set_one(table, Field { name, value: out.number.to_string().as_bytes(), expires }, terms)
     }
+
+    pub(super) fn increment_field_float(
+        &mut self,
+        name: &[u8],
+        by: &[u8],
+        terms: Terms,
+        out: &mut Outcome,
+    ) -> Result<bool, Error> {
+        let (by, table) = (float::parse_finite(by)?, self.table()?);
+        let (text, expires) =
+            table.get(name).map_or((&b"0"[..], None), |it| (it.value, it.expires));
+        let sum = float::sum(float::parse(text).or(Err(Error::FieldNotAFloat))?, by)?;
+        set_one(table, Field { name, value: out.old.insert(sum.into()), expires }, terms)
+    }
+
+    /// A field that is named twice pays both amounts.
+    pub(super) fn spend_fields(
+        &mut self,
+        amounts: &[(Vec<u8>, u64)],
+        out: &mut Outcome,
+    ) -> Result<bool, Error> {
+        let (table, mut budgets, mut enough) =
+            (self.table()?, BTreeMap::new(), !amounts.is_empty());
+        for (name, amount) in amounts {
+            let field = table.get(name);
+            let (before, expires) = counter(field)?;
+            let (_, left, _) = budgets.entry(&name[..]).or_insert((before, before, expires));
+            *left = left.saturating_sub_unsigned(*amount);
+            enough &= field.is_some() && *left >= 0;
+        }
+        for (name, _) in amounts {
+            let (before, left, _) = budgets[&name[..]];
+            out.push_number(if enough { left } else { before });
+        }
+        for (name, (_, left, expires)) in budgets.into_iter().filter(|_| enough) {
+            let left = left.to_string();
+            table.set([Field { name, value: left.as_bytes(), expires }], true, usize::MAX);
+        }
+        Ok(enough)
+    }
+}
+
+/// Whether these are a few fields with distinct names and no marks, and so need no table.
+fn can_be_stored(fields: Fields<'_>) -> bool {
+    let (mut names, mut length) = (ArrayVec::<&[u8], 32>::new(), 0);
+    let encoded = |part: &[u8]| 1 + part.len().max(1).ilog2() as usize / 7 + part.len();
+    let are_distinct = fields.iter().all(|(name, value)| {
+        length += encoded(name) + encoded(value);
+        !names.iter().any(|other| is_same_name(name, other)) && names.try_push(name).is_ok()
+    });
+    are_distinct && length == fields.as_bytes().len()
+}
+
+/// A field's number and its expiry time. An absent one counts as zero.
+fn counter(field: Option<Field<'_>>) -> Result<(i64, Option<UnixMillis>), Error> {
+    let Some(Field { value, expires, .. }) = field else { return Ok((0, None)) };
+    Ok((parse_counter(value).ok_or(Error::FieldNotAnInteger)?, expires))
+}
+
+fn set_one(table: &mut Table, field: Field<'_>, terms: Terms) -> Result<bool, Error> {
+    table.set([field], true, terms.longest_value()).map(|_| true).ok_or(Error::ValueTooLong)
 }

@@ -1,5 +1,8 @@
 //! What each write does to a key.
 
+mod field_expiry;
+#[cfg(test)]
+mod field_tests;
 mod float;
 mod hash;
 mod table;
@@ -7,13 +10,16 @@ mod table;
 mod tests;
 mod value;
 
+use std::cell::OnceCell;
+
 use hotshard_format::MAX_VALUE;
+use hotshard_format::fields::{Fields, MARK_BYTES};
 use hotshard_format::record::{Content, Kind, Record, Role};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::{Seen, Until};
 use hotshard_format::time::{NotAhead, NotBehind, UnixMillis};
 use hotshard_format::write::{
-    Condition, Error, Expiry, ExpiryGuard, Outcome, Outline, Write, most_returned, parse_counter,
+    Condition, Error, Expiry, ExpiryGuard, Outcome, Retimed, Write, most_returned, parse_counter,
 };
 
 use self::value::Value;
@@ -61,31 +67,36 @@ impl Terms {
     /// [passed](hotshard_map::Passed) by the map. That lasts only until the map forgets its time.
     #[inline]
     fn would_lose(&self, step: &Write) -> bool {
-        let at = match step {
+        let is_lost = |at| at > self.from.0 && self.wall.has_reached(at);
+        let (expiry, fields) = match step {
             _ if self.wall.0 <= self.from.0 => return false,
+            Write::PutHash { expiry, fields, .. } => (*expiry, fields.fields()),
+            Write::SetFields { fields, .. } => (Expiry::Never, fields.fields()),
             Write::Put { expiry, .. }
-            | Write::PutHash { expiry, .. }
             | Write::IncrementOnce { expiry, .. }
+            | Write::IncrementUpTo { expiry, .. }
             | Write::Expire { expiry, .. }
-            | Write::GetAndExpire(expiry) => State::default().resolve(*expiry, self.from),
-            _ => None,
+            | Write::PutFields { expiry, .. }
+            | Write::ExpireFields { expiry, .. }
+            | Write::GetAndExpireFields { expiry, .. }
+            | Write::GetAndExpire(expiry) => (*expiry, Fields::default()),
+            _ => return false,
         };
-        at.is_some_and(|at| at > self.from.0 && self.wall.has_reached(at))
+        let of_fields = fields.entries().filter_map(|field| field.expires);
+        of_fields.chain(resolve(expiry, None, self.from)).any(is_lost)
     }
 }
 
-/// Whether the step's outcome may have a value as long as the key's.
+/// Whether the step's outcome may be as long as the key's value, or as what the step carries.
 pub fn returns_value(step: &Write) -> bool {
-    matches!(
-        step,
-        Write::Put { return_old: true, .. }
-            | Write::Delete { return_old: true }
-            | Write::Inspect
-            | Write::GetAndExpire(_)
-            | Write::GetFields(_)
-            | Write::Outline(Outline::Names | Outline::Values)
-            | Write::IncrementFloat(_)
-    )
+    step.shows_value()
+        || matches!(
+            step,
+            Write::IncrementFloat(_)
+                | Write::IncrementFieldFloat { .. }
+                | Write::ExpireFields { .. }
+                | Write::SpendFieldsOnce { .. }
+        )
 }
 
 /// The value that a step stores as it is.
@@ -102,6 +113,13 @@ pub fn put_value(step: &Write) -> &[u8] {
 pub fn growth(step: &Write) -> usize {
     match step {
         Write::SetFields { .. } | Write::IncrementField { .. } => step.payload() + FIELD_FRAMING,
+        Write::PutHash { .. } => MARK_BYTES,
+        Write::PutFields { fields, .. }
+        | Write::ExpireFields { names: fields, .. }
+        | Write::GetAndExpireFields { names: fields, .. } => {
+            step.payload() + MARK_BYTES * (1 + fields.fields().len())
+        }
+        Write::IncrementFieldFloat { name, .. } => name.len() + FIELD_FRAMING + float::LONGEST,
         Write::IncrementFloat(_) => float::LONGEST,
         _ => 0,
     }
@@ -172,7 +190,20 @@ impl<'a> State<'a> {
         let (id, used) = write.id_and_use()?;
         let seen = self.ids.find(id)?;
         self.ids.repeats += 1;
-        Some(seen.reply_to(used))
+        let has_parts = matches!(write, Write::SpendFieldsOnce { .. });
+        Some(if has_parts { self.repeat_parts(write) } else { seen.reply_to(used) })
+    }
+
+    /// With another number of fields than the first time, an entry is missing or has another use.
+    fn repeat_parts(&mut self, write: &Write) -> Result<Outcome, Error> {
+        let mut outcome = Outcome::default();
+        for (id, used) in write.ids() {
+            let part = self.ids.find(id).ok_or(Error::IdReused)?.reply_to(used)?;
+            let kind = if part.existed { Kind::Hash } else { Kind::default() };
+            outcome = Outcome { applied: part.applied, existed: part.existed, kind, ..outcome };
+            outcome.push_number(part.number);
+        }
+        Ok(outcome)
     }
 
     /// Whether a step may store something, and is no repeat.
@@ -189,17 +220,23 @@ impl<'a> State<'a> {
         if write.steps().iter().any(|step| terms.would_lose(step)) {
             return Err(Error::TryAgain);
         }
-        let (id, existed) = (write.id_and_use(), self.value.is_some());
+        let (ids, existed) = (write.ids(), self.value.is_some());
         let mut outcome = Outcome { existed, kind: self.kind, ..Outcome::default() };
         // A list's steps say for themselves whether they change anything, and repeats do not.
         let is_list = matches!(write, Write::Atomic(_));
         let applied = self.change(write, terms, &mut outcome);
-        self.value.take_if(|value| self.kind == Kind::Hash && value.len() == 0);
-        self.changed |= applied == Ok(true) && !is_list || id.is_some();
+        self.changed |= applied == Ok(true) && !is_list || ids.len() > 0;
         self.expire(terms.wall);
         let result = applied.map(|applied| Outcome { applied, ..outcome });
-        if let Some((id, used)) = id {
-            self.ids.push(Seen::new(id, used, &result, terms.until));
+        if ids.len() > 0 {
+            let mut numbers = result.iter().flat_map(Outcome::numbers);
+            for (id, used) in ids {
+                let own = numbers.next();
+                let part =
+                    |it: &Outcome| Outcome { number: own.unwrap_or(it.number), old: None, ..*it };
+                let part = result.as_ref().map(part).map_err(|error| *error);
+                self.ids.push(Seen::new(id, used, &part, terms.until));
+            }
         }
         result
     }
@@ -220,14 +257,16 @@ impl<'a> State<'a> {
         Err(Error::OutOfMemory)
     }
 
-    /// Deletes the key if its time has come, and says whether it did.
+    /// Deletes the key or those of its fields whose time has come, and says whether it did.
     pub fn expire(&mut self, wall: NotAhead) -> bool {
         let expired = self.value.is_some() && self.expires.is_some_and(|at| wall.has_reached(at));
-        if expired || self.value.is_none() {
+        let shrank = !expired && self.drop_expired_fields(wall);
+        if expired || self.value.as_ref().is_none_or(|it| self.kind == Kind::Hash && it.len() == 0)
+        {
             (self.value, self.float, self.kind, self.expires) = Default::default();
         }
-        self.changed |= expired;
-        expired
+        self.changed |= expired || shrank;
+        expired || shrank
     }
 
     /// Fills in what the write returns, and says whether it applied.
@@ -236,7 +275,7 @@ impl<'a> State<'a> {
         Ok(match write {
             Write::Put { value, condition, expiry, return_old } => {
                 out.old = self.string_if(return_old)?;
-                self.holds(&condition)? && self.put(value, expiry, from)
+                self.holds(&condition)? && self.put(Value::Bytes(value.into()), expiry, from)
             }
             Write::Delete { return_old } => {
                 out.old = self.string_if(return_old)?;
@@ -245,19 +284,24 @@ impl<'a> State<'a> {
             Write::DeleteIfEquals(value) => {
                 self.holds(&Condition::Equals(value))? && self.value.take().is_some()
             }
-            Write::Increment(by) => self.increment(by, Expiry::Never, from, out)?,
-            Write::IncrementOnce { by, expiry, .. } => self.increment(by, expiry, from, out)?,
+            Write::Increment(by) => self.increment(by, None, Expiry::Never, from, out)?,
+            Write::IncrementOnce { by, expiry, .. } => {
+                self.increment(by, None, expiry, from, out)?
+            }
+            Write::IncrementUpTo { by, most, expiry, .. } => {
+                self.increment(by, Some(most), expiry, from, out)?
+            }
             Write::Spend(amount) | Write::SpendOnce { amount, .. } => self.spend(amount, out)?,
             Write::IncrementFloat(by) => {
                 let sum = float::sum(self.float()?, float::parse(&by)?)?;
                 out.old = Some(sum.clone().into());
                 (sum.len() <= terms.longest_value()).then_some(()).ok_or(Error::ValueTooLong)?;
-                self.replace(sum.into())
+                self.replace(Value::Bytes(sum.into_bytes().into()))
             }
             Write::Expire { expiry, guard } => self.set_expiry(expiry, guard, from),
             Write::GetAndExpire(expiry) => {
                 out.old = self.string_if(true)?;
-                self.resolve(expiry, from) != self.expires
+                resolve(expiry, self.expires, from) != self.expires
                     && self.set_expiry(expiry, ExpiryGuard::default(), from)
             }
             Write::Inspect | Write::Describe => {
@@ -270,7 +314,7 @@ impl<'a> State<'a> {
                 false
             }
             Write::PutHash { fields, condition, expiry } => {
-                self.holds(&condition)? && self.put_hash(&fields, expiry, from)
+                self.holds(&condition)? && self.put_hash(fields, expiry, from)
             }
             Write::SetFields { fields, replace } => {
                 self.set_fields(&fields, replace, terms, out)?
@@ -280,6 +324,24 @@ impl<'a> State<'a> {
             Write::GetFields(names) => {
                 out.old = Some(self.table()?.select(names.fields()));
                 false
+            }
+            Write::IncrementFieldFloat { name, by } => {
+                self.increment_field_float(&name, &by, terms, out)?
+            }
+            Write::SpendFieldsOnce { amounts, .. } => self.spend_fields(&amounts, out)?,
+            Write::PutFields { fields, expiry, if_key, if_fields } => {
+                self.check_kind(Kind::Hash)?;
+                if_key != Some(!out.existed)
+                    && self.put_fields((fields.fields(), if_fields), expiry, terms, out)?
+            }
+            Write::ExpireFields { names, expiry, guard } => {
+                let tell = |what| out.push_number(what as i64);
+                self.expire_fields(names.fields(), (expiry, guard), terms, tell)?
+            }
+            Write::GetAndExpireFields { names, expiry } => {
+                out.old = Some(self.table()?.select(names.fields()));
+                let tell = |what| out.number += i64::from(what == Retimed::Deleted);
+                self.expire_fields(names.fields(), (expiry, ExpiryGuard::default()), terms, tell)?
             }
             Write::Atomic(steps) => self.apply_all(steps, terms, out)?,
             Write::ReturnAtMost(_) => false,
@@ -336,56 +398,64 @@ impl<'a> State<'a> {
         })
     }
 
-    fn put(&mut self, value: Vec<u8>, expiry: Expiry, from: NotBehind) -> bool {
-        self.expires = self.resolve(expiry, from);
+    fn put(&mut self, value: Value<'a>, expiry: Expiry, from: NotBehind) -> bool {
+        self.expires = resolve(expiry, self.expires, from);
         self.replace(value)
     }
 
-    fn replace(&mut self, value: Vec<u8>) -> bool {
-        (self.value, self.float, self.kind) =
-            (Some(Value::Bytes(value.into())), None, Kind::String);
+    fn replace(&mut self, value: Value<'a>) -> bool {
+        (self.value, self.float, self.kind) = (Some(value), None, Kind::String);
         true
     }
 
     fn counter(&self) -> Result<i64, Error> {
+        if let Some(Value::Counter(number, _)) = self.value {
+            return Ok(number);
+        }
         self.string()?.map_or(Some(0), parse_counter).ok_or(Error::NotAnInteger)
     }
 
     fn increment(
         &mut self,
         by: i64,
+        most: Option<i64>,
         if_new: Expiry,
         from: NotBehind,
         out: &mut Outcome,
     ) -> Result<bool, Error> {
-        out.number = self.counter()?.checked_add(by).ok_or(Error::Overflow)?;
+        out.number = self.counter()?;
+        if most.is_some_and(|most| i128::from(out.number) + i128::from(by) > most.into()) {
+            return Ok(false);
+        }
+        out.number = out.number.checked_add(by).ok_or(Error::Overflow)?;
         let expiry = if out.existed { Expiry::Keep } else { if_new };
-        Ok(self.put(out.number.to_string().into(), expiry, from))
+        Ok(self.put(Value::Counter(out.number, OnceCell::new()), expiry, from))
     }
 
     fn spend(&mut self, amount: u64, out: &mut Outcome) -> Result<bool, Error> {
         let before = self.counter()?;
         let left = before.checked_sub_unsigned(amount).filter(|left| *left >= 0 && out.existed);
         out.number = left.unwrap_or(before);
-        Ok(left.is_some_and(|left| self.replace(left.to_string().into())))
+        Ok(left.is_some_and(|left| self.replace(Value::Counter(left, OnceCell::new()))))
     }
 
     fn set_expiry(&mut self, expiry: Expiry, guard: ExpiryGuard, from: NotBehind) -> bool {
-        let expires = self.resolve(expiry, from);
+        let expires = resolve(expiry, self.expires, from);
         let applies = self.value.is_some() && allows(guard, self.expires, expires);
         if applies {
             self.expires = expires;
         }
         applies
     }
+}
 
-    fn resolve(&self, expiry: Expiry, from: NotBehind) -> Option<UnixMillis> {
-        match expiry {
-            Expiry::Never => None,
-            Expiry::Keep => self.expires,
-            Expiry::AfterMillis(millis) => Some(from.plus_millis(millis)),
-            Expiry::At(time) => Some(time),
-        }
+/// The time that an expiry stands for, where it replaces `old`.
+fn resolve(expiry: Expiry, old: Option<UnixMillis>, from: NotBehind) -> Option<UnixMillis> {
+    match expiry {
+        Expiry::Never => None,
+        Expiry::Keep => old,
+        Expiry::AfterMillis(millis) => Some(from.plus_millis(millis)),
+        Expiry::At(time) => Some(time),
     }
 }
 

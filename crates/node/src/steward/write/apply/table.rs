@@ -2,18 +2,18 @@
 //!
 //! A stored hash is a list, which each write would have to go through. So after the first few it gets
 //! an index, and every write then costs only what it carries and returns. A hash can have 200,000
-//! fields, so this keeps about ten bytes for each, and makes no allocation for any.
+//! fields, so this keeps a few words for each, and makes no allocation for any.
 
 use std::cell::OnceCell;
 use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use hotshard_format::fields::{Fields, FieldsBuf};
+use hotshard_format::fields::{Field, Fields, FieldsBuf, MARK_BYTES};
+use hotshard_format::time::{NotAhead, UnixMillis};
 
 /// Making the index takes about as long as this many searches without it.
-const PLAIN_SEARCHES: u8 = 3;
-const REMOVED: u32 = u32::MAX;
+const PLAIN_SEARCHES: u8 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct Table {
@@ -22,9 +22,12 @@ pub struct Table {
     index: Option<HashTable<u32>>,
     hasher: RandomState,
     searches: u8,
-    /// The number of those fields, and their length when encoded.
+    /// The number of those fields and of the ones that expire, and their length without marks.
     count: usize,
-    length: usize,
+    timed: usize,
+    unmarked: usize,
+    /// No field expires before this.
+    earliest: Option<UnixMillis>,
     encoded: OnceCell<Vec<u8>>,
 }
 
@@ -32,8 +35,27 @@ pub struct Table {
 struct List {
     /// The stored fields, and then each one that was set since.
     log: FieldsBuf,
-    /// Where each field now starts in that, or [`REMOVED`]. A field's *place* here is its age.
-    starts: Vec<u32>,
+    /// Where each field now lies in that, without its mark. A field's *place* here is its age.
+    spans: Vec<Span>,
+    /// By place, as far as any field expires. Zero for never.
+    times: Vec<UnixMillis>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Span {
+    start: u32,
+    end: u32,
+}
+
+const REMOVED: Span = Span { start: 0, end: 0 };
+
+/// What a place holds: a field, and its expiry time.
+type Version = (Span, Option<UnixMillis>);
+
+/// Names tend to differ at their ends, and that test needs no call.
+#[inline]
+pub fn is_same_name(one: &[u8], other: &[u8]) -> bool {
+    one.last() == other.last() && one == other
 }
 
 impl List {
@@ -42,37 +64,61 @@ impl List {
         self.log.fields().as_bytes().len()
     }
 
-    /// A field's name and value, and its encoding.
     #[inline]
-    fn field(&self, place: u32) -> (&[u8], &[u8], &[u8]) {
-        let bytes = &self.log.fields().as_bytes()[self.starts[place as usize] as usize..];
-        let (name, value, rest) = Fields::new(bytes).split_first().expect("a field starts there");
-        (name, value, &bytes[..bytes.len() - rest.as_bytes().len()])
+    fn within(&self, Span { start, end }: Span) -> Fields<'_> {
+        Fields::new(&self.log.fields().as_bytes()[start as usize..end as usize])
+    }
+
+    #[inline]
+    fn expires(&self, place: u32) -> Option<UnixMillis> {
+        self.times.get(place as usize).copied().filter(|at| at.0 != 0)
+    }
+
+    #[inline(always)]
+    fn field(&self, place: u32) -> Field<'_> {
+        let first = self.within(self.spans[place as usize]).take_first();
+        Field { expires: self.expires(place), ..first.expect("a field lies there").0 }
     }
 
     #[inline]
     fn places(&self) -> impl Iterator<Item = u32> {
-        (0..).zip(&self.starts).filter(|(_, start)| **start != REMOVED).map(|(place, _)| place)
+        (0..).zip(&self.spans).filter(|(_, span)| **span != REMOVED).map(|(place, _)| place)
     }
 
-    fn encode(&self, places: impl Iterator<Item = u32>, room: usize) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(room);
-        places.for_each(|place| bytes.extend_from_slice(self.field(place).2));
-        bytes
+    /// Fields that still follow each other are copied together.
+    fn encode(&self, places: impl Iterator<Item = u32>, mut out: FieldsBuf) -> Vec<u8> {
+        let (mut run, mut expires) = (REMOVED, None);
+        for place in places {
+            let (span, own) = (self.spans[place as usize], self.expires(place));
+            if span.start != run.end || own.is_some() {
+                out.push_encoded(expires, self.within(run));
+                (run, expires) = (span, own);
+            }
+            run.end = span.end;
+        }
+        out.push_encoded(expires, self.within(run));
+        out.into_bytes()
     }
 }
 
 impl Table {
     /// The names in a stored hash are distinct.
     pub fn of_stored(stored: Fields<'_>) -> Self {
-        let (mut starts, mut rest, all) = (Vec::new(), stored, stored.as_bytes());
-        while let Some((.., after)) = rest.split_first() {
-            starts.push((all.len() - rest.as_bytes().len()) as u32);
-            rest = after;
+        let (mut spans, mut times, mut timed, mut unmarked) = (Vec::new(), Vec::new(), 0, 0);
+        let mut rest = stored;
+        while let Some((field, own)) = rest.take_first() {
+            if let Some(at) = field.expires {
+                times.resize(spans.len(), UnixMillis(0));
+                times.push(at);
+                timed += 1;
+            }
+            let end = (stored.as_bytes().len() - rest.as_bytes().len()) as u32;
+            spans.push(Span { start: end - own.as_bytes().len() as u32, end });
+            unmarked += own.as_bytes().len();
         }
-        let (count, length) = (starts.len(), all.len() - rest.as_bytes().len());
-        let list = List { log: Fields::new(&all[..length]).into(), starts };
-        Self { list, count, length, ..Self::default() }
+        let (count, earliest) = (spans.len(), stored.earliest());
+        let list = List { log: stored.into(), spans, times };
+        Self { list, count, timed, unmarked, earliest, ..Self::default() }
     }
 
     pub fn count(&self) -> usize {
@@ -80,23 +126,34 @@ impl Table {
     }
 
     pub fn length(&self) -> usize {
-        self.length
+        self.unmarked + MARK_BYTES * (self.timed + usize::from(self.timed > 0))
+    }
+
+    pub fn earliest(&self) -> Option<UnixMillis> {
+        self.earliest
     }
 
     pub fn bytes(&self) -> &[u8] {
-        self.encoded.get_or_init(|| self.list.encode(self.list.places(), self.length))
+        self.encoded.get_or_init(|| {
+            let start = FieldsBuf::stored(self.find_earliest(), self.length());
+            self.list.encode(self.list.places(), start)
+        })
+    }
+
+    fn find_earliest(&self) -> Option<UnixMillis> {
+        self.list.times.iter().copied().filter(|at| at.0 != 0).min()
     }
 
     #[inline]
-    fn find(&mut self, name: &[u8]) -> Option<u32> {
+    pub fn find(&mut self, name: &[u8]) -> Option<u32> {
         let (list, hasher) = (&self.list, &self.hasher);
-        let is_named = |place: &u32| list.field(*place).0 == name;
+        let is_named = |place: &u32| is_same_name(list.field(*place).name, name);
         if self.searches < PLAIN_SEARCHES {
             self.searches += 1;
             return list.places().find(is_named);
         }
         let index = self.index.get_or_insert_with(|| {
-            let hash = |place: &u32| hasher.hash_one(list.field(*place).0);
+            let hash = |place: &u32| hasher.hash_one(list.field(*place).name);
             let mut index = HashTable::with_capacity(self.count);
             list.places().for_each(|place| _ = index.insert_unique(hash(&place), place, hash));
             index
@@ -104,82 +161,118 @@ impl Table {
         index.find(hasher.hash_one(name), is_named).copied()
     }
 
-    pub fn get(&mut self, name: &[u8]) -> Option<&[u8]> {
-        self.find(name).map(|place| self.list.field(place).1)
+    pub fn at(&self, place: u32) -> Field<'_> {
+        self.list.field(place)
+    }
+
+    pub fn get(&mut self, name: &[u8]) -> Option<Field<'_>> {
+        self.find(name).map(|place| self.at(place))
     }
 
     /// Sets fields, and returns how many are new. Unless `replace` is set, those that existed are left
     /// alone. If the hash would then be longer than `most`, it changes nothing and returns `None`.
-    pub fn set(&mut self, given: Fields<'_>, replace: bool, most: usize) -> Option<usize> {
-        let (places, length) = (self.list.starts.len() as u32, self.length);
-        let mut replaced = Vec::new();
-        for (name, value) in given.iter() {
-            let (found, start) = (self.find(name), self.list.end());
-            match found {
-                Some(place) if place < places && !replace => continue,
-                Some(place) => {
-                    self.length -= self.list.field(place).2.len();
-                    let old = &mut self.list.starts[place as usize];
-                    replaced.push((place, std::mem::replace(old, start as u32)));
-                }
-                None => self.list.starts.push(start as u32),
+    pub fn set<'f>(
+        &mut self,
+        given: impl IntoIterator<Item = Field<'f>>,
+        replace: bool,
+        most: usize,
+    ) -> Option<usize> {
+        let (places, mut replaced) = (self.list.spans.len() as u32, Vec::new());
+        for Field { name, value, expires } in given {
+            let (found, start) = (self.find(name), self.list.end() as u32);
+            if found.is_some_and(|place| place < places && !replace) {
+                continue;
             }
             self.list.log.push(name, value);
-            self.length += self.list.end() - start;
-            if found.is_none() {
-                self.list_newest();
+            let span = Span { start, end: self.list.end() as u32 };
+            match found {
+                Some(place) => replaced.push((place, self.replace(place, (span, expires)))),
+                None => self.add(span, expires),
             }
         }
-        let added = self.list.starts.len() - places as usize;
-        if added + replaced.len() == 0 {
-            return Some(0);
-        }
-        if self.length <= most {
-            self.encoded.take();
+        let added = self.list.spans.len() - places as usize;
+        if added + replaced.len() == 0 || self.length() <= most {
             return Some(added);
         }
-        replaced.into_iter().rev().for_each(|(place, old)| self.list.starts[place as usize] = old);
+        replaced.into_iter().rev().for_each(|(place, old)| _ = self.replace(place, old));
         (places..places + added as u32).for_each(|place| self.unlist(place));
-        self.list.starts.truncate(places as usize);
-        self.length = length;
+        self.list.spans.truncate(places as usize);
         None
     }
 
-    fn list_newest(&mut self) {
-        let hash = |place: &u32| self.hasher.hash_one(self.list.field(*place).0);
-        let place = self.list.starts.len() as u32 - 1;
+    /// Changes a field's expiry, and returns the one that it had.
+    pub fn retime(&mut self, place: u32, expires: Option<UnixMillis>) -> Option<UnixMillis> {
+        let (old, times) = (self.list.expires(place), &mut self.list.times);
+        if old != expires {
+            times.resize(times.len().max(place as usize + 1), UnixMillis(0));
+            times[place as usize] = expires.map_or(UnixMillis(0), |at| at.max(UnixMillis(1)));
+            self.timed = self.timed + usize::from(expires.is_some()) - usize::from(old.is_some());
+            self.earliest = self.earliest.into_iter().chain(expires).min();
+            self.encoded.take();
+        }
+        old
+    }
+
+    fn replace(&mut self, place: u32, (span, expires): Version) -> Version {
+        let old = std::mem::replace(&mut self.list.spans[place as usize], span);
+        self.unmarked += (span.end - span.start) as usize;
+        self.unmarked -= (old.end - old.start) as usize;
+        self.encoded.take();
+        (old, self.retime(place, expires))
+    }
+
+    fn add(&mut self, span: Span, expires: Option<UnixMillis>) {
+        let place = self.list.spans.len() as u32;
+        self.list.spans.push(REMOVED);
+        self.replace(place, (span, expires));
+        let hash = |place: &u32| self.hasher.hash_one(self.list.field(*place).name);
         self.index.iter_mut().for_each(|index| _ = index.insert_unique(hash(&place), place, hash));
         self.count += 1;
     }
 
     fn unlist(&mut self, place: u32) {
         if let Some(index) = &mut self.index {
-            let hash = self.hasher.hash_one(self.list.field(place).0);
+            let hash = self.hasher.hash_one(self.list.field(place).name);
             index.find_entry(hash, |it| *it == place).expect("every field is listed").remove();
         }
-        self.list.starts[place as usize] = REMOVED;
+        self.replace(place, (REMOVED, None));
         self.count -= 1;
     }
 
     /// Says whether the field existed.
     pub fn remove(&mut self, name: &[u8]) -> bool {
         let Some(place) = self.find(name) else { return false };
-        self.encoded.take();
-        self.length -= self.list.field(place).2.len();
         self.unlist(place);
-        // Or else each read of what is left would pass all the places that were emptied.
-        if self.list.starts.len() > 4 * self.count + 64 {
-            self.compact();
-        }
+        self.compact();
         true
     }
 
-    /// The values are copied only if that drops as many bytes, since a few fields can be most of a hash.
+    /// Removes the fields whose time has come, and says whether there were any.
+    pub fn expire(&mut self, wall: NotAhead) -> bool {
+        let before = self.count;
+        for place in 0..self.list.times.len() as u32 {
+            if self.list.expires(place).is_some_and(|at| wall.has_reached(at)) {
+                self.unlist(place);
+            }
+        }
+        self.earliest = self.find_earliest();
+        self.compact();
+        self.count < before
+    }
+
+    /// Or else each read of what is left would pass all the places that were emptied. The values are
+    /// copied only if that drops as many bytes, since a few fields can be most of a hash.
     fn compact(&mut self) {
-        if self.list.end() > 2 * self.length {
+        if self.list.spans.len() <= 4 * self.count + 64 {
+            return;
+        }
+        if self.list.end() > 2 * self.length() {
             *self = Self::of_stored(Fields::new(self.bytes()));
         } else {
-            self.list.starts.retain(|start| *start != REMOVED);
+            let List { spans, times, .. } = &mut self.list;
+            let mut kept = spans.iter().map(|span| *span != REMOVED);
+            times.retain(|_| kept.next().unwrap_or(false));
+            spans.retain(|span| *span != REMOVED);
             self.index = None;
         }
     }
@@ -189,14 +282,16 @@ impl Table {
         let mut places = Vec::from_iter(names.iter().filter_map(|(name, _)| self.find(name)));
         places.sort_unstable();
         places.dedup();
-        self.list.encode(places.into_iter(), 0)
+        self.list.encode(places.into_iter(), FieldsBuf::new())
     }
 
     /// The fields with only their `names`, or else only their values.
     pub fn half(&self, names: bool) -> Vec<u8> {
-        let half = |(name, value, _)| if names { (name, &[][..]) } else { (&[][..], value) };
-        FieldsBuf::from_iter(self.list.places().map(|place| half(self.list.field(place))))
-            .into_bytes()
+        let half = |place| match self.at(place) {
+            Field { name, .. } if names => (name, &[][..]),
+            Field { value, .. } => (&[][..], value),
+        };
+        FieldsBuf::from_iter(self.list.places().map(half)).into_bytes()
     }
 }
 
@@ -210,10 +305,10 @@ mod tests {
         let (mut table, mut end) = (Table::of_stored(stored.fields()), 0);
         for name in (0..2500).map(|nth: u32| nth.to_string()) {
             let small = FieldsBuf::from_iter([(&name, "1")]);
-            assert_eq!(table.set(small.fields(), true, usize::MAX), Some(1));
-            assert!(table.remove(name.as_bytes()) && table.list.starts.len() < 100);
+            assert_eq!(table.set(small.fields().entries(), true, usize::MAX), Some(1));
+            assert!(table.remove(name.as_bytes()) && table.list.spans.len() < 100);
             assert!(table.list.end() > std::mem::replace(&mut end, table.list.end()));
-            assert_eq!(table.get(b"a"), Some(&b"1"[..]));
+            assert_eq!(table.get(b"a").unwrap().value, b"1");
         }
         assert_eq!(table.bytes(), stored.fields().as_bytes());
     }

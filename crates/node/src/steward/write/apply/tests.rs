@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::turn::tests::slow_clock;
 
-const TERMS: Terms = Terms {
+pub(super) const TERMS: Terms = Terms {
     wall: NotAhead(UnixMillis(1)),
     from: NotBehind(UnixMillis(1)),
     until: Until::NEVER,
@@ -62,6 +62,18 @@ fn a_budget_is_never_overdrawn() {
     let results = [7, 7, u64::MAX, 3].map(|amount| state.apply(Write::Spend(amount), TERMS));
     let seen = results.map(|result| result.map(|outcome| (outcome.applied, outcome.number)));
     assert_eq!(seen, [Ok((true, 3)), Ok((false, 3)), Ok((false, 3)), Ok((true, 0))]);
+}
+
+#[test]
+fn a_counter_knows_its_length_before_it_is_printed() {
+    for number in [0, 9, 10, -1, -10, 99_999, i64::MIN, i64::MAX] {
+        let (mut state, text) = (State::default(), number.to_string());
+        state.apply(Write::Increment(number), TERMS).unwrap();
+        assert_eq!(
+            (state.value_length(), state.content()),
+            (text.len(), holding(&text, None).content())
+        );
+    }
 }
 
 #[test]

@@ -75,7 +75,7 @@ impl<'a> Gate<'a> {
         recent: &mut Recent,
         ids: &mut Ids,
     ) -> Passage {
-        let own = || write.steps().iter().filter_map(Write::id);
+        let own = || write.steps().iter().flat_map(Write::ids).map(|(id, _)| id);
         let (count, most) = (own().count(), most_recent(&ctx.map.settings));
         if count == 0 {
             return Passage::Apply;
@@ -125,7 +125,8 @@ impl<'a> Gate<'a> {
         let mut ask = |number| ids.ask(shard, key, number, seed);
         let sought = queue
             .flat_map(Write::steps)
-            .filter_map(Write::id)
+            .flat_map(Write::ids)
+            .map(|(id, _)| id)
             .take(most_in_list(&ctx.map.settings));
         if let Some(history) = self.history.as_mut().filter(|it| it.is_loaded() && !self.is_full) {
             sought.for_each(|id| _ = history.check(id, seed, &mut ask));

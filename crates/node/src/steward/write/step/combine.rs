@@ -41,7 +41,7 @@ impl WriteStep<'_> {
             for step in queued.write.steps() {
                 (grown, results) = (grown + growth(step), results + 1);
                 values += usize::from(returns_value(step));
-                new_ids += usize::from(step.id().is_some());
+                new_ids += step.ids().len();
             }
         }
         let (settings, ample) = (&self.ctx.map.settings, self.ctx.map.globals.space.has_room());

@@ -5,6 +5,7 @@
 
 use hotshard_format::record::{Record, Role};
 use hotshard_format::seen::Until;
+use hotshard_format::time::NotAhead;
 use hotshard_format::write::Error;
 use hotshard_map::Proposal;
 
@@ -42,16 +43,15 @@ impl WriteStep<'_> {
             let is_own = |record: &Record<'_>| record.key == key && record.role != Role::Chunk;
             let own = records.clone().flatten().find(is_own);
             let (wall, passed) = (self.ctx.wall, self.ctx.map.passed_for_all());
-            let expires = own.filter(|it| it.role == Role::Value).and_then(|it| it.expires);
-            if expires.is_some_and(|at| wall.has_reached(at) && at > passed) {
+            let mut state = own.map(|it| State::of(self.ctx, it)).unwrap_or_default();
+            state.expire(NotAhead(wall.0.min(passed)));
+            if state.expire(wall) {
                 if self.log.passing.proposal_due(self.ctx.now) {
                     self.ctx.proposals.push(Proposal::Passed(wall.0));
                 }
                 from = nth + 1;
                 continue;
             }
-            let mut state = own.map(|it| State::of(self.ctx, it)).unwrap_or_default();
-            state.expire(wall);
             let queued = self.queue.remove_write(nth).expect("it was there a moment ago");
             if own.is_none() && any_awaited || !self.has_room_for_reply(&queued, &state, 0) {
                 queued.asker.turn_away(self.ctx, Unreadable::ForNow);

@@ -7,7 +7,7 @@ use hotshard_format::slot::Slot;
 use hotshard_map::{SegmentState, Space};
 use zerocopy::IntoBytes;
 
-use super::{Applied, Known, Pause, WriteStep};
+use super::{Applied, Known, Pause, WriteStep, longest_entry};
 use crate::channel::pool::Unreadable;
 use crate::cutoff::Dates;
 use crate::owned_record::OwnedRecord;
@@ -50,6 +50,13 @@ impl WriteStep<'_> {
         record.role == Role::Value
             && !record.ids.is_empty()
             && Recent::new(record.ids, forgetting_time(self.ctx)).as_bytes().is_empty()
+    }
+
+    /// In a shortage, what is left of a hash must leave the cleaner room to move records to.
+    fn may_store_again(&mut self, slot: Slot) -> bool {
+        self.ctx.map.globals.space.has_room()
+            || self.is_in_victim(slot)
+            || self.log.admits(slot.size() as usize + longest_entry(&self.ctx.map.settings))
     }
 
     fn is_in_victim(&self, slot: Slot) -> bool {
@@ -108,6 +115,10 @@ impl WriteStep<'_> {
             let mut state = State::of(self.ctx, record);
             self.ids.meet(state.ids.newest_until());
             state.expire(self.ctx.wall);
+            if expired && state.value_length() > 0 && !self.may_store_again(slot) {
+                self.shard.lacks_timers = true;
+                continue;
+            }
             let (left, counters) = (state.record(record.key), &mut self.ctx.counters);
             let (left, count) = match (record.role, expired) {
                 (Role::Value, true) => (left, &mut counters.expirations),
