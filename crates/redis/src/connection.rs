@@ -4,18 +4,20 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hotshard_client::{Account, Done, Job};
+use hotshard_client::{Account, Done, Job, REQUEST_LIMIT};
 
 use crate::backend::Backend;
 use crate::backlog::Backlog;
 use crate::budget::{Budget, Share};
 use crate::census::Census;
-use crate::commands::{Context, Facts, Server, Session};
+use crate::commands::{Context, Facts, Roster, Server, Session};
 use crate::delivery::Delivery;
 use crate::input::{Input, MAX_READ};
-use crate::limits::{HOARDING, LEAST_SHARE, MAX_UNREAD, PATIENCE, STRANGER_BYTES, STUCK};
-use crate::replies::Replies;
-use crate::resp::{Parsed, Parser};
+use crate::limits::{
+    HOARDING, LEAST_SHARE, MAX_PARTING, MAX_UNREAD, PATIENCE, STRANGER_BYTES, STUCK,
+};
+use crate::replies::{Replies, Reply, Shape};
+use crate::resp::{Encoder, Parsed, Parser};
 use crate::schedule::{Schedule, Spares, Taken};
 use crate::slice::Slice;
 use crate::stats::Stats;
@@ -38,6 +40,7 @@ pub struct Shared<B> {
     pub spares: Spares,
     pub budget: Budget,
     pub census: Census,
+    pub roster: Roster,
 }
 
 pub struct Connection {
@@ -78,10 +81,12 @@ pub struct Connection {
     waiting: Waiting,
     /// When it last was authenticated, or else opened.
     trusted_at: Instant,
-    read_at: Instant,
     /// The turn in which it last read, and how much.
     last_read: (Instant, usize),
     delivery: Delivery,
+    is_cut_off: bool,
+    /// It was cut off with writes under way, and may not say `UNKNOWN` before this.
+    final_at: Option<Instant>,
 }
 
 impl Connection {
@@ -112,9 +117,10 @@ impl Connection {
             is_shrunk: true,
             waiting: Waiting::default(),
             trusted_at: now,
-            read_at: now,
             last_read: (now, 0),
             delivery: Delivery::new(now),
+            is_cut_off: false,
+            final_at: None,
         }
     }
 
@@ -130,7 +136,9 @@ impl Connection {
     }
 
     pub fn complete(&mut self, tag: u32, done: Done, now: Instant) {
-        self.schedule.complete(tag, done, now);
+        if !self.is_cut_off {
+            self.schedule.complete(tag, done, now);
+        }
     }
 
     /// Lets refused writes start again, and says whether there were any.
@@ -232,14 +240,15 @@ impl Connection {
     }
 
     /// Ends it, whatever it has left to do.
-    pub fn close(mut self, budget: &mut Budget) {
+    pub fn close(mut self, Shared { budget, roster, .. }: &mut Shared<impl Backend>) {
+        roster.remove(&self.id);
         budget.count(self.id, &mut self.counted, 0);
         budget.count_behind_write(&mut self.counted_behind_write, 0);
         budget.end_favour(self.id);
     }
 
-    /// What the client has been too slow to do, if anything.
-    pub fn overdue(&mut self, now: Instant) -> Option<&'static str> {
+    /// Why the client has to go although there is room for it, if it does.
+    pub fn overdue(&mut self, is_stopping: bool, now: Instant) -> Option<&'static str> {
         self.review_backlog(now);
         if !self.session.stranger {
             self.trusted_at = now;
@@ -249,19 +258,43 @@ impl Connection {
         } else {
             self.delivery.moved(now);
         }
-        if !self.starved {
-            self.read_at = now;
+        self.final_at.take_if(|at| *at <= now);
+        if now - self.trusted_at > PATIENCE {
+            return Some("took too long to authenticate");
         }
-        let mid_command =
-            !self.session.ending && (self.input.len() > 0 || self.parser.is_skipping());
-        let owes_reading = self.session.ending || self.exhausted || self.backed_up;
-        [
-            (true, now - self.trusted_at, "authenticate"),
-            (mid_command, now - self.read_at, "finish a command"),
-            (owes_reading, self.delivery.stalled_for(now), "read its replies"),
-        ]
-        .into_iter()
-        .find_map(|(applies, taken, what)| (applies && taken > PATIENCE).then_some(what))
+        (is_stopping && self.delivery.stalled_for(now) > PATIENCE)
+            .then_some("does not read its replies, and the node is stopping")
+    }
+
+    /// Drops its commands and replies, and leaves it only to say `why`. Returns false if it cannot,
+    /// or has had its chance.
+    pub fn cut_off(&mut self, why: &str, shared: &mut Shared<impl Backend>, now: Instant) -> bool {
+        if std::mem::replace(&mut self.is_cut_off, true) {
+            return false;
+        }
+        tracing::warn!(
+            client = self.id,
+            bytes = self.buffered(),
+            "closing a Redis client that {why}"
+        );
+        shared.stats.dropped += 1;
+        let rest = self.replies.output.up_to_an_end(MAX_PARTING);
+        let Some(mut bytes) = rest.filter(|_| !self.delivery.is_finished()) else { return false };
+        let reason = format!("closing this connection because the client {why}");
+        let text = match self.replies.all_written() && bytes.len() == self.replies.output.len() {
+            true => format!("ERR {reason}; no command without a reply has run"),
+            false => format!("UNKNOWN {reason}; commands without a reply may have applied"),
+        };
+        let protocol = self.session.protocol;
+        Encoder { bytes: &mut bytes, protocol }.error(&text);
+        self.final_at = self.schedule.has_open_write().then(|| now + REQUEST_LIMIT);
+        (self.input, self.schedule, self.replies, self.waiting) = Default::default();
+        self.account = Account::new(&shared.budget.credit);
+        self.replies.expect(Reply { shape: Shape::Ready(bytes), protocol, results: 0 });
+        self.session.end();
+        self.count(&mut shared.budget);
+        shared.budget.end_favour(self.id);
+        true
     }
 
     /// Takes all of `room` to read ahead, if the client may be stuck. Returns whether it did.
@@ -319,6 +352,7 @@ impl Connection {
             && self.waiting.holds_replies()
             && !self.session.ending
             && !self.exhausted
+            || self.final_at.is_some()
     }
 
     pub fn can_write(&self) -> bool {
@@ -392,7 +426,7 @@ impl Connection {
                 self.read_ahead = self.read_ahead.saturating_sub(count);
                 stats.bytes_in += count as u64;
                 self.readable = count == asked || self.hung_up || !self.stream.short_read_empties();
-                (self.starved, self.read_at) = (false, now);
+                self.starved = false;
                 self.last_read = (now, count);
                 self.waiting.read(count);
                 self.delivery.heard(now);
@@ -408,7 +442,7 @@ impl Connection {
 
     fn take_commands(&mut self, shared: &mut Shared<impl Backend>, now: Instant) {
         let deadlines = self.waiting.deadlines(now);
-        let Shared { backend, facts, stats, spares, budget, census } = shared;
+        let Shared { backend, facts, stats, spares, budget, census, roster } = shared;
         let (wall, enough) = (backend.wall(), self.replies.held() + TURN_BYTES);
         let (memory, mut slice) = (&|| backend.memory(), Slice::default());
         for _ in 0..TURN_COMMANDS {
@@ -418,7 +452,7 @@ impl Connection {
             }
             let parsed = self.parser.parse(self.input.unread(), self.session.stranger);
             let Self { session, schedule, replies, .. } = self;
-            let server = Server { stats, facts, census, memory };
+            let server = Server { stats, facts, census, roster, memory };
             let mut context =
                 Context { session, schedule, replies, spares, server, wall, now, deadlines };
             let length = match parsed {

@@ -14,6 +14,7 @@ use hotshard_client::Done;
 use mio::{Events, Poll, Token};
 
 use crate::backend::Backend;
+use crate::commands::Client;
 use crate::connection::{Connection, Shared};
 use crate::limits::{MAX_BUFFERED, MAX_HELD, SWEEP};
 use crate::listener::Listener;
@@ -159,7 +160,7 @@ impl<B: Backend> EventLoop<B> {
             connection.send(&mut self.shared, now);
             if connection.is_over(now) {
                 let over = self.connections.remove(id);
-                over.into_iter().for_each(|over| over.close(&mut self.shared.budget));
+                over.into_iter().for_each(|over| over.close(&mut self.shared));
                 return false;
             }
             connection.listed = connection.has_work(&self.shared.budget);
@@ -235,6 +236,7 @@ impl<B: Backend> EventLoop<B> {
         let id = self.last_id;
         stream.register(self.poll.registry(), Token(id as usize))?;
         let has_waited = !self.paused.is_zero() && stream.begins_with_commands();
+        self.shared.roster.insert(id, Client::new(stream.peer(), now));
         let mut connection = Connection::new(id, stream, &self.shared, now);
         if has_waited {
             connection.woke(self.paused, now);
@@ -258,26 +260,26 @@ impl<B: Backend> EventLoop<B> {
     fn sweep(&mut self, now: Instant) {
         self.sweeps += 1;
         self.accepting = true;
-        let ended = self.connections.extract_if(|client, connection| {
-            if let Some(what) = connection.overdue(now) {
-                tracing::info!(client, "closing a Redis client that took too long to {what}");
-                self.shared.stats.dropped += 1;
-                return true;
+        let (is_stopping, shrinks) =
+            (self.listener.is_none(), self.sweeps.is_multiple_of(SWEEPS_TO_SHRINK));
+        let ended = self.connections.extract_if(|_, connection| {
+            connection.sweep(shrinks);
+            match connection.overdue(is_stopping, now) {
+                Some(why) => !connection.cut_off(why, &mut self.shared, now),
+                None => connection.is_over(now),
             }
-            connection.sweep(self.sweeps.is_multiple_of(SWEEPS_TO_SHRINK));
-            connection.is_over(now)
         });
-        ended.for_each(|(_, connection)| connection.close(&mut self.shared.budget));
+        Vec::from_iter(ended).into_iter().for_each(|(_, it)| it.close(&mut self.shared));
         if self.shared.budget.has_waiters() {
             let excess = self.shared.budget.held().saturating_sub(MAX_HELD / 2);
-            self.close_largest(excess, "has stopped reading", |connection| connection.hoarded(now));
+            let why = "has stopped reading, and others need the room of its replies";
+            self.cut_off_largest(excess, why, now, |connection| connection.hoarded(now));
             // Each must look at its deadline.
             self.wake_waiters(true);
         }
         let excess = self.buffered().saturating_sub(MAX_BUFFERED);
-        self.close_largest(excess, "has the largest buffers", |connection| {
-            Some(connection.buffered())
-        });
+        let why = "has the largest buffers, and all together are full";
+        self.cut_off_largest(excess, why, now, |connection| Some(connection.buffered()));
         let buffered = self.buffered();
         let mut room = MAX_BUFFERED.saturating_sub(buffered);
         let mut roused = Vec::new();
@@ -299,11 +301,12 @@ impl<B: Backend> EventLoop<B> {
         self.connections.values().map(Connection::buffered).sum()
     }
 
-    /// Closes the connections of the greatest `size`, until those come to `excess`.
-    fn close_largest(
+    /// Cuts off the connections of the greatest `size`, until that has freed `excess`.
+    fn cut_off_largest(
         &mut self,
         mut excess: usize,
         why: &str,
+        now: Instant,
         size: impl Fn(&Connection) -> Option<usize>,
     ) {
         if excess == 0 {
@@ -313,11 +316,15 @@ impl<B: Backend> EventLoop<B> {
         let mut sizes: BinaryHeap<_> = sizes.collect();
         while excess > 0
             && let Some((bytes, client)) = sizes.pop()
-            && let Some(connection) = self.connections.remove(&client)
+            && let Some(mut connection) = self.connections.remove(&client)
         {
-            tracing::warn!(client, bytes, "closing a Redis client that {why}, to make room");
-            connection.close(&mut self.shared.budget);
-            self.shared.stats.dropped += 1;
+            if connection.cut_off(why, &mut self.shared, now) {
+                excess += connection.buffered();
+                sizes.push((connection.buffered(), client));
+                self.connections.insert(client, connection);
+            } else {
+                connection.close(&mut self.shared);
+            }
             excess = excess.saturating_sub(bytes);
         }
     }

@@ -38,8 +38,9 @@ pub const STUCK: Duration = Duration::from_millis(200);
 pub const HOARDING: Duration = Duration::from_secs(1);
 /// How often time limits are checked, refused writes are sent again and the stats are published.
 pub const SWEEP: Duration = Duration::from_millis(100);
-/// How long a client may take to authenticate, pause inside a command, or leave a full buffer of
-/// replies untouched.
+/// A client that is cut off is told why if no more than this is left of the reply that it is getting.
+pub const MAX_PARTING: usize = 2 << 20;
+/// How long a client may take to authenticate, or leave its replies untouched while the node stops.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a closing connection waits for a client that has all its replies to close too.
 pub const LINGER: Duration = Duration::from_millis(500);

@@ -52,8 +52,8 @@ impl Server {
         };
         tracing::info!(%address, max_clients = facts.max_clients, "listening for Redis clients");
         let backend = backend(waker.clone());
-        let (stats, spares, budget, census) = Default::default();
-        let shared = Shared { backend, facts, stats, spares, budget, census };
+        let (stats, spares, budget, census, roster) = Default::default();
+        let shared = Shared { backend, facts, stats, spares, budget, census, roster };
         let mailbox = Arc::<Mailbox>::default();
         let event_loop = EventLoop::new(poll, listener, shared, mailbox.clone());
         let thread = thread::Builder::new().name("hotshard-redis".into()).spawn(|| {

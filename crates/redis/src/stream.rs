@@ -1,7 +1,7 @@
 //! A client's socket of any kind, read and written without blocking.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use mio::net::{TcpStream, UnixStream};
@@ -20,6 +20,14 @@ impl Stream {
         match self {
             Self::Tcp(socket) | Self::Tls(socket, _) => registry.register(socket, token, both),
             Self::Unix(socket) => registry.register(socket, token, both),
+        }
+    }
+
+    /// The client's address, if it has one.
+    pub fn peer(&self) -> Option<SocketAddr> {
+        match self {
+            Self::Tcp(socket) | Self::Tls(socket, _) => socket.peer_addr().ok(),
+            Self::Unix(_) => None,
         }
     }
 

@@ -138,6 +138,11 @@ fn redis_cli() {
     assert_eq!(run(&mut cli(1, "DBSIZE")), "20001");
     let keys = run(&mut cli(1, "--scan --pattern bulk:1???"));
     assert_eq!(keys.lines().collect::<HashSet<_>>().len(), 1000);
+    for option in ["--bigkeys", "--memkeys"] {
+        let report = run(&mut cli(1, option));
+        assert!(report.contains("20001 strings with"), "{report}");
+    }
+    assert!(run(&mut cli(1, "CLIENT LIST")).contains("addr=127.0.0.1:"));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use hotshard_client::Job;
 
 use super::table::{self, Access, COMMANDS, Command};
-use super::{Context, Handled, bad_subcommand, help, is, lowercase};
+use super::{Context, Handled, Roster, bad_subcommand, help, is, lowercase};
 use crate::census::Census;
 use crate::config::Password;
 use crate::glob::Glob;
@@ -20,8 +20,18 @@ pub const REDIS_VERSION: &str = "7.2.4";
 const COMMAND_SUBCOMMANDS: &[&str] = &["count", "list", "info", "docs", "getkeys", "help"];
 const CONFIG_SUBCOMMANDS: &[&str] = &["get", "help"];
 /// The settings that tools ask for, and that have a true answer here.
-const SETTINGS: [(&str, &str); 4] =
-    [("save", ""), ("appendonly", "no"), ("databases", "1"), ("maxmemory-policy", "noeviction")];
+const SETTINGS: [(&str, &str); 10] = [
+    ("save", ""),
+    ("appendonly", "no"),
+    ("databases", "1"),
+    ("maxmemory", "0"),
+    ("maxmemory-policy", "noeviction"),
+    ("timeout", "0"),
+    ("cluster-enabled", "no"),
+    ("notify-keyspace-events", ""),
+    ("slowlog-log-slower-than", "-1"),
+    ("latency-monitor-threshold", "0"),
+];
 
 /// Many clients send a plain `INFO` whenever they connect, and a count asks every shard. So that form
 /// waits at most this long for a new count, if there is an earlier one to give.
@@ -32,6 +42,7 @@ pub struct Server<'a> {
     pub facts: &'a Facts,
     pub stats: &'a mut Stats,
     pub census: &'a Census,
+    pub roster: &'a mut Roster,
     /// The bytes that the node holds.
     pub memory: &'a dyn Fn() -> u64,
 }
@@ -95,6 +106,7 @@ fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)
         ("server_name", "hotshard".into()),
         ("hotshard_version", env!("CARGO_PKG_VERSION").into()),
         ("redis_mode", "standalone".into()),
+        ("server_mode", "standalone".into()),
         ("arch_bits", usize::BITS.to_string()),
         ("process_id", std::process::id().to_string()),
         ("tcp_port", facts.port.to_string()),
@@ -107,6 +119,8 @@ fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)
     ];
     let memory = vec![
         ("used_memory", memory.to_string()),
+        ("used_memory_human", format!("{:.2}M", memory as f64 / f64::from(1 << 20))),
+        ("maxmemory", "0".into()),
         ("mem_clients_normal", stats.buffered_bytes.to_string()),
         ("maxmemory_policy", "noeviction".into()),
     ];
@@ -120,11 +134,12 @@ fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)
         ("total_error_replies", stats.errors.to_string()),
         ("acl_access_denied_auth", stats.failed_logins.to_string()),
     ];
+    let idle = ["loading", "rdb_bgsave_in_progress", "aof_enabled", "aof_rewrite_in_progress"];
     [
         ("Server", server),
         ("Clients", clients),
         ("Memory", memory),
-        ("Persistence", vec![("loading", "0".into())]),
+        ("Persistence", idle.map(|name| (name, "0".into())).into()),
         ("Stats", counts),
         ("Replication", vec![("role", "master".into()), ("connected_slaves", "0".into())]),
         ("Cluster", vec![("cluster_enabled", "0".into())]),
@@ -135,15 +150,17 @@ fn sections(context: &Context<'_>) -> [(&'static str, Vec<(&'static str, String)
 
 /// `CONFIG GET pattern...`
 pub fn config(context: &mut Context<'_>, words: Words<'_>) -> Handled {
+    let max_clients = context.server.facts.max_clients.to_string();
+    let settings = [&SETTINGS[..], &[("maxclients", &max_clients)]].concat();
     match (lowercase(&words[1]).as_str(), words.len()) {
         ("get", 3..) => context.answer(|out| {
-            let longest = SETTINGS.iter().map(|(name, _)| name.len()).max().unwrap_or_default();
+            let longest = settings.iter().map(|(name, _)| name.len()).max().unwrap_or_default();
             let compile = |pattern| Glob::new(lowercase(pattern).as_bytes(), longest);
             let globs = Vec::from_iter(words.from(2).iter().filter_map(compile));
             let asked =
                 |(name, _): &&(&str, &str)| globs.iter().any(|it| it.matches(name.as_bytes()));
-            out.map(SETTINGS.iter().filter(asked).count());
-            for (name, value) in SETTINGS.iter().filter(asked) {
+            out.map(settings.iter().filter(asked).count());
+            for (name, value) in settings.iter().filter(asked) {
                 out.bulk(name);
                 out.bulk(value);
             }

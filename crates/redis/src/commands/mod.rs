@@ -1,8 +1,10 @@
 //! What each command means: its arguments are checked, and it is answered or turned into jobs.
 
 mod about;
+mod clients;
 mod field_expiry;
 mod hashes;
+mod probes;
 mod reads;
 mod session;
 mod table;
@@ -16,6 +18,7 @@ use std::time::Instant;
 use hotshard_client::{Error, MAX_ID, MAX_KEY, MAX_KEYS, UnixMillis, Write};
 
 pub use self::about::{Facts, Server};
+pub use self::clients::{Client, Roster};
 pub use self::session::Session;
 use self::table::{Access, Command};
 pub use self::times::Time;
@@ -175,6 +178,11 @@ impl Context<'_> {
     #[inline]
     fn read(&mut self, keys: Words<'_>, view: View) -> Handled {
         self.read_by(keys, view, Due { at: self.deadlines.read, firm: false })
+    }
+
+    /// The same for a subcommand's key, which the table of commands does not know of.
+    fn read_argument(&mut self, key: Words<'_>, view: View) -> Handled {
+        if key[0].len() > MAX_KEY { Err(Error::KeyTooLong.into()) } else { self.read(key, view) }
     }
 
     #[inline]

@@ -1,17 +1,10 @@
 //! A connection's own state, and the commands that change it.
 
 use super::about::REDIS_VERSION;
+use super::clients::printable;
 use super::transaction::Transaction;
-use super::{
-    Context, Facts, Handled, Refusal, SYNTAX, bad_subcommand, help, integer, is, lowercase, quoted,
-    wrong_arity,
-};
+use super::{Context, Facts, Handled, SYNTAX, integer, is, quoted, wrong_arity};
 use crate::resp::{self, Protocol, Words};
-
-/// The longest name of a client or of its library.
-const MAX_NAME: usize = 1024;
-const CLIENT_SUBCOMMANDS: &[&str] =
-    &["id", "getname", "setname", "setinfo", "info", "capa", "no-evict", "no-touch", "help"];
 
 /// What a client has said about itself.
 #[derive(Debug, Default)]
@@ -23,15 +16,17 @@ pub struct Session {
     pub ending: bool,
     /// What it has sent since `MULTI`.
     pub(super) transaction: Option<Transaction>,
-    id: u32,
-    name: String,
-    library: String,
-    library_version: String,
+    pub(super) id: u32,
 }
 
 impl Session {
     pub fn new(id: u32, facts: &Facts) -> Self {
         Self { id, stranger: facts.password.is_some(), ..Self::default() }
+    }
+
+    /// Takes no more commands, and drops those that wait for `EXEC`.
+    pub fn end(&mut self) {
+        (self.ending, self.transaction) = (true, None);
     }
 
     /// The bytes of the commands that wait for `EXEC`.
@@ -114,9 +109,9 @@ pub fn hello(context: &mut Context<'_>, words: Words<'_>) -> Handled {
         );
     }
     if let Some(name) = name {
-        context.session.name = name;
+        context.client().name = name;
     }
-    context.session.protocol = protocol;
+    (context.session.protocol, context.client().protocol) = (protocol, protocol);
     greet(context)
 }
 
@@ -133,18 +128,6 @@ fn greet(context: &mut Context<'_>) -> Handled {
     })
 }
 
-fn printable(word: &[u8], what: &str) -> Result<String, Refusal> {
-    if !word.iter().all(u8::is_ascii_graphic) {
-        return Err(
-            format!("ERR {what} cannot contain spaces, newlines or special characters.").into()
-        );
-    }
-    if word.len() > MAX_NAME {
-        return Err(format!("ERR {what} cannot be longer than {MAX_NAME} bytes.").into());
-    }
-    Ok(String::from_utf8_lossy(word).into_owned())
-}
-
 /// `QUIT`
 pub fn quit(context: &mut Context<'_>, _: Words<'_>) -> Handled {
     context.session.ending = true;
@@ -154,6 +137,7 @@ pub fn quit(context: &mut Context<'_>, _: Words<'_>) -> Handled {
 /// `RESET`
 pub fn reset(context: &mut Context<'_>, _: Words<'_>) -> Handled {
     *context.session = Session::new(context.session.id, context.server.facts);
+    context.client().forget_names();
     context.answer(|out| out.status("RESET"))
 }
 
@@ -163,44 +147,4 @@ pub fn select(context: &mut Context<'_>, words: Words<'_>) -> Handled {
         0 => context.ok(),
         _ => Err("ERR DB index is out of range".into()),
     }
-}
-
-/// `CLIENT subcommand...`
-pub fn client(context: &mut Context<'_>, words: Words<'_>) -> Handled {
-    let session = &mut *context.session;
-    match (lowercase(&words[1]).as_str(), words.len()) {
-        ("id", 2) => {
-            let id = session.id;
-            return context.answer(|out| out.integer(id));
-        }
-        ("getname", 2) => {
-            let name = Some(session.name.clone().into_bytes()).filter(|name| !name.is_empty());
-            return context.answer(|out| out.bulk_or_null(name.as_deref()));
-        }
-        ("info", 2) => {
-            let Session { id, name, library, library_version, protocol, .. } = session;
-            let line = format!(
-                "id={id} name={name} db=0 user=default resp={} lib-name={library} \
-                 lib-ver={library_version}\n",
-                *protocol as u8
-            );
-            return context.answer(|out| out.text(&line));
-        }
-        ("help", 2) => return help(context, CLIENT_SUBCOMMANDS),
-        ("setname", 3) => session.name = printable(&words[2], "Client names")?,
-        ("setinfo", 4) => {
-            let field = match lowercase(&words[2]).as_str() {
-                "lib-name" => &mut session.library,
-                "lib-ver" => &mut session.library_version,
-                _ => return Err(format!("ERR Unrecognized option '{}'", quoted(&words[2])).into()),
-            };
-            *field = printable(&words[3], &quoted(&words[2]))?;
-        }
-        // These are about redirection and eviction, which never happen here.
-        ("capa", 3..) => {}
-        ("no-evict" | "no-touch", 3) if is(&words[2], "on") || is(&words[2], "off") => {}
-        ("no-evict" | "no-touch", 3) => return Err(SYNTAX),
-        _ => return Err(bad_subcommand(words, CLIENT_SUBCOMMANDS)),
-    }
-    context.ok()
 }

@@ -1,7 +1,8 @@
 //! Every command, with what dispatch and `COMMAND` need to know of it.
 
 use super::{
-    Context, Handled, Time, about, field_expiry, hashes, is, reads, session, transaction, writes,
+    Context, Handled, Time, about, clients, field_expiry, hashes, is, probes, reads, session,
+    transaction, writes,
 };
 use crate::replies::{HashView, Shape, View};
 use crate::resp::Words;
@@ -104,6 +105,7 @@ pub static COMMANDS: &[Command] = {
         row("pexpireat", -3, Write, ONE, |c, w| writes::expire(c, w, Time::AT_MILLIS)),
         row("persist", 2, Write, ONE, writes::persist),
         row("exists", -2, Read, ALL, |c, w| c.read(w.from(1), View::Existing)),
+        row("touch", -2, Read, ALL, |c, w| c.read(w.from(1), View::Existing)),
         row("strlen", 2, Read, ONE, |c, w| c.read(w.from(1), View::Length)),
         row("type", 2, Read, ONE, |c, w| c.read(w.from(1), View::Type)),
         row("ttl", 2, Read, ONE, |c, w| c.read(w.from(1), View::Expiry(Time::SECONDS))),
@@ -120,13 +122,29 @@ pub static COMMANDS: &[Command] = {
         row("quit", -1, Anyone, NONE, session::quit),
         row("reset", 1, Anyone, NONE, session::reset),
         row("select", 2, Connection, NONE, session::select),
-        row("client", -2, Connection, NONE, session::client),
+        row("client", -2, Connection, NONE, clients::client),
         row("multi", 1, Connection, NONE, transaction::multi),
         row("exec", 1, Connection, NONE, transaction::exec),
         row("discard", 1, Connection, NONE, transaction::discard),
         row("command", -1, Connection, NONE, about::command),
         row("config", -2, Connection, NONE, about::config),
         row("info", -1, Connection, NONE, about::info),
+        row("readonly", 1, Connection, NONE, |c, _| c.ok()),
+        row("readwrite", 1, Connection, NONE, |c, _| c.ok()),
+        row("unwatch", 1, Connection, NONE, |c, _| c.ok()),
+        row("asking", 1, Connection, NONE, |_, _| Err(probes::NO_CLUSTER.into())),
+        row("role", 1, Connection, NONE, probes::role),
+        row("wait", 3, Connection, NONE, probes::wait),
+        row("memory", -2, Read, NONE, probes::memory),
+        row("object", -2, Read, NONE, probes::object),
+        row("acl", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::ACL)),
+        row("cluster", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::CLUSTER)),
+        row("commandlog", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::COMMANDLOG)),
+        row("function", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::FUNCTION)),
+        row("latency", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::LATENCY)),
+        row("module", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::MODULE)),
+        row("pubsub", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::PUBSUB)),
+        row("slowlog", -2, Connection, NONE, |c, w| probes::answer(c, w, probes::SLOWLOG)),
     ]
 };
 

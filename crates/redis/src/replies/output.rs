@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 
 /// A chunk of this size takes no more replies.
 const CHUNK: usize = 256 << 10;
+/// The end of a reply is noted if it is this far past the last that was.
+const BETWEEN_ENDS: usize = 4 << 10;
 
 /// Whole replies, and then the start of one more.
 #[derive(Default)]
@@ -17,6 +19,9 @@ pub struct Output {
     sent: usize,
     /// How many of the unsent bytes belong to whole replies.
     whole: usize,
+    /// The bytes sent so far, and by that count, where some of the unsent replies end.
+    gone: usize,
+    ends: VecDeque<usize>,
 }
 
 impl Output {
@@ -46,6 +51,16 @@ impl Output {
     /// All that was appended is whole replies.
     pub fn commit(&mut self) {
         self.whole = self.len();
+        if self.gone + self.whole >= self.ends.back().unwrap_or(&self.gone) + BETWEEN_ENDS {
+            self.ends.push_back(self.gone + self.whole);
+        }
+    }
+
+    /// The next bytes to send, up to the end of a reply, unless those are more than `most`.
+    pub fn up_to_an_end(&self, most: usize) -> Option<Vec<u8>> {
+        let length = self.ends.front().map_or(self.whole, |end| end - self.gone);
+        let bytes = self.full.iter().chain([&self.last]).flatten().skip(self.sent);
+        (length <= most).then(|| bytes.take(length).copied().collect())
     }
 
     /// Takes back the reply that is not whole.
@@ -67,6 +82,8 @@ impl Output {
     pub fn mark_sent(&mut self, count: usize) {
         self.sent += count;
         self.whole -= count;
+        self.gone += count;
+        while self.ends.pop_front_if(|end| *end < self.gone).is_some() {}
         if let Some(mut chunk) = self.full.pop_front_if(|chunk| chunk.len() == self.sent) {
             self.full_bytes -= chunk.len();
             self.sent = 0;
@@ -87,6 +104,7 @@ impl Output {
     pub fn shrink(&mut self) {
         self.last.shrink_to(2 * self.last.len());
         self.full.shrink_to_fit();
+        self.ends.shrink_to_fit();
         self.spare = Vec::new();
     }
 }

@@ -10,6 +10,10 @@ use crate::glob::Glob;
 use crate::resp::Encoder;
 use crate::schedule::Found;
 
+/// About what a key takes in the pool besides its own bytes and its value's: its record's head, its entry
+/// in the log and its share of a table.
+const KEY_OVERHEAD: usize = 128;
+
 /// How a command's results become its reply.
 #[derive(Debug)]
 pub enum Shape {
@@ -56,6 +60,9 @@ pub enum View {
     Existing,
     Length,
     Type,
+    Encoding,
+    /// What one replica of the value takes with a key of this length.
+    Bytes(usize),
     Expiry(Time),
     Hash(HashView),
 }
@@ -183,6 +190,14 @@ impl View {
             Self::Existing => {}
             Self::Length => out.integer(string?.map_or(0, <[u8]>::len)),
             Self::Type => out.status(content.map_or("none", |content| type_name(content.kind))),
+            Self::Encoding => out.bulk_or_null(content.map(|content| match content.kind {
+                Kind::String => &b"raw"[..],
+                Kind::Hash => b"listpack",
+            })),
+            Self::Bytes(key) => match content {
+                Some(content) => out.integer(KEY_OVERHEAD + key + content.value.len()),
+                None => out.null(),
+            },
             Self::Expiry(time) => show_expiry(content.map(|it| it.expires), *time, wall, out),
             Self::Hash(view) => view.part(fields()?, wall, out)?,
         }

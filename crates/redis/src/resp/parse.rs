@@ -110,11 +110,6 @@ impl Parser {
         Words { input, places: &self.words }
     }
 
-    /// Whether the rest of a refused command is still to come.
-    pub fn is_skipping(&self) -> bool {
-        self.skipping.is_some()
-    }
-
     /// Gives back the memory of the last command's words.
     pub fn shrink(&mut self) {
         if self.words_left == 0 {

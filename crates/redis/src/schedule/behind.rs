@@ -18,6 +18,10 @@ impl Schedule {
         self.behind.write.map_or(0, |write| self.behind.bytes + self.reads.rounds_past(write))
     }
 
+    pub fn has_open_write(&self) -> bool {
+        self.behind.write.is_some()
+    }
+
     pub(super) fn is_behind_write(&self, place: Place) -> bool {
         self.behind.write.is_some_and(|write| write < place)
     }

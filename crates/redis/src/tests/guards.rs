@@ -128,21 +128,38 @@ fn clients_past_the_limit_are_told_so() {
 }
 
 #[test]
-fn slow_clients_are_closed_and_idle_ones_are_not() {
+fn only_a_stranger_is_closed_for_being_slow() {
     let rig = with_password();
     rig.state().keys.insert(b"large".into(), vec![b'v'; MAX_VALUE]);
-    let [mut idle, mut stranger, mut mute, mut deaf] = [(); 4].map(|()| rig.client());
+    let [mut idle, mut mute, mut deaf] = [(); 3].map(|()| rig.client());
     for client in [&mut idle, &mut mute, &mut deaf] {
         assert_eq!(client.ask("AUTH sesame"), "+OK");
     }
-    mute.send("*2\r\n$3\r\nGET\r\n$5\r\nla");
+    mute.send("*2\r\n$6\r\nEXISTS\r\n$5\r\nla");
     deaf.send("GET large\n".repeat(5000));
     rig.until(|rig| rig.server.stats().buffered_bytes >= (MAX_UNREAD - 8 * MAX_VALUE) as u64);
     assert_eq!(idle.ask("EXISTS large"), ":1");
-    rig.until(|rig| rig.server.stats().dropped == 3);
+    let mut stranger = rig.client();
+    assert!(stranger.reply().contains("too long to authenticate") && stranger.is_closed());
     assert!(rig.state().fetched < 200 * MAX_VALUE, "{} bytes", rig.state().fetched);
-    assert!(stranger.is_closed() && mute.is_closed());
-    assert_eq!(idle.ask("PING"), "+PONG");
+    assert_eq!([idle.ask("PING"), mute.ask("rge")], ["+PONG", ":1"]);
+    assert!((0..200).all(|_| deaf.reply().len() == MAX_VALUE));
+}
+
+#[test]
+fn a_client_that_has_to_make_room_gets_whole_replies_and_then_the_reason() {
+    let rig = Rig::new();
+    let (mut client, word) = (rig.client(), "w".repeat(MAX_VALUE));
+    let echo = encode(&["ECHO", &word]);
+    (0..MAX_UNREAD / MAX_VALUE).for_each(|_| _ = client.send(&echo));
+    let mut unfinished = encode(&vec![&word; 100]);
+    unfinished.pop();
+    let mut others = [(); 4].map(|()| rig.client());
+    others.iter_mut().for_each(|other| _ = other.send(&unfinished));
+    rig.until(|rig| rig.server.stats().dropped == 1);
+    let last = std::iter::repeat_with(|| client.reply()).find(|reply| *reply != word).unwrap();
+    assert!(code(&last) == "UNKNOWN" && last.contains("largest buffers"), "{last}");
+    assert!(client.is_closed());
 }
 
 #[test]
