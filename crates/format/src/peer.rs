@@ -102,9 +102,9 @@ pub enum Message<'a> {
         slots: Vec<Slot>,
         next: Option<Cursor>,
     },
-    /// Asks which of these shards the steward holds and knows to have no key. It need not answer.
+    /// Asks for the number of keys in each of these shards that the steward holds and has counted. It need not answer.
     Survey(RequestId, Range<u32>),
-    Empty(RequestId, Vec<ShardId>),
+    Tallies(RequestId, Vec<(ShardId, u32)>),
     /// The request was not applied and never will be. It may be sent again, to any node.
     Refused(RequestId),
     /// The request ends with this error, and was not applied.
@@ -141,7 +141,7 @@ impl<'a> Message<'a> {
             | Self::Value { request, .. }
             | Self::Written(request, _)
             | Self::Page { request, .. }
-            | Self::Empty(request, _)
+            | Self::Tallies(request, _)
             | Self::Refused(request)
             | Self::Failed(request, _) => Some(request),
             _ => None,

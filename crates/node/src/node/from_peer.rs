@@ -106,7 +106,7 @@ impl Node {
             }
             Message::Vouch(number) => ctx.proofs.hold(Held::Vouch(peer, number), ctx.now),
             Message::Vouched(number, vouches) => self.origin.vouched(ctx, number, vouches),
-            Message::Empty(request, shards) => self.origin.surveyed(request, &shards),
+            Message::Tallies(request, shards) => self.origin.surveyed(request, &shards),
             Message::Released(shard, epoch) => steward.released(shard, epoch),
             Message::Claim(shard, epoch, page) => steward.claimed(ctx, peer, shard, (epoch, page)),
             Message::Supply(shard, epoch, page, slots) => {

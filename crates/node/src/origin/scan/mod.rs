@@ -143,9 +143,9 @@ impl Origin {
     }
 
     /// Takes in the answer to a survey.
-    pub fn surveyed(&mut self, request: RequestId, empty: &[ShardId]) {
+    pub fn surveyed(&mut self, request: RequestId, tallies: &[(ShardId, u32)]) {
         if let Some(walk) = self.walk(split(request).0) {
-            walk.take_empty(empty);
+            walk.take_tallies(tallies);
         }
     }
 

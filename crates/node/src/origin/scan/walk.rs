@@ -2,7 +2,8 @@
 //!
 //! Keys spread evenly over the shards. So a round that leaves the page short is followed by a wider
 //! one, and little is asked for in vain. Where shards turn out empty, the stewards are also asked
-//! which of the next ones are, and those get no request.
+//! which of the next ones are, and those get no request. A count takes the number of keys in each
+//! shard from such a survey.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,6 +17,8 @@ use crate::Page;
 /// The most shards in a round, and how much wider each round is than the last.
 const WIDEST: u32 = 256;
 const WIDENING: u32 = 4;
+/// The first round of a count has enough shards to meet most stewards.
+const FIRST_OF_COUNT: u32 = 32;
 /// How many shards a survey covers for each in its round. A steward's turn bounds the widest.
 const SURVEYED: u32 = 16;
 
@@ -64,16 +67,16 @@ pub struct Walk {
     width: u32,
     /// The last round had an empty shard.
     sparse: bool,
-    /// For the shards from `next` on, whether a steward has said since the walk began that it is empty.
-    empty: VecDeque<bool>,
+    /// For the shards from `next` on, whether a survey has made a request needless.
+    spared: VecDeque<bool>,
 }
 
 impl Walk {
     pub fn new(start: Cursor, wanted: u32, shards: u32) -> Self {
         let next = (start.shard().0 < shards).then_some(start);
-        let width = if wanted == 0 { WIDEST } else { 1 };
-        let (haul, strands, open, sparse, empty) = Default::default();
-        Self { wanted, shards, next, haul, strands, open, width, sparse, empty }
+        let width = if wanted == 0 { FIRST_OF_COUNT } else { 1 };
+        let (haul, strands, open, sparse, spared) = Default::default();
+        Self { wanted, shards, next, haul, strands, open, width, sparse, spared }
     }
 
     pub fn is_count(&self) -> bool {
@@ -95,7 +98,7 @@ impl Walk {
             let (steward, version, haul, ended) = Default::default();
             Strand { cursor, steward, version, haul, ended }
         };
-        let unknown = cursors.filter(|&(at, _)| self.empty.get(at) != Some(&true));
+        let unknown = cursors.filter(|&(at, _)| self.spared.get(at) != Some(&true));
         self.strands = unknown.take(self.width as usize).map(strand).collect();
         self.open = self.strands.len();
         self.next.take_if(|_| self.strands.is_empty());
@@ -103,15 +106,24 @@ impl Walk {
 
     /// The shards to ask this round's stewards about.
     pub fn survey(&self) -> Option<Range<u32>> {
-        let first = self.strands.last().filter(|_| self.sparse)?.cursor.shard().0 + 1;
-        Some(first..self.shards.min(first + self.width * SURVEYED)).filter(|it| !it.is_empty())
+        let last = self.strands.last().filter(|_| self.sparse || self.is_count())?;
+        let width = if self.is_count() { WIDEST } else { self.width };
+        let first = last.cursor.shard().0 + 1;
+        Some(first..self.shards.min(first + width * SURVEYED)).filter(|it| !it.is_empty())
     }
 
-    pub fn take_empty(&mut self, shards: &[ShardId]) {
-        let Some(first) = self.next.map(|cursor| cursor.shard().index()) else { return };
-        for at in shards.iter().filter_map(|shard| shard.index().checked_sub(first)) {
-            self.empty.resize(self.empty.len().max(at + 1), false);
-            self.empty[at] = true;
+    /// Takes in the numbers of keys in some shards. Those that have had a request are counted by that.
+    pub fn take_tallies(&mut self, tallies: &[(ShardId, u32)]) {
+        let Some((first, last)) = self.next.zip(self.strands.last()) else { return };
+        let (first, last) = (first.shard().index(), last.cursor.shard().index());
+        for &(shard, keys) in tallies {
+            if shard.index() > last && (keys == 0 || self.is_count()) {
+                let at = shard.index() - first;
+                self.spared.resize(self.spared.len().max(at + 1), false);
+                if !std::mem::replace(&mut self.spared[at], true) {
+                    self.haul.keys += u64::from(keys);
+                }
+            }
         }
     }
 
@@ -159,7 +171,7 @@ impl Walk {
 
     fn go_to(&mut self, next: Option<Cursor>) {
         if let (Some(old), Some(new)) = (std::mem::replace(&mut self.next, next), next) {
-            self.empty.drain(..self.empty.len().min(new.shard().index() - old.shard().index()));
+            self.spared.drain(..self.spared.len().min(new.shard().index() - old.shard().index()));
         }
     }
 }
@@ -194,7 +206,7 @@ mod tests {
                 walk.begin_round();
                 let surveyed = walk.survey().into_iter().flatten();
                 let empty = surveyed.filter(|shard| !keys.contains_key(shard));
-                walk.take_empty(&Vec::from_iter(empty.map(ShardId)));
+                walk.take_tallies(&Vec::from_iter(empty.map(|shard| (ShardId(shard), 0))));
                 let mut parts = Vec::from_iter(0..walk.strands.len());
                 while let Some(part) = parts.pop() {
                     let (whole, slots, next) = answer(keys, walk.strands[part].cursor);
@@ -216,6 +228,23 @@ mod tests {
         let keys = Keys::from([(70, vec![1]), (30_000, vec![7]), (65_535, vec![0])]);
         let (tags, requests) = scan(&keys, 65_536, 10, true);
         assert!(tags.len() == 3 && requests < 65_536 / 10, "{tags:?} in {requests} requests");
+    }
+
+    #[test]
+    fn a_count_takes_each_shard_once_and_asks_for_few() {
+        let (mut walk, mut requests) = (Walk::new(Cursor(0), 0, 10_000), 0);
+        while walk.next.is_some() {
+            walk.begin_round();
+            // Some shards are not counted yet, and the answers to earlier surveys come again.
+            let counted = (0..walk.survey().unwrap_or_default().end).filter(|shard| shard % 50 > 0);
+            walk.take_tallies(&Vec::from_iter(counted.map(|shard| (ShardId(shard), 3))));
+            for part in 0..walk.strands.len() {
+                walk.take(part, Reply { whole: true, keys: 3, slots: &[], next: None }, true);
+                requests += 1;
+            }
+            walk.end_round();
+        }
+        assert!(walk.haul.keys == 30_000 && requests < 1000, "{} in {requests}", walk.haul.keys);
     }
 
     proptest! {

@@ -59,19 +59,17 @@ pub fn scan(
     ctx.peers.send(asker.peer, &Message::Page { request, whole: first == 0, keys, slots, next });
 }
 
-/// Tells a scan which of these shards it need not ask about.
+/// Tells a scan or a count which of these shards it need not ask about.
 pub fn survey(ctx: &mut Context, (shards, log): (&Shards, &Log), asker: Asker, asked: Range<u32>) {
     if !may_list(ctx, log) {
         return;
     }
-    let is_empty = |&id: &ShardId| {
-        let settled = shards.get(id).filter(|it| !it.is_restoring());
-        settled.is_some_and(|shard| {
-            shard.index.tally.of_table() == Some(0) && !shard.index.has_lost_slots()
-        })
+    let tally = |id| {
+        let shard = shards.get(id).filter(|it| !it.is_restoring() && !it.index.has_lost_slots())?;
+        Some((id, shard.index.tally.of_table()?))
     };
-    let empty = asked.map(ShardId).filter(is_empty).collect();
-    ctx.peers.send(asker.peer, &Message::Empty(asker.request, empty));
+    let tallies = asked.map(ShardId).filter_map(tally).collect();
+    ctx.peers.send(asker.peer, &Message::Tallies(asker.request, tallies));
 }
 
 /// Takes the slots of about `count` keys from bucket `first` on, or with zero only counts all keys.
