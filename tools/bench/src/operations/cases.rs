@@ -2,9 +2,11 @@
 
 use anyhow::{Result, ensure};
 use hotshard_client::{
-    Answer, Condition, Expiry, ExpiryGuard, REQUEST_LIMIT, Store, Write, WriteId,
+    Answer, Condition, Expiry, ExpiryGuard, FieldsBuf, REQUEST_LIMIT, Store, Write, WriteId,
 };
 use redis::{Connection, Pipeline, cmd};
+
+pub const COUNTER: &str = "1000000000";
 
 /// What an operation's keys hold.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -17,6 +19,8 @@ pub enum Holds {
     /// The operation removes them, so they are put back before each sample.
     ValuesOnce,
     Counters,
+    /// Hashes of about the values' size, whose fields are counters.
+    Hashes,
     /// The operation takes no key.
     Nothing,
 }
@@ -57,19 +61,56 @@ fn expire(expiry: Expiry) -> Write {
     Write::Expire { expiry, guard: ExpiryGuard::default() }
 }
 
+fn new_id() -> WriteId {
+    WriteId::new(rand::random::<[u8; 16]>()).expect("the id is short")
+}
+
+/// A far expiry that differs from the last, so that setting it is a change.
+fn later() -> Expiry {
+    Expiry::AfterMillis(rand::random_range(1 << 30..1 << 50))
+}
+
 fn spend(_: &[u8]) -> Write {
-    let id = WriteId::new(rand::random::<[u8; 16]>()).expect("the id is short");
-    Write::SpendOnce { amount: 1, id }
+    Write::SpendOnce { amount: 1, id: new_id() }
+}
+
+fn cap(_: &[u8]) -> Write {
+    Write::IncrementUpTo { by: 1, most: i64::MAX, id: new_id(), expiry: Expiry::Never }
+}
+
+fn spend_fields(_: &[u8]) -> Write {
+    Write::SpendFieldsOnce { amounts: vec![("0".into(), 1), ("last".into(), 1)], id: new_id() }
+}
+
+fn set_field(expiry: Expiry) -> Write {
+    let fields = FieldsBuf::from_iter([("last", COUNTER)]);
+    Write::PutFields { fields, expiry, if_key: None, if_fields: None }
+}
+
+fn expire_field(_: &[u8]) -> Write {
+    let (names, guard) = (FieldsBuf::names(["last"]), ExpiryGuard::default());
+    Write::ExpireFields { names, expiry: later(), guard }
+}
+
+/// The write that gives a key what it `holds`, with this value or with about its size.
+pub fn filling(holds: Holds, value: &[u8]) -> Write {
+    let (condition, expiry) = (Condition::Always, Expiry::Never);
+    if holds != Holds::Hashes {
+        return put(value, condition, expiry, false);
+    }
+    let names = (0..=value.len() / 18).map(|nth| nth.to_string()).chain(["last".into()]);
+    Write::PutHash { fields: names.map(|name| (name, COUNTER)).collect(), condition, expiry }
 }
 
 pub fn all() -> Vec<Case> {
     use Condition::{Always, Equals, Present};
     use Expiry::Never;
-    use Holds::{Counters, HotValues, NewValues, Nothing, Values, ValuesOnce};
+    use Holds::{Counters, Hashes, HotValues, NewValues, Nothing, Values, ValuesOnce};
     use Redis::{All, Each};
     const HOUR: Expiry = Expiry::AfterMillis(3_600_000);
     let read = |name, holds, library, redis| Case { name, holds, library, redis };
     let write = |name, holds, write, words| read(name, holds, Library::Write(write), Each(words));
+    let port = |name, words| read(name, Hashes, Library::None, Each(words));
     vec![
         read("get", NewValues, Library::Get, Each(&["GET", "K"])),
         read("get_many", NewValues, Library::GetMany, All(&["MGET"], &["K"])),
@@ -108,6 +149,32 @@ pub fn all() -> Vec<Case> {
             |_| Write::Delete { return_old: true },
             &["GETDEL", "K"],
         ),
+        write("GETSET", Values, |v| put(v, Always, Never, true), &["GETSET", "K", "V"]),
+        write("GETEX", Values, |_| Write::GetAndExpire(later()), &["GETEX", "K", "EX", "3600"]),
+        port("HGET", &["HGET", "K", "last"]),
+        port("HMGET", &["HMGET", "K", "0", "1", "last", "none"]),
+        port("HGETALL", &["HGETALL", "K"]),
+        port("HLEN", &["HLEN", "K"]),
+        port("HSCAN", &["HSCAN", "K", "0", "COUNT", "1000000", "MATCH", "1*"]),
+        write("HSET", Hashes, |_| set_field(Never), &["HSET", "K", "last", COUNTER]),
+        write(
+            "HINCRBY",
+            Hashes,
+            |_| Write::IncrementField { name: "last".into(), by: 1 },
+            &["HINCRBY", "K", "last", "1"],
+        ),
+        port("HINCRBYFLOAT", &["HINCRBYFLOAT", "K", "last", "1"]),
+        write("HS.HSPEND", Hashes, spend_fields, &["HS.HSPEND", "K", "I", "0", "1", "last", "1"]),
+        write(
+            "HSETEX",
+            Hashes,
+            |_| set_field(HOUR),
+            &["HSETEX", "K", "EX", "3600", "FIELDS", "1", "last", COUNTER],
+        ),
+        write("HEXPIRE", Hashes, expire_field, &["HEXPIRE", "K", "3600", "FIELDS", "1", "last"]),
+        port("HGETEX", &["HGETEX", "K", "EX", "3600", "FIELDS", "1", "last"]),
+        port("HTTL", &["HTTL", "K", "FIELDS", "1", "last"]),
+        write("cap", Counters, cap, &["HS.INCRBY", "K", "1", "I", "MAX", "9000000000"]),
         write("increment", Counters, |_| Write::Increment(1), &["INCR", "K"]),
         write("spend", Counters, spend, &["HS.SPEND", "K", "1", "I"]),
         read("scan 100", Nothing, Library::Scan, All(&["SCAN", "0", "COUNT", "100"], &[])),
@@ -159,6 +226,11 @@ impl Library {
 }
 
 impl Redis {
+    pub fn is_in_valkey(self) -> bool {
+        let (Self::Each(words) | Self::All(words, _)) = self;
+        !words[0].starts_with("HS.")
+    }
+
     /// The bytes to send, made beforehand so that they are not timed.
     pub fn prepare(self, keys: &[String], value: &[u8]) -> (Vec<u8>, usize) {
         let id = &rand::random::<[u8; 16]>()[..];

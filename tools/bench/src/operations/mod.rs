@@ -16,7 +16,7 @@ use crate::report::FORMAT;
 use crate::rig::valkey::connect;
 use crate::worker::JOIN_PATIENCE;
 use crate::{machine, units};
-use cases::{Case, Holds, Library, Redis};
+use cases::{COUNTER, Case, Holds, Library, Redis};
 
 /// A case that writes goes round this many keys, unless they would pass `KEY_SET_BYTES`.
 const KEY_SET: u64 = 20_000;
@@ -26,7 +26,6 @@ const LEAST_SAMPLES: usize = 3;
 const WARMING_READS: usize = 8;
 /// Earlier rows may leave the cleaner with a backlog.
 const PATIENCE: Duration = Duration::from_secs(30);
-const COUNTER: &[u8] = b"1000000000";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -43,9 +42,19 @@ pub struct Args {
     /// Time for each row, which has at least three samples
     #[arg(long = "each-ms", value_name = "MS", default_value = "150", value_parser = units::millis)]
     each: Duration,
+    /// Also time the commands on this lone Valkey, which keeps the keys that they use
+    #[arg(long, value_name = "HOST:PORT")]
+    valkey: Option<String>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Via {
+    Library,
+    Redis,
+    Valkey,
 }
 
 #[derive(Serialize)]
@@ -95,10 +104,11 @@ pub fn run(args: &Args) -> Result<()> {
     let mut timer = Timer { args, store, redis_address, rows: Vec::new(), keys_used: 0 };
     let local_copy_ns = timer.local_copy_ns()?;
     timer.say("operation        via         value batch     p50 µs     p99 µs")?;
-    timer.group(COUNTER, &[Holds::Counters, Holds::Nothing])?;
+    timer.group(COUNTER.as_bytes(), &[Holds::Counters, Holds::Nothing])?;
     for &size in &args.sizes {
         let kinds = [Holds::Values, Holds::NewValues, Holds::HotValues, Holds::ValuesOnce];
         timer.group(&vec![b'v'; size as usize], &kinds)?;
+        timer.group(&vec![b'v'; size as usize], &[Holds::Hashes])?;
     }
     let hardware = machine::describe()?;
     if args.json {
@@ -117,17 +127,38 @@ impl Timer<'_> {
         Ok(if self.args.json { Ok(()) } else { writeln!(std::io::stdout(), "{line}") }?)
     }
 
-    fn fill(&self, keys: &[String], value: &[u8]) -> Result<()> {
-        for keys in keys.chunks(((8 << 20) / value.len().max(1)).min(1000)) {
+    fn address(&self, via: Via) -> &str {
+        self.args.valkey.as_ref().filter(|_| via == Via::Valkey).unwrap_or(&self.redis_address)
+    }
+
+    fn fill_valkey(
+        connection: &mut redis::Connection,
+        keys: &[String],
+        write: &Write,
+    ) -> Result<()> {
+        let (name, words): (_, Vec<&[u8]>) = match write {
+            Write::PutHash { fields, .. } => {
+                ("HSET", fields.fields().iter().flat_map(<[_; 2]>::from).collect())
+            }
+            Write::Put { value, .. } => ("SET", vec![value]),
+            _ => unreachable!("keys are filled by puts"),
+        };
+        let mut pipeline = redis::pipe();
+        keys.iter().for_each(|key| _ = pipeline.cmd(name).arg(key).arg(&words));
+        pipeline.exec(connection).context("store the keys in Valkey")
+    }
+
+    fn fill(&self, keys: &[String], write: &Write) -> Result<()> {
+        for keys in keys.chunks(((8 << 20) / write.payload().max(1)).min(1000)) {
             let pending: Vec<_> =
-                keys.iter().map(|key| (key, self.store.put(key, value))).collect();
+                keys.iter().map(|key| (key, self.store.write(key, write.clone()))).collect();
             for (key, pending) in pending {
                 let (mut end, start) = (pending.wait(), Instant::now());
                 while matches!(end, Err(Error::TryAgain | Error::Unknown))
                     && start.elapsed() < PATIENCE
                 {
                     std::thread::sleep(Duration::from_millis(10));
-                    end = self.store.put(key, value).wait();
+                    end = self.store.write(key, write.clone()).wait();
                 }
                 end.context("store the keys")?;
             }
@@ -140,16 +171,25 @@ impl Timer<'_> {
         let batches = &self.args.batches;
         let count = (KEY_SET_BYTES / value.len().max(1) as u64).min(KEY_SET);
         let count = batches.iter().copied().fold(count, u64::max);
-        let keys: Vec<String> = (0..count).map(|key| format!("{}:{key}", value.len())).collect();
-        self.fill(&keys, value)?;
+        let family = if kinds == [Holds::Hashes] { "hash:" } else { "" };
+        let keys: Vec<String> =
+            (0..count).map(|key| format!("{family}{}:{key}", value.len())).collect();
+        let filling = cases::filling(kinds[0], value);
+        self.fill(&keys, &filling)?;
+        if let Some(address) = &self.args.valkey {
+            Self::fill_valkey(&mut connect(address, None)?, &keys, &filling)?;
+        }
         let only = &self.args.only;
         let chosen = |case: &Case| only.is_empty() || only.iter().any(|name| name == case.name);
         for case in cases::all().iter().filter(|case| kinds.contains(&case.holds) && chosen(case)) {
             for &batch in if case.holds == Holds::Nothing { &[1][..] } else { batches } {
                 if !matches!(case.library, Library::None) {
-                    self.row(case, false, &keys, value, batch as usize)?;
+                    self.row(case, Via::Library, &keys, value, batch as usize)?;
                 }
-                self.row(case, true, &keys, value, batch as usize)?;
+                self.row(case, Via::Redis, &keys, value, batch as usize)?;
+                if self.args.valkey.is_some() && case.redis.is_in_valkey() {
+                    self.row(case, Via::Valkey, &keys, value, batch as usize)?;
+                }
             }
         }
         Ok(())
@@ -158,12 +198,12 @@ impl Timer<'_> {
     fn row(
         &mut self,
         case: &Case,
-        redis: bool,
+        via: Via,
         keys: &[String],
         value: &[u8],
         batch: usize,
     ) -> Result<()> {
-        let mut connection = connect(&self.redis_address, None)?;
+        let (mut connection, redis) = (connect(self.address(via), None)?, via != Via::Library);
         let is_hot = case.holds == Holds::HotValues;
         let keys = if is_hot { &keys[..batch] } else { keys };
         for _ in 0..if is_hot { WARMING_READS } else { 0 } {
@@ -181,16 +221,25 @@ impl Timer<'_> {
             let new: Vec<_> = new.map(|key| format!("{key}:{}", self.keys_used)).collect();
             let keys = if new.is_empty() { keys } else { &new };
             if matches!(case.holds, Holds::NewValues | Holds::ValuesOnce) {
-                self.fill(keys, value)?;
+                let filling = cases::filling(case.holds, value);
+                match via {
+                    Via::Valkey => Self::fill_valkey(&mut connection, keys, &filling)?,
+                    _ => self.fill(keys, &filling)?,
+                }
             }
             let end = self.time(case, redis.then_some(&mut connection), keys, value);
             let delete = Library::Write(|_| Write::Delete { return_old: false });
-            delete.call(&self.store, &new, value).context("remove the keys")?;
+            match via {
+                Via::Valkey if !new.is_empty() => {
+                    redis::cmd("DEL").arg(&new).exec(&mut connection)?
+                }
+                _ => delete.call(&self.store, &new, value).context("remove the keys")?,
+            }
             match end {
                 Ok(took) => micros.push(took.as_nanos() as f64 / 1e3),
                 Err(error) => {
                     errors.push(error.to_string());
-                    connection = connect(&self.redis_address, None)?;
+                    connection = connect(self.address(via), None)?;
                 }
             }
         }
@@ -198,7 +247,7 @@ impl Timer<'_> {
         let at = |percent: usize| micros.get(micros.len() * percent / 100).copied();
         let row = Row {
             operation: case.name,
-            via: if redis { "redis" } else { "library" },
+            via: ["library", "redis", "valkey"][via as usize],
             value_bytes: value.len(),
             batch,
             samples: micros.len(),
@@ -234,7 +283,7 @@ impl Timer<'_> {
     fn local_copy_ns(&self) -> Result<Option<f64>> {
         const READS: u64 = 1000;
         let keys: Vec<String> = (0..8).map(|key| format!("hot:{key}")).collect();
-        self.fill(&keys, &[b'v'; 375])?;
+        self.fill(&keys, &cases::filling(Holds::Values, &[b'v'; 375]))?;
         let mut lookups = Lookups::new();
         for key in &keys {
             let (local, start) = (self.store.status().counters.lookups_local, Instant::now());
