@@ -169,4 +169,14 @@ pub(crate) enum Step {
     },
     /// Says whether both replicas may lie in one rack.
     WaiveRacks(bool),
+    /// Gives each of these segments that needs one a twin for that member, where that leaves `least` segments free.
+    BeginTwins {
+        orders: Vec<(SegmentId, Incarnation)>,
+        least: u64,
+    },
+    /// Drops the twins that a member had been given by this version.
+    RelieveCopier {
+        copier: Incarnation,
+        version: MapVersion,
+    },
 }

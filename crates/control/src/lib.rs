@@ -16,6 +16,7 @@ mod overview;
 mod planner;
 mod pool;
 mod racks;
+mod repair;
 mod state;
 mod status;
 mod tenure;

@@ -97,6 +97,14 @@ pub enum Rule {
     DecideOnce,
     /// An extent is used again only when no verb for it can still arrive.
     ReuseAfterSweep,
+    /// A twin is adopted only if every batch passed its checks, up to an end that a footer gives.
+    WholeTwin,
+    /// And only if its server has answered every write.
+    TwinIsWritten,
+    /// A copier's word counts only for the twin that it wrote.
+    SameTwin,
+    /// A copier writes a twin only while its map has that.
+    TwinInMap,
     /// A table whose server is only down stays in the map, as a stale one.
     KeepStale,
     /// A batch is finished only when what a stale table missed of it is committed to the log.

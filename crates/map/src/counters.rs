@@ -63,6 +63,8 @@ counters! {
     records,
     /// Records that the cleaner moved
     relocations,
+    /// Bytes of segments that this node copied for repair
+    repaired_bytes,
     /// About how many bytes of the log clients' writes took
     stored_bytes,
     /// Expired keys that were deleted

@@ -13,6 +13,7 @@ mod message;
 mod pacer;
 mod proposal;
 mod rows;
+mod twin;
 mod upgrade;
 mod watermark;
 
@@ -31,5 +32,6 @@ pub use message::{
 pub use pacer::{Pacer, ROUND_SHARE};
 pub use proposal::{Applicant, LEAST_SPARES, Proposal};
 pub use rows::*;
+pub use twin::Twin;
 pub use upgrade::Rules;
 pub use watermark::{Post, Watermarks};

@@ -10,7 +10,7 @@ use hotshard_format::slot::Slot;
 use hotshard_format::time::{UnixMillis, Uptime};
 use serde::{Deserialize, Serialize};
 
-use crate::{Circles, InPlace, Mark, Member, Recovery, Rules, Segment, Server, Shard};
+use crate::{Circles, InPlace, Mark, Member, Recovery, Rules, Segment, Server, Shard, Twin};
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,6 +112,7 @@ pub struct Map {
     /// The unsealed and kept segments whose replicas were both given a footer. Any other has no batch that
     /// counts, unless an older release wrote it.
     pub footed: BTreeSet<SegmentId>,
+    pub twins: BTreeMap<SegmentId, Twin>,
 }
 
 /// A wall time that has passed for every node, whatever its clock says. It lets a steward call a key
@@ -167,6 +168,7 @@ pub enum Change {
     Reaped(Vec<ShardId>),
     /// It ends by itself when the segment's row has no writer any more.
     Footed(SegmentId),
+    Twin(SegmentId, Option<Twin>),
 }
 
 /// The changes that make `version` from the version before it.
@@ -205,6 +207,7 @@ impl Map {
             }
             Change::Reaped(shards) => self.reaped.extend(shards),
             Change::Footed(id) => drop(self.footed.insert(id)),
+            Change::Twin(id, row) => set(&mut self.twins, id, row),
             Change::Rationed(since) => self.rationed = since,
             Change::Packed(since) => self.packed = since,
             Change::Ageing(ageing) => self.ageing = ageing,

@@ -27,6 +27,9 @@ pub enum Mark {
     /// The node ran pool format 1 or 2, so zeros over the end of its log pass for that end. Its recovery has to
     /// read both replicas.
     Footerless(Incarnation),
+    /// A copier could not show that it had all of the segment. Only stewards know which of its records
+    /// matter, so it is repaired by cleaning.
+    Flawed(SegmentId),
 }
 
 /// Where damage lies.
@@ -68,6 +71,11 @@ impl Map {
     pub fn needed_replicas(&self) -> impl Iterator<Item = (ServerId, Place)> {
         let from = self.marks.range(Mark::Needed(ServerId(0), Place::Tables(ShardId(0)))..);
         from.map_while(|mark| if let Mark::Needed(id, at) = *mark { Some((id, at)) } else { None })
+    }
+
+    pub fn flawed_segments(&self) -> impl Iterator<Item = SegmentId> {
+        let from = self.marks.range(Mark::Flawed(SegmentId(0))..);
+        from.map_while(|mark| if let Mark::Flawed(id) = *mark { Some(id) } else { None })
     }
 
     pub fn segments_with_lost_records(&self) -> impl Iterator<Item = SegmentId> {

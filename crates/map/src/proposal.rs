@@ -124,4 +124,10 @@ pub enum Proposal {
         sees_table: Option<bool>,
         start: u64,
     },
+    /// The [twins](crate::Twin) that these versions began have all of their segments. Each becomes a
+    /// replica, unless it has been dropped.
+    Copied { twins: Vec<(SegmentId, MapVersion)> },
+    /// The twin that this version began cannot be completed. It is dropped, and its segment is
+    /// [marked](crate::Mark::Flawed).
+    Flawed { segment: SegmentId, begun: MapVersion },
 }

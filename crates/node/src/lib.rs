@@ -9,6 +9,7 @@ mod channel;
 mod config;
 mod context;
 mod coordinators;
+mod copier;
 mod copies;
 mod cutoff;
 mod damage;

@@ -35,6 +35,7 @@ impl World {
             (Cue::Grant, now.grants > before.grants),
             (Cue::Invalidate, now.invalidations > before.invalidations),
             (Cue::Relocate, now.relocations > before.relocations),
+            (Cue::Copy, now.repaired_bytes > before.repaired_bytes),
         ];
         cues.extend(others.into_iter().filter_map(|(cue, shown)| shown.then_some(cue)));
         process.counted = now;
@@ -64,6 +65,7 @@ fn proposal_cue(proposal: &Proposal) -> Option<Cue> {
         Proposal::Decide { .. } => Some(Cue::ProposeDecide),
         Proposal::Recovered { .. } => Some(Cue::ProposeRecovered),
         Proposal::CaughtUp { .. } => Some(Cue::ProposeCaughtUp),
+        Proposal::Copied { .. } => Some(Cue::ProposeCopied),
         _ => None,
     }
 }

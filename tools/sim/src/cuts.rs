@@ -187,15 +187,27 @@ impl World {
     }
 
     fn step(&mut self, span: Nanos, vigil: &mut Vigil) -> Result<(), Failure> {
-        self.run_for(span)?;
+        let began = self.now();
+        // A server can come up, and have what only it holds copied, all within one step.
+        while let left @ 1.. = began + span - self.now() {
+            let version = self.map().version;
+            self.run_for(left.min(MILLI))?;
+            if self.map().version != version && !self.map().twins.is_empty() {
+                self.note_homes(began, vigil);
+            }
+        }
+        self.note_homes(self.now(), vigil);
+        Ok(())
+    }
+
+    fn note_homes(&self, at: Nanos, vigil: &mut Vigil) {
         let (map, (_, _, up)) = (self.map(), self.arrangement());
         let host = |it: Extent| Hosts::only(Host::parse(&map.servers[&it.server].address));
         let segments = map.all_segments().map(|(_, row)| row.replicas.clone());
         let tables = map.shards.iter().map(|row| row.tables.all_replicas().collect());
         let homes =
             segments.chain(tables).filter_map(|it| it.into_iter().map(host).reduce(Hosts::and));
-        vigil.homes.extend(homes.map(|homes| (homes.0, (self.now(), up.0))));
-        Ok(())
+        vigil.homes.extend(homes.map(|homes| (homes.0, (at, up.0))));
     }
 
     /// Asks every node for every key. One of them must have answered by `due`.

@@ -2,11 +2,9 @@
 
 use std::ops::Range;
 
-use hotshard_format::batch::{Entry, HEAD, Stamped, Stored, Update};
+use hotshard_format::batch::{HEAD, Stamped};
 use hotshard_format::checksum::{Address, Checksums};
-use hotshard_format::footer::{FOOTER, Footer};
 use hotshard_format::ids::SegmentId;
-use hotshard_format::record::Record;
 use hotshard_map::{Change, Delta, Extent, Recovery, Segment, SegmentState, Span};
 use hotshard_wire::verb::Verb;
 
@@ -122,28 +120,10 @@ impl World {
 
     /// Whether a replica has lost its footer, or a part of a batch that the footer gives as untrimmed.
     fn has_damaged_tail(&self, replica: &Extent, start: Address) -> bool {
-        let Some((s, base)) = self.place_of(replica) else { return false };
-        let checksums = Checksums::new(self.map().settings.seed);
-        let region = self.servers[s].as_ref().expect("it has the replica").region.bytes();
-        let from = |at: Address| &region[base as usize + at.offset as usize..];
-        let foot = Footer::address(start, self.setup.segment_bytes);
-        let Some(footer) = Footer::decode(&from(foot)[..FOOTER], foot, &checksums) else {
-            return self.map().is_footed(start.segment);
+        let Some(footer) = self.footer(replica, start) else {
+            return self.place_of(replica).is_some() && self.map().is_footed(start.segment);
         };
-        let mut at = start.plus(footer.trimmed);
-        while at.offset < footer.end {
-            let Ok(batch) = Stored::decode(from(at), at, &checksums) else { return true };
-            let is_damaged = |entry: &Entry<'_>| {
-                let Entry::Update(Update { slot, .. }) = *entry else { return false };
-                let record = at.plus(slot.offset());
-                !slot.is_empty() && Record::decode(from(record), record, &checksums).is_none()
-            };
-            if batch.entries.iter().any(is_damaged) {
-                return true;
-            }
-            at = at.plus(batch.length);
-        }
-        false
+        self.whole_bytes(replica, start.plus(footer.trimmed)) < Some(footer.end)
     }
 
     fn part_of_batch(

@@ -41,6 +41,7 @@ mod swarm;
 mod table_damage;
 mod trace;
 mod translate;
+mod twins;
 mod workload;
 mod world;
 

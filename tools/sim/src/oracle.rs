@@ -46,6 +46,7 @@ impl World {
         self.check_floor(delta);
         self.litter(delta);
         self.tally_tails(delta);
+        self.check_twins(delta);
         self.tally_changes(delta);
         self.tally_late_nodes(&delta.changes);
         let any_down = delta.changes.iter().any(

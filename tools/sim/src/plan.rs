@@ -165,6 +165,9 @@ pub enum Cue {
     ProposeDecide,
     ProposeRecovered,
     ProposeCaughtUp,
+    /// Write to a twin.
+    Copy,
+    ProposeCopied,
 }
 
 /// A host, named by its part at the moment.

@@ -1,5 +1,4 @@
 //! When to begin a cleaning round and with which victims, and what stewards are told about space.
-//! Repair is the cleaning of segments that are short of a replica.
 
 mod balance;
 mod crowding;
@@ -26,6 +25,7 @@ use crate::clock::Awake;
 use crate::command::Step;
 use crate::leader::{ServerWatch, View};
 use crate::pool::{Supply, usable};
+use crate::repair::{self, may_return, needs_repair};
 use crate::state::{Homes, Kind, Tally};
 use balance::Balance;
 use marks::{Demand, Marks};
@@ -36,8 +36,6 @@ use supervision::Running;
 use survey::Findings;
 use victims::{Candidate, Selection, candidates};
 
-/// A server that is merely down may come back with its replicas, so repair waits this long.
-const REPAIR_DELAY: Duration = Duration::from_secs(3);
 /// Older findings are still upper bounds, but make for poor victims.
 const STALE: Duration = Duration::from_secs(5);
 /// A segment that was spared for a damaged slot, and has no lost record, is tried again after this long.
@@ -65,7 +63,9 @@ struct Plan {
     finished: u64,
     /// It had no victim that pays, though it had findings to go by.
     fruitless: bool,
-    /// What its victims should gain. Repair may use more than it frees.
+    /// Repair waited for room, and cleaning had none to give.
+    spent: bool,
+    /// What its victims should gain. Emptying one that is short of a replica may use more than it frees.
     gain: f64,
     /// The part of that which a shortage has yet to compare with the free space.
     promised: Option<f64>,
@@ -133,6 +133,13 @@ impl Cleaner {
     /// For how long puts have been stopped, once that is longer than they can wait.
     pub fn long_shortage(&self, view: View) -> Option<Duration> {
         Some(view.awake - self.shortage.as_ref()?.since).filter(|span| *span > REQUEST_LIMIT)
+    }
+
+    /// The free segments that twins must leave.
+    pub fn repair_floor(&self, view: View) -> u64 {
+        let supply = view.state.supply();
+        let marks = Marks::new(supply, self.spare(supply, view), &self.demand);
+        lowest(marks, supply, self.planned.spent, view) as u64 + owed(view)
     }
 
     fn recent_findings<'a>(&self, view: View<'a>) -> Option<&'a Findings> {
@@ -268,11 +275,20 @@ impl Cleaner {
         servers: &ServerWatch,
     ) -> Option<Step> {
         let mut marks = Marks::new(supply, self.spare(supply, view), &self.demand);
-        let overdue = |homes| needs_repair(homes, view, servers);
+        marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
+        let lacks_room =
+            repair::is_waiting(view, servers) && marks.free < marks.low.max(marks.floor + 1.0);
+        self.planned.spent &= lacks_room;
+        let uncopied = repair::left_to_cleaning(view, servers);
+        // A segment that nobody can read may turn out to be dead.
+        let is_unreadable = |kind, homes: Homes| {
+            kind == Kind::Segment && !homes.readable(view.map) && needs_repair(homes, view, servers)
+        };
         let repair = self.clearer.waits
             || self.balance.is_wanted()
-            || view.state.census.count(|kind, homes| kind == Kind::Segment && overdue(homes)) > 0;
-        marks.low += self.clearer.needs as f64;
+            || lacks_room
+            || !uncopied.is_empty()
+            || view.state.census.count(is_unreadable) > 0;
 
         let able = supply.capacity > 0 && !view.map.members.is_empty();
         let needed = repair || marks.free < marks.low;
@@ -300,19 +316,22 @@ impl Cleaner {
             let dense = self.shortage.as_ref().map_or(DENSE, |shortage| shortage.dense);
             selection.pick_for_space(&all, marks, dense, repair);
         }
-        // With nothing to clean and no server to wait for, second replicas go before puts.
-        if informed && selection.gain < 1.0 && view.map.servers.values().all(usable) {
-            marks.floor = supply.deep as f64 + 2.0;
-        }
-        selection
-            .pick_for_repair(all.iter().filter(|each| each.in_site || overdue(each.homes)), marks);
+        let spent = informed && selection.gain < 1.0;
+        marks.floor = lowest(marks, supply, spent, view);
+        let must_go = |it: &&Candidate| {
+            it.in_site
+                || uncopied.contains(&it.id)
+                || it.is_dead() && needs_repair(it.homes, view, servers)
+        };
+        selection.pick_for_repair(all.iter().filter(must_go), marks);
         selection.pick_for_repair(self.balance.victims(&all, view).into_iter(), marks);
         let (fruitless, gain) = (informed && selection.is_empty(), selection.gain);
         let Tally { segments_sealed: sealed, rounds_finished: finished, .. } = view.state.tally;
         // Puts that were let in during a round would hide what it gains.
         let promised = self.shortage.is_some().then_some(gain);
+        let (at, spent) = (view.awake, spent && lacks_room);
         self.planned =
-            Plan { at: view.awake, totals: *totals, sealed, finished, fruitless, gain, promised };
+            Plan { at, totals: *totals, sealed, finished, fruitless, spent, gain, promised };
         Some(selection.into_step(&view.state))
     }
 
@@ -336,6 +355,13 @@ impl Cleaner {
     }
 }
 
+/// How far repair may take the free space. Once cleaning is `spent` and there is no server to wait for,
+/// second replicas go before puts.
+fn lowest(marks: Marks, supply: Supply, spent: bool, view: View) -> f64 {
+    let goes_first = spent && view.map.servers.values().all(usable);
+    if goes_first { supply.deep as f64 + 2.0 } else { marks.floor }
+}
+
 /// Whether a stale table keeps new segments from being cleaned.
 fn is_keeping(view: View) -> bool {
     view.state.census.count(|kind, _| kind == Kind::Stale) > 0
@@ -347,15 +373,4 @@ fn owed(view: View) -> u64 {
         let segments = round.live_bytes / u64::from(view.map.settings.segment_bytes);
         segments * round.pending.len() as u64 / view.map.shards.len() as u64
     })
-}
-
-/// Whether a server is usable, or has been down so briefly that repair waits for it.
-fn may_return(id: ServerId, view: View, servers: &ServerWatch) -> bool {
-    let row = &view.map.servers[&id];
-    usable(row) || (!row.draining && servers.unchanged_for(id, view) < REPAIR_DELAY)
-}
-
-/// Whether a segment is short of a replica that is not about to come back, or has both in one rack.
-fn needs_repair(homes: Homes, view: View, servers: &ServerWatch) -> bool {
-    !view.map.has_pair(homes.servers().filter(|id| may_return(*id, view, servers)))
 }

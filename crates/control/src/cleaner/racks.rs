@@ -8,9 +8,10 @@ use hotshard_map::Domain;
 use tracing::{info, warn};
 
 use super::crowding::live;
-use super::{Cleaner, DENSE, needs_repair};
+use super::{Cleaner, DENSE};
 use crate::command::Step;
 use crate::leader::{ServerWatch, View, has_one_domain};
+use crate::repair::needs_repair;
 use crate::state::rack_domain;
 
 /// Racks are waived when the live data has this share of their room. It is past the ceiling, where they

@@ -28,6 +28,7 @@ use crate::command::{Command, Hints, Step};
 use crate::control::Shared;
 use crate::feed::Feed;
 use crate::planner::Planner;
+use crate::repair::Repairer;
 use crate::{Output, Probe, Probed};
 use batcher::Batcher;
 use group::{LASTING, OUTDONE};
@@ -70,6 +71,7 @@ pub(crate) struct Leader {
     pub servers: ServerWatch,
     pub cleaner: Cleaner,
     pub planner: Planner,
+    repairer: Repairer,
     spreader: Spreader,
     acceptance: Acceptance,
     muster: Muster,
@@ -95,6 +97,7 @@ impl Leader {
             servers: ServerWatch::default(),
             cleaner: Cleaner::new(view),
             planner: Planner::default(),
+            repairer: Repairer::default(),
             spreader: Spreader::default(),
             acceptance: Acceptance::default(),
             muster: Muster::default(),
@@ -236,6 +239,8 @@ impl Leader {
             steps.extend(self.go_on_in_last_rack(view));
             steps.extend(view.second.end(view, &self.reports));
             self.cleaner.decide(view, &self.reports.totals, &self.servers, steps);
+            let least = self.cleaner.repair_floor(view);
+            self.repairer.decide(view, &self.reports, &self.servers, least, steps);
             self.spreader.decide(view, &self.servers, steps);
         } else if self.has_gathered(view)
             && view.awake >= self.next_form
@@ -282,6 +287,7 @@ fn is_routine(proposal: &Proposal, map: &Map) -> bool {
         && match proposal {
             Proposal::Allocate { avoid, .. } => avoid.iter().all(Option::is_none),
             Proposal::Footed { is_urgent, .. } => !is_urgent,
+            Proposal::Copied { .. } => true,
             Proposal::Seal { segments, .. } | Proposal::SealPlain { segments, .. } => {
                 !segments.is_empty()
             }

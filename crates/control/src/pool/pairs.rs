@@ -16,6 +16,9 @@ const MOST_TURNS: i64 = 4;
 /// lightest by over one part in this many.
 const TABLE_LEAD: u128 = 8;
 
+/// The reasons not to give a server a block, the weightiest first.
+type Drawbacks = [bool; 4];
+
 impl Pool {
     /// Servers take turns in proportion to their free space. One that is far emptier than the
     /// median gets only half as much again, so that it fills without taking every append.
@@ -27,8 +30,60 @@ impl Pool {
         avoid: &[ServerId],
         more: u64,
     ) -> Option<[Extent; 2]> {
+        let order = self.earn_credit(map);
+        let order = self.rank(order, map, avoid, more);
+        let (_, first) = *order.first()?;
+        let second = self.second(first, &order, map)?;
+        Some([first, second].map(|server| self.take_block(server, ONE)))
+    }
+
+    /// Takes one block to go with the replica on `beside`, where that leaves `least` segments free.
+    pub fn take_twin(&mut self, map: &Map, beside: ServerId, least: u64) -> Option<Extent> {
+        let homes = Vec::from_iter(self.homes_for_twin(map, beside, least));
+        homes.first()?;
+        self.earn_credit(map);
+        let order = self.rank(homes, map, &[], 0);
+        let server = self.second(beside, &order, map).unwrap_or(order[0].1);
+        // Credit is earned for two replicas at a time.
+        Some(self.take_block(server, 2 * ONE))
+    }
+
+    pub fn has_room_for_twin(&self, map: &Map, beside: ServerId, least: u64) -> bool {
+        self.homes_for_twin(map, beside, least).next().is_some()
+    }
+
+    /// A block that no other could be paired with costs nothing. A replica that is being drained will
+    /// move too, so any rack suits it.
+    fn homes_for_twin<'a>(
+        &'a self,
+        map: &'a Map,
+        beside: ServerId,
+        least: u64,
+    ) -> impl Iterator<Item = ServerId> {
+        let least = least.min(self.free_without(beside, 0, map));
+        let moves = map.servers[&beside].draining;
+        let open = self.usable(map).filter(|(_, arena, _)| arena.holes.blocks() > 0);
+        open.map(|(id, ..)| id).filter(move |&id| {
+            (moves || map.are_apart(beside, id))
+                && self.free_without(id, map.settings.segment_bytes.into(), map) >= least
+        })
+    }
+
+    fn take_block(&mut self, server: ServerId, credit: i64) -> Extent {
+        let arena = self.arena(server);
+        arena.credit -= credit;
+        Extent { server, offset: arena.holes.take_block().expect("it has a free block") }
+    }
+
+    /// Puts the servers in the order in which they should get a block, each with what speaks against it.
+    fn rank(
+        &mut self,
+        servers: Vec<ServerId>,
+        map: &Map,
+        avoid: &[ServerId],
+        more: u64,
+    ) -> Vec<(Drawbacks, ServerId)> {
         let supply = self.supply(map);
-        let mut order = self.earn_credit(map);
         self.draws += 1;
         // A pair without the emptiest domain can cost two from the supply.
         let exact = more > 0 && supply.free < more + 2;
@@ -36,36 +91,45 @@ impl Pool {
         let emptiest = self.emptiest(map).map(|(domain, _)| domain);
         let dominant = self.dominant_rack(map);
         let low = self.low_mark(map, supply);
-        let fitness = |id: &ServerId| {
-            let domain = Some(map.domain_of(*id));
+        let drawbacks = |id: ServerId| {
+            let domain = Some(map.domain_of(id));
             let needed = domain == emptiest;
-            let is_low = self.arenas[id].holes.blocks() < low;
-            (
+            let is_low = self.arenas[&id].holes.blocks() < low;
+            [
                 !(needed && exact),
-                avoid.contains(id),
+                avoid.contains(&id),
                 !(needed && scarce || domain == dominant),
                 is_low,
-            )
+            ]
         };
-        order.sort_by_key(|id| (fitness(id), Reverse(self.arenas[id].credit + self.jitter(*id))));
-        let first = *order.first()?;
-        let mut others = order.iter().copied().filter(|id| map.are_apart(first, *id)).peekable();
+        let mut order = Vec::from_iter(servers.into_iter().map(|id| (drawbacks(id), id)));
+        order.sort_by_key(|&(against, id)| {
+            (against, Reverse(self.arenas[&id].credit + self.jitter(id)))
+        });
+        order
+    }
+
+    /// The server for the replica that goes with one on `first`.
+    fn second(
+        &self,
+        first: ServerId,
+        order: &[(Drawbacks, ServerId)],
+        map: &Map,
+    ) -> Option<ServerId> {
+        let mut others =
+            order.iter().copied().filter(|(_, id)| map.are_apart(first, *id)).peekable();
         let best = *others.peek()?;
         // A side that is fuller gets ahead of its share, and is then passed over. One that is smaller
         // always would, so it gets no slack.
         let is_even = map.before(Rules::V0_4) || sides_are_even(map);
         let least_credit = if is_even { -MOST_TURNS / 2 * ONE } else { 0 };
-        let suits = |id: &ServerId| {
+        let suits = |(against, id): &(Drawbacks, ServerId)| {
             map.side_of(*id) != map.side_of(first)
-                && fitness(id) == fitness(&best)
+                && *against == best.0
                 && self.arenas[id].credit > least_credit
         };
-        let second = others.find(suits).filter(|_| sides_matter(map, &order)).unwrap_or(best);
-        Some([first, second].map(|server| {
-            let arena = self.arena(server);
-            arena.credit -= ONE;
-            Extent { server, offset: arena.holes.take_block().expect("it has a free block") }
-        }))
+        let servers = Vec::from_iter(order.iter().map(|(_, id)| *id));
+        Some(others.find(suits).filter(|_| sides_matter(map, &servers)).unwrap_or(best).1)
     }
 
     /// Gives a server turns that it takes from the others in equal parts.

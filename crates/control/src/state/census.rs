@@ -94,6 +94,10 @@ impl Census {
         self.0.iter().filter(|&(&(kind, homes), _)| wanted(kind, homes)).map(|(_, n)| n).sum()
     }
 
+    pub fn of_kind(&self, kind: Kind) -> impl Iterator<Item = (Homes, u64)> {
+        self.0.iter().filter(move |((of, _), _)| *of == kind).map(|(&(_, homes), n)| (homes, *n))
+    }
+
     /// The segments and tables that have no replica left.
     pub fn lost(&self) -> u64 {
         self.count(|_, homes| homes.servers().next().is_none())

@@ -1,7 +1,7 @@
 //! Tails that are decided where they lie, which takes no free room and no second server.
 //!
 //! A tail may end in batches that only one server has. If their other server is out of reach, the map
-//! keeps their bytes until it is back, or until repair has emptied the segment.
+//! keeps their bytes until it is back, or until repair has replaced it.
 
 use std::collections::BTreeSet;
 

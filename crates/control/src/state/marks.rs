@@ -1,9 +1,9 @@
 //! Sets and clears the map's marks, which outlast a leader because they are replicated.
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{Change, Mark, Place};
+use hotshard_map::{Change, Mark, Place, Rules, Segment};
 
-use super::State;
+use super::{Homes, State};
 
 impl State {
     pub(super) fn set_mark(&mut self, mark: Mark, is_set: bool) {
@@ -33,7 +33,15 @@ impl State {
 
     pub(super) fn needed(&mut self, id: ServerId, place: Place) {
         let is_down = self.map.servers.get(&id).is_some_and(|row| !row.up);
-        self.set_mark(Mark::Needed(id, place), is_down && self.loss_at(place).is_some());
+        let is_needed = is_down && !self.is_replaced(id, place);
+        self.set_mark(Mark::Needed(id, place), is_needed && self.loss_at(place).is_some());
+    }
+
+    /// Whether a twin has taken the place of this server's replica. It had every record.
+    fn is_replaced(&self, server: ServerId, place: Place) -> bool {
+        let Place::Segment(id) = place else { return false };
+        let is_elsewhere = |row: &Segment| !Homes::of(&row.replicas).include(server);
+        !self.map.before(Rules::V0_4) && self.map.segment(id).is_some_and(is_elsewhere)
     }
 
     /// A replica is needed only until its server is back. If that is gone instead, a record is lost.

@@ -21,6 +21,7 @@ mod stale;
 mod starts;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod upgrade;
 
 use std::collections::BTreeMap;
@@ -40,6 +41,7 @@ pub(crate) use segments::Round;
 pub(crate) use servers::Roster;
 pub(crate) use shards::{poolable, survivor};
 use stale::Keeping;
+pub(crate) use twins::staying_replica;
 
 /// What the log's entries add up to. A snapshot is [`State::encode`] of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,6 +153,7 @@ impl State {
             self.follow_servers();
         }
         self.finish_round();
+        self.drop_useless_twins();
         self.release_kept();
         self.review_needed();
         self.release_tails();
@@ -240,6 +243,8 @@ impl State {
             Step::WaiveRacks(are_waived) => {
                 (self.racks_are_waived, self.effects.regroups) = (are_waived, true);
             }
+            Step::BeginTwins { orders, least } => self.begin_twins(&orders, least),
+            Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {
@@ -274,6 +279,8 @@ impl State {
             Proposal::Offer { shard, epoch } => self.offer(from, shard, epoch),
             Proposal::Waive { shard, epoch } => self.waive(from, shard, epoch),
             Proposal::Cleaned { round, shards } => self.cleaned(from, round, &shards),
+            Proposal::Copied { twins } => self.adopt_twins(&twins),
+            Proposal::Flawed { segment, begun } => self.flawed(segment, begun),
             Proposal::Floor(version) => self.raise_floor(version),
             Proposal::Swept { server, version } => self.swept(server, version),
             Proposal::Room { evicted, attempt, segments, avoid } => {
@@ -391,6 +398,7 @@ impl State {
         self.write_off(id, |server| !stays(server));
         if row.is_none() {
             self.set_mark(Mark::LostRecords(id), false);
+            self.set_mark(Mark::Flawed(id), false);
         }
         self.change(Change::Segment(id, row));
     }

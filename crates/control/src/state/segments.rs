@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hotshard_format::ids::{BatchNumber, Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{Change, Map, Member, Segment, SegmentState, Space};
+use hotshard_map::{Change, Extent, Map, Member, Segment, SegmentState, Space};
 use serde::{Deserialize, Serialize};
 
 use super::{Homes, Kind, State};
@@ -133,11 +133,16 @@ impl State {
 
     pub(super) fn retire_segment(&mut self, id: SegmentId) {
         let version = self.barrier();
-        for &replica in &self.map.segment(id).expect("the segment is mapped").replicas {
-            self.pool.retire(replica, Content::Segment, version, &self.map);
+        for replica in self.map.segment(id).expect("the segment is mapped").replicas.clone() {
+            self.retire_block(replica);
         }
         self.pool.retire_id(id, version);
         self.put_segment(id, None);
+    }
+
+    pub(super) fn retire_block(&mut self, extent: Extent) {
+        let version = self.barrier();
+        self.pool.retire(extent, Content::Segment, version, &self.map);
     }
 
     pub(super) fn begin_round(

@@ -127,7 +127,7 @@ fn repair_waits_for_a_server_that_is_merely_down_and_frees_its_rows() {
     let segments = cluster.status().segments;
     cluster.world.servers[0].answers = false;
     cluster.run(ms(3000));
-    assert_eq!(cluster.world.records.moved, 0);
+    assert_eq!(cluster.status().segments_repaired, 0);
     cluster.within(ms(8000), |c| c.status().under_replicated == 0);
     assert!(cluster.status().segments <= segments + 4);
     cluster.world.servers[0].answers = true;
@@ -138,8 +138,10 @@ fn repair_waits_for_a_server_that_is_merely_down_and_frees_its_rows() {
 fn lost_segments_keep_their_rows_and_hold_up_no_round() {
     let mut cluster = filled(&Shape { servers: 5, ..Shape::default() }, 30);
     cluster.world.servers[0].incarnation += 100;
-    cluster.within(ms(1000), |c| c.world.records.moved > 0);
+    cluster.nodes.iter_mut().for_each(|node| node.copies_nothing = true);
+    cluster.run(ms(1000));
     cluster.world.servers[1].incarnation += 100;
+    cluster.nodes.iter_mut().for_each(|node| node.copies_nothing = false);
     cluster.run(ms(20_000));
     let status = cluster.status();
     assert!(status.unreadable > 0 && status.under_replicated == status.unreadable, "{status:#?}");

@@ -53,10 +53,11 @@ fn members_that_all_hold_up_a_barrier_are_evicted() {
 #[test]
 fn a_round_that_is_stuck_is_abandoned() {
     let mut cluster = Cluster::formed(&Shape::default());
-    cluster.load(60);
+    cluster.load(90);
     cluster.nodes.iter_mut().for_each(Node::cannot_move);
-    cluster.world.servers[0].incarnation += 100;
-    cluster.within(ms(3000), |c| c.map().all_segments().any(|(_, row)| row.state.is_victim()));
+    cluster.world.records.put_rate = 200.0;
+    cluster.within(ms(9000), |c| c.map().all_segments().any(|(_, row)| row.state.is_victim()));
+    cluster.world.records.put_rate = 0.0;
     let round = cluster.map().globals.round;
     let lasted = amid_elections(&mut cluster, ms(8000), |c| c.map().globals.round != round);
     assert!(lasted >= ms(5000), "{lasted:?}");

@@ -12,4 +12,5 @@ mod placement;
 mod racks;
 mod readiness;
 mod relapses;
+mod repair;
 mod shrinking;

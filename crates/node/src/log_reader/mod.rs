@@ -1,4 +1,4 @@
-//! The one reader of the batches in a segment, for recoveries, decided tails and stale tables.
+//! The one reader of the batches in a segment, for recoveries, decided tails, stale tables and repair.
 //!
 //! It reads one replica for as long as every head, trailer and record there passes its check. Where
 //! one fails, which the bytes behind the last batch do too, it asks the other replica, and mends
@@ -113,6 +113,7 @@ pub struct LogReader {
     /// Each replica is known to have been given a footer.
     is_footed: bool,
     leap: Leap,
+    longest_read: u32,
     /// The one to read first comes first.
     replicas: ArrayVec<Replica, 2>,
     /// While a damaged batch is being skipped: its offset, and what its heads say.
@@ -138,6 +139,7 @@ impl LogReader {
             had_footer: false,
             is_footed: map.is_footed(at.segment),
             leap: Leap::No,
+            longest_read: CHUNKS.1,
             replicas,
             skipping: None,
             corrector,
@@ -157,6 +159,15 @@ impl LogReader {
     /// Leaves out the segment's first batches, as far as its footer says that they are trimmed.
     pub fn untrimmed(self) -> Self {
         Self { leap: Leap::Wanted, ..self }
+    }
+
+    pub fn in_pieces_of(self, longest_read: u32) -> Self {
+        Self { longest_read, ..self }
+    }
+
+    /// Whether a footer says that no batch is left.
+    pub fn is_at_footed_end(&self) -> bool {
+        self.footers().any(|footer| footer.end <= self.at.offset)
     }
 
     /// The footer by which it left batches out. That holds even if its replica has gone since.
@@ -220,9 +231,16 @@ impl LogReader {
         Some(is_alone.then(|| heads.iter().flat_map(|head| head.numbers).collect()))
     }
 
-    /// What was read from a replica that has left the map may be another segment's bytes.
+    /// What was read from a replica that has left the map may be another segment's bytes. Repair may have
+    /// put another in its place.
     fn follow_map(&mut self, ctx: &Context) {
         self.replicas.retain(|replica| ctx.replica_offset(replica.server, self.at).is_some());
+        for extent in ctx.map.segment(self.at.segment).into_iter().flat_map(|row| &row.replicas) {
+            let is_new = self.servers().all(|server| server != extent.server);
+            if is_new && ctx.replica_offset(extent.server, self.at).is_some() {
+                self.replicas.push(Replica::new(extent.server));
+            }
+        }
     }
 
     /// The replicas to go by, unless a read of one is awaited. A silent one is left out if the
@@ -266,7 +284,7 @@ impl LogReader {
             if self.known_end.is_none() {
                 replica.fetch_footer(ctx, self.at);
             }
-            self.asked_bytes += u64::from(replica.fetch(ctx, self.at, length));
+            self.asked_bytes += u64::from(replica.fetch(ctx, self.at, length, self.longest_read));
         }
     }
 
@@ -323,7 +341,7 @@ impl LogReader {
 
     /// What it means that a replica shows no batch here.
     fn at_blank(&self) -> Found {
-        if self.known_end.is_some() || self.footers().any(|footer| footer.end <= self.at.offset) {
+        if self.known_end.is_some() || self.is_at_footed_end() {
             return Found::End;
         }
         // What took a footer may have taken the last batches too. Unless the segment is footed, a last

@@ -116,12 +116,12 @@ impl Replica {
         self.window(at).get(..length as usize).ok_or(Wanting(length))
     }
 
-    /// Reads on toward having `length` bytes from `at` on, and returns how many it asked for.
-    pub fn fetch(&mut self, ctx: &mut Context, at: Address, length: u32) -> u32 {
+    /// Reads at `most` so many bytes toward having `length` from `at` on, and returns how many it asked for.
+    pub fn fetch(&mut self, ctx: &mut Context, at: Address, length: u32, most: u32) -> u32 {
         let kept = self.window(at).len();
         self.bytes.drain(..self.bytes.len() - kept);
         self.from = at.offset;
-        let length = length.saturating_sub(kept as u32).min(CHUNKS.1);
+        let length = length.saturating_sub(kept as u32).min(most);
         self.reply = self.read(ctx, at.plus(kept as u32), length);
         if self.reply.is_some() { length } else { 0 }
     }

@@ -24,6 +24,7 @@ use crate::channel::dial::Links;
 use crate::channel::session::{Peer, Terms, Way};
 use crate::context::Context;
 use crate::coordinators::Coordinators;
+use crate::copier::Copier;
 use crate::departure::{Departure, Stage};
 use crate::floor::Raiser;
 use crate::hot_keys::HotKeys;
@@ -44,6 +45,7 @@ const TICK: Duration = Duration::from_millis(10);
 struct Life {
     steward: Steward,
     recoverer: Recoverer,
+    copier: Copier,
     sweeper: Sweeper,
     raiser: Raiser,
     /// The barrier version that the leader was last told.

@@ -205,6 +205,7 @@ impl Node {
         if self.ctx.is_member() {
             self.life.steward.poll(&mut self.ctx);
             self.life.recoverer.poll(&mut self.ctx);
+            self.life.copier.poll(&mut self.ctx);
             self.life.raiser.poll(&mut self.ctx, self.life.recoverer.is_busy());
         }
         self.has_news = self.ctx.peers.has_own_messages() || self.life.steward.is_behind();

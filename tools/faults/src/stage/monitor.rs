@@ -15,7 +15,7 @@ use crate::figures::Figures;
 const POLL: Duration = Duration::from_millis(250);
 const TOTALS: [&str; 5] =
     ["moves", "evictions", "segments_repaired", "segments_cleaned", "pool_bytes"];
-const COUNTERS: [&str; 13] = [
+const COUNTERS: [&str; 14] = [
     "catch_ups",
     "lookups_local",
     "lookups_direct",
@@ -23,6 +23,7 @@ const COUNTERS: [&str; 13] = [
     "invalidations",
     "reshapes",
     "relocations",
+    "repaired_bytes",
     "expirations",
     "hedges",
     "lookups_handed_off",
@@ -70,8 +71,9 @@ fn note(status: &Value, pooled: &mut Option<f64>, figures: &mut Figures) {
     for name in COUNTERS {
         figures.raise(name, nodes().filter_map(|node| node["counters"][name].as_f64()).sum());
     }
-    let stale = status["shards_stale"] != 0;
-    figures.add("stale_ms", if stale { POLL.as_millis() as f64 } else { 0.0 });
+    for (time, count) in [("stale_ms", "shards_stale"), ("short_ms", "under_replicated")] {
+        figures.add(time, if status[count] != 0 { POLL.as_millis() as f64 } else { 0.0 });
+    }
     let now = status["shards_pooled"].as_f64().unwrap_or_default();
     let change = now - pooled.replace(now).unwrap_or(now);
     figures.add("shards_turned_pooled", change.max(0.0));

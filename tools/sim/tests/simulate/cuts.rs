@@ -2,9 +2,7 @@
 
 use hotshard_sim::*;
 
-use crate::script::{
-    SEGMENT, assert_passes, assert_passes_but_for, assert_reaches, at, crash, plan,
-};
+use crate::script::{SEGMENT, assert_passes, assert_reaches, at, crash, plan};
 
 const RUNS: u64 = 6;
 
@@ -85,13 +83,9 @@ fn the_lead_stays_with_the_coordinator_whose_group_reaches_all_data() {
     assert_reaches(&paths, 6, one_node_reaches_the_second_server);
 }
 
-/// An open bug: a server that some nodes are still cut from can come up, and go down again too late.
 #[test]
-#[should_panic(expected = "an open bug")]
 fn those_cuts_always_settle_in_time() {
-    let (failed, _) =
-        assert_passes_but_for(("changed to", 20), 300, one_node_reaches_the_second_server);
-    assert_eq!(failed, 0, "an open bug");
+    assert_passes(300, one_node_reaches_the_second_server);
 }
 
 /// An open bug: a recovery that ends as links heal can deal shards to nodes that still count as cut off.

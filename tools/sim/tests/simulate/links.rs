@@ -67,7 +67,7 @@ fn repair_refuses_no_update_on_links_with_room() {
         plan.scenes = vec![at(6000, server(0), &[(0, Who::Subject, crash(100))])];
         plan
     });
-    assert!(tally.counts["relocations"] > 400, "{:#?}", tally.counts);
+    assert!(tally.counts["repaired_bytes"] > 400 * 10_000, "{:#?}", tally.counts);
     assert_none(&tally, &["maps with no room", "UNKNOWN"]);
 }
 

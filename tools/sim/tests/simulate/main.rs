@@ -13,6 +13,7 @@ mod links;
 mod racks;
 mod reader;
 mod regressions;
+mod repair;
 mod sabotage;
 mod script;
 mod seeds;

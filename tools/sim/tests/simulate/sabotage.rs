@@ -20,12 +20,12 @@ use crate::ids::{
     busy_counters, death_before_a_chunk_has_its_slot, records_lost_while_ids_spill,
     steward_in_the_past,
 };
-use crate::last_index;
 use crate::script::{SEGMENT, assert_reaches, at, crash, cut, on, plan, run_without};
 use crate::watermarks::{
     late_word_of_a_catch_up, uneven_tables, uneven_tables_after_a_recovery,
     uneven_tables_after_moves,
 };
+use crate::{last_index, repair};
 
 /// Far more than any rule needs. The search ends at the first failure.
 const SEEDS: u64 = 2000;
@@ -239,6 +239,10 @@ rules! {
     evict_after_lease: EvictAfterLease, themed(Theme::Zombies);
     decide_once: DecideOnce, themed(Theme::Recoverers);
     reuse_after_sweep: ReuseAfterSweep, themed(Theme::Zombies);
+    whole_twin: WholeTwin, repair::damaged_source;
+    twin_is_written: TwinIsWritten, repair::broken_links;
+    same_twin: SameTwin, repair::late_word;
+    twin_in_map: TwinInMap, repair::source_returns;
     keep_stale: KeepStale, themed(Theme::Away);
     log_missed: LogMissed, themed(Theme::Away);
     keep_log: KeepLog, themed(Theme::Away);

@@ -126,7 +126,11 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
         ("moves", "Shards given to another steward", status.moves),
         ("evictions", "Nodes evicted", status.evictions),
         ("segments_cleaned", "Segments that the cleaner freed", status.segments_cleaned),
-        ("segments_repaired", "Segments emptied for lack of a replica", status.segments_repaired),
+        (
+            "segments_repaired",
+            "Segments copied or emptied for lack of a replica",
+            status.segments_repaired,
+        ),
     ] {
         samples.counter(format!("cluster_{name}"), help, total);
     }

@@ -94,6 +94,7 @@ fn convert(old: Snapshot, appended: Appended) -> state::State {
         passed: appended.passed,
         reaped: appended.reaped,
         footed: appended.footed,
+        twins: BTreeMap::new(),
     };
     state::State {
         map,

@@ -5,11 +5,11 @@ mod steward;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, MapVersion};
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
 use hotshard_format::time::{LEASE, Moment, RENEWAL, less_drift};
 use hotshard_map::{
-    Advice, Applicant, LastIndex, Map, MemberState, Proposal, Reach, Renewal, Report, Server, Tail,
-    ToCoordinator, ToNode,
+    Advice, Applicant, Extent, LastIndex, Map, MemberState, Proposal, Reach, Renewal, Report,
+    Server, Tail, ToCoordinator, ToNode,
 };
 
 use super::{COORDINATORS, STEP, World, ms};
@@ -17,6 +17,8 @@ use steward::Steward;
 
 /// How long a server must be silent before a node says so.
 const SILENT: Duration = ms(200);
+/// The bytes that a node copies in a second for repair.
+const COPY_RATE: f64 = 200e6;
 
 #[derive(Default)]
 pub struct Node {
@@ -36,6 +38,7 @@ pub struct Node {
     pub is_guest: bool,
     /// It never ends the load of an index.
     pub loads_nothing: bool,
+    pub copies_nothing: bool,
     /// Its log has changes of each shard that are not committed.
     pub has_open_writes: bool,
     pub rack: Option<hotshard_map::Rack>,
@@ -53,6 +56,8 @@ pub struct Node {
     advice: Vec<Advice>,
     /// The attempt in which it asked for room, in each recovery that it has.
     asked: BTreeMap<Incarnation, u32>,
+    /// When each of its twins is written.
+    copied_at: BTreeMap<(SegmentId, MapVersion), Moment>,
     steward: Steward,
 }
 
@@ -240,7 +245,32 @@ impl Node {
         Report { counters: self.steward.counters, last_indexes, ..report }
     }
 
-    /// Follows advice, sweeps, recovers, and leaves once drained.
+    /// Writes its twins one after another.
+    fn copy(&mut self, id: Incarnation, now: Moment, world: &World) -> Option<Proposal> {
+        let answers = |extent: &Extent| {
+            let incarnation = self.map.servers[&extent.server].incarnation;
+            world.servers.iter().any(|it| it.incarnation == incarnation && it.answers)
+        };
+        let own = self.map.twins.iter().filter(|(segment, twin)| {
+            twin.copier == id
+                && !self.copies_nothing
+                && answers(&twin.extent)
+                && self.map.segment(**segment).unwrap().replicas.iter().any(answers)
+        });
+        let own = Vec::from_iter(own.map(|(segment, twin)| (*segment, twin.begun)));
+        self.copied_at.retain(|twin, _| own.contains(twin));
+        let each = Duration::from_secs_f64(f64::from(self.map.settings.segment_bytes) / COPY_RATE);
+        for twin in own {
+            let free_at = self.copied_at.values().copied().fold(now, Moment::max);
+            self.copied_at.entry(twin).or_insert(free_at + each);
+        }
+        let done = self.copied_at.iter().filter(|(_, at)| **at <= now);
+        let twins = Vec::from_iter(done.map(|(twin, _)| *twin));
+        self.steward.counters.repaired_bytes += twins.len() as u64;
+        (!twins.is_empty()).then_some(Proposal::Copied { twins })
+    }
+
+    /// Follows advice, sweeps, copies, recovers, and leaves once drained.
     fn chores(&mut self, id: Incarnation, now: Moment, world: &World) -> Vec<Proposal> {
         let rows = &self.map.shards;
         let follow = |Advice { shard, epoch, placement }| match rows[shard.index()].placement.owned
@@ -270,6 +300,7 @@ impl Node {
         if version > self.map.globals.floor && self.map.shuts_all_circles(reaches) {
             proposals.push(Proposal::Floor(version));
         }
+        proposals.extend(self.copy(id, now, world));
         let recoveries = &self.map.recoveries;
         self.asked.retain(|of, _| recoveries.get(of).is_some_and(|row| row.recoverer == Some(id)));
         for (&evicted, row) in recoveries {

@@ -495,6 +495,11 @@ impl<T: Token> Pool<T> {
         sum / count.max(1)
     }
 
+    /// The same for one server.
+    pub fn queueing_at(&self, id: ServerId) -> Duration {
+        self.position(id).map_or(Duration::ZERO, |at| self.servers[at].queueing())
+    }
+
     /// The longest that frames have kept standing in the queue of a server that is in use.
     #[inline]
     pub fn backlog(&self) -> Duration {

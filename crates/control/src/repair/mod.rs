@@ -1,0 +1,92 @@
+//! Which segments get a twin, and which members copy them.
+//!
+//! The leader only hands the work out. Each copier paces itself, and gets a new twin for each that it ends.
+
+mod backlog;
+mod copiers;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hotshard_format::ids::{SegmentId, ServerId};
+use hotshard_map::Segment;
+
+use crate::command::Step;
+use crate::leader::{Reports, ServerWatch, View};
+use crate::pool::usable;
+use crate::state::{Homes, Kind, staying_replica};
+use backlog::Backlog;
+use copiers::Copiers;
+
+/// A server that is merely down may come back with its replicas, so repair waits this long.
+const REPAIR_DELAY: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub(crate) struct Repairer {
+    backlog: Backlog,
+    copiers: Copiers,
+}
+
+impl Repairer {
+    /// Twins leave `least` segments free.
+    pub fn decide(
+        &mut self,
+        view: View,
+        reports: &Reports,
+        servers: &ServerWatch,
+        least: u64,
+        steps: &mut Vec<Step>,
+    ) {
+        steps.extend(self.copiers.relieve(view, reports));
+        self.backlog.follow(view, overdue(view, servers).map(|(homes, _)| homes).collect());
+        if self.backlog.is_empty() {
+            return;
+        }
+        let mut has_room = BTreeMap::new();
+        let segments = self.backlog.by_ref().filter(|id| {
+            staying_replica(*id, view.map).is_some_and(|beside| {
+                let look = || view.state.pool.has_room_for_twin(view.map, beside.server, least);
+                *has_room.entry(beside.server).or_insert_with(look)
+            })
+        });
+        let vacancies = self.copiers.vacancies(view, reports).into_iter();
+        let orders = Vec::from_iter(vacancies.zip(segments).map(|(copier, id)| (id, copier)));
+        steps.extend((!orders.is_empty()).then_some(Step::BeginTwins { orders, least }));
+    }
+}
+
+/// Where the segments lie that repair has yet to do and can read, with how many they are.
+fn overdue(view: View, servers: &ServerWatch) -> impl Iterator<Item = (Homes, u64)> {
+    let all = view.shared.state.census.of_kind(Kind::Segment);
+    all.filter(move |(homes, _)| homes.readable(view.map) && needs_repair(*homes, view, servers))
+}
+
+/// The free segments that repair has yet to take. A replica that only changes racks gives its room back.
+pub(crate) fn room_needed(view: View, servers: &ServerWatch) -> f64 {
+    let missing =
+        |homes: Homes| 2 - homes.servers().filter(|id| usable(&view.map.servers[id])).count();
+    let blocks: u64 = overdue(view, servers).map(|(homes, n)| missing(homes) as u64 * n).sum();
+    blocks.saturating_sub(view.map.twins.len() as u64) as f64 / 2.0
+}
+
+/// Whether any segment waits for a twin.
+pub(crate) fn is_waiting(view: View, servers: &ServerWatch) -> bool {
+    overdue(view, servers).map(|(_, count)| count).sum::<u64>() > view.map.twins.len() as u64
+}
+
+/// The flawed segments that need repair.
+pub(crate) fn left_to_cleaning(view: View, servers: &ServerWatch) -> BTreeSet<SegmentId> {
+    let is_overdue = |row: &Segment| needs_repair(Homes::of(&row.replicas), view, servers);
+    view.map.flawed_segments().filter(|id| view.map.segment(*id).is_some_and(is_overdue)).collect()
+}
+
+/// Whether a server is usable, or has been down so briefly that repair waits for it.
+pub(crate) fn may_return(id: ServerId, view: View, servers: &ServerWatch) -> bool {
+    let row = &view.map.servers[&id];
+    usable(row) || (!row.draining && servers.unchanged_for(id, view) < REPAIR_DELAY)
+}
+
+/// Whether something is short of a replica that is not about to come back, or has both in one rack.
+pub(crate) fn needs_repair(homes: Homes, view: View, servers: &ServerWatch) -> bool {
+    !view.map.has_pair(homes.servers().filter(|id| may_return(*id, view, servers)))
+}

@@ -1,0 +1,97 @@
+//! A twin's life: allocated for a segment that needs repair, and then adopted as a replica or dropped.
+//!
+//! An extent that leaves the map here is retired like any other. So a copier that is paused or evicted
+//! cannot write to memory that is in use again, and an old map reads the former replica unharmed.
+
+use hotshard_format::ids::{Incarnation, MapVersion, SegmentId};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_map::{Change, Extent, Map, Mark, Segment, SegmentState, Twin};
+
+use super::{Homes, Kind, State};
+use crate::pool::usable;
+
+/// The replica that a twin of the segment would join, if the segment can have one now. No batch that
+/// counts is added to a sealed or kept segment, and a victim is about to be freed.
+pub(crate) fn staying_replica(id: SegmentId, map: &Map) -> Option<Extent> {
+    let row = map.segment(id).filter(|row| can_be_repaired(row, map))?;
+    let is_still = matches!(row.state, SegmentState::Sealed | SegmentState::Kept(_));
+    let is_free = !map.twins.contains_key(&id) && !map.is_marked(Mark::Flawed(id));
+    best_replica(row, map).filter(|_| is_still && is_free)
+}
+
+fn can_be_repaired(row: &Segment, map: &Map) -> bool {
+    !map.is_whole(&row.replicas) && Homes::of(&row.replicas).readable(map)
+}
+
+fn best_replica(row: &Segment, map: &Map) -> Option<Extent> {
+    row.replicas.iter().copied().min_by_key(|replica| {
+        let server = &map.servers[&replica.server];
+        (!server.up, server.draining)
+    })
+}
+
+impl State {
+    /// Gives each segment a twin for its copier, where that leaves `least` segments free.
+    pub(super) fn begin_twins(&mut self, orders: &[(SegmentId, Incarnation)], least: u64) {
+        for &(id, copier) in orders {
+            if self.may_propose(copier)
+                && let Some(beside) = staying_replica(id, &self.map)
+                && let Some(extent) = self.pool.take_twin(&self.map, beside.server, least)
+            {
+                let twin = Twin { begun: self.next_version(), extent, copier };
+                self.change(Change::Twin(id, Some(twin)));
+            }
+        }
+    }
+
+    pub(super) fn adopt_twins(&mut self, twins: &[(SegmentId, MapVersion)]) {
+        for &(id, begun) in twins {
+            let Some(twin) = self.twin(id, begun).filter(|twin| self.is_of_use(id, twin)) else {
+                continue;
+            };
+            let row = self.map.segment(id).expect("a twin of use has a segment").clone();
+            let stays = best_replica(&row, &self.map).expect("and that has a replica");
+            row.replicas.iter().filter(|it| **it != stays).for_each(|it| self.retire_block(*it));
+            let replicas = self.census.order([stays, twin.extent], &[Kind::Segment]);
+            self.change(Change::Twin(id, None));
+            self.put_segment(id, Some(Segment { replicas, ..row }));
+            self.tally.segments_repaired += 1;
+        }
+    }
+
+    pub(super) fn flawed(&mut self, id: SegmentId, begun: MapVersion) {
+        if self.twin(id, begun).is_some() {
+            self.set_mark(Mark::Flawed(id), true);
+        }
+    }
+
+    /// Drops the twins that this copier had been given by that version.
+    pub(super) fn relieve_copier(&mut self, copier: Incarnation, version: MapVersion) {
+        self.drop_twins(|_, _, twin| twin.copier == copier && twin.begun <= version);
+    }
+
+    pub(super) fn drop_useless_twins(&mut self) {
+        self.drop_twins(|state, id, twin| !state.is_of_use(id, twin));
+    }
+
+    fn drop_twins(&mut self, is_doomed: impl Fn(&Self, SegmentId, &Twin) -> bool) {
+        let doomed = self.map.twins.iter().filter(|(id, twin)| is_doomed(self, **id, twin));
+        for (id, extent) in Vec::from_iter(doomed.map(|(id, twin)| (*id, twin.extent))) {
+            if self.map.servers.contains_key(&extent.server) {
+                self.retire_block(extent);
+            }
+            self.change(Change::Twin(id, None));
+        }
+    }
+
+    fn twin(&self, id: SegmentId, begun: MapVersion) -> Option<Twin> {
+        self.map.twins.get(&id).copied().filter(|it| it.begun == begun || !upheld(Rule::SameTwin))
+    }
+
+    fn is_of_use(&self, id: SegmentId, twin: &Twin) -> bool {
+        self.map.segment(id).is_some_and(|row| can_be_repaired(row, &self.map))
+            && self.map.servers.get(&twin.extent.server).is_some_and(usable)
+            && !self.map.is_marked(Mark::Flawed(id))
+            && self.may_propose(twin.copier)
+    }
+}

@@ -1,0 +1,69 @@
+//! Who copies which segments, and where to.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hotshard_map::Twin;
+
+use crate::cleaning::filled;
+use crate::model::{Cluster, Node, Shape, ms};
+
+fn twelve_servers() -> Cluster {
+    filled(&Shape { nodes: 6, servers: 12, segments_per_server: 400, ..Shape::default() }, 50)
+}
+
+/// Runs until a lost server is repaired, and lists the twins that this took.
+fn twins_of_repair(cluster: &mut Cluster) -> Vec<Twin> {
+    let mut twins = BTreeMap::new();
+    cluster.world.servers[0].answers = false;
+    cluster.within(ms(12_000), |c| {
+        twins.extend(c.map().twins.iter().map(|(id, twin)| ((*id, twin.begun), *twin)));
+        !twins.is_empty() && c.status().under_replicated == 0
+    });
+    twins.into_values().collect()
+}
+
+#[test]
+fn a_lost_server_is_copied_evenly_to_all_others_and_no_record_moves() {
+    let mut cluster = twelve_servers();
+    let (moved, version) = (cluster.world.records.moved, cluster.map().version.0);
+    let twins = twins_of_repair(&mut cluster);
+    let mut taken: BTreeMap<_, usize> = BTreeMap::new();
+    twins.iter().for_each(|twin| *taken.entry(twin.extent.server).or_default() += 1);
+    assert!(taken.len() == 11 && taken.values().all(|n| *n < twins.len() / 8), "{taken:?}");
+    assert_eq!(BTreeSet::from_iter(twins.iter().map(|twin| twin.copier)).len(), 6);
+    assert_eq!(cluster.world.records.moved, moved);
+    let versions = cluster.map().version.0 - version;
+    assert!(versions < twins.len() as u64, "{versions} for {}", twins.len());
+}
+
+#[test]
+fn stewards_copy_nothing_while_there_are_enough_other_members() {
+    let mut cluster = twelve_servers();
+    cluster.nodes.extend((6..18).map(|nth| Node::new(nth, 0)));
+    cluster.run(ms(1000));
+    for twin in twins_of_repair(&mut cluster) {
+        assert_eq!(cluster.map().members[&twin.copier].applicant.index_budget, 0);
+    }
+}
+
+#[test]
+fn a_copier_that_stalls_loses_its_twins() {
+    let mut cluster = twelve_servers();
+    cluster.nodes[0].copies_nothing = true;
+    let stalled = cluster.nodes[0].id;
+    assert!(twins_of_repair(&mut cluster).iter().any(|twin| Some(twin.copier) == stalled));
+}
+
+#[test]
+fn twins_give_their_room_back_when_the_server_returns() {
+    let mut cluster = twelve_servers();
+    cluster.nodes.iter_mut().for_each(|node| node.copies_nothing = true);
+    cluster.world.servers[0].answers = false;
+    cluster.within(ms(5000), |c| !c.map().twins.is_empty());
+    cluster.world.servers[0].answers = true;
+    cluster.within(ms(1500), |c| c.status().healthy && c.map().twins.is_empty());
+    let status = cluster.status();
+    let tables: u64 = cluster.map().shards.iter().map(|row| row.tables.bytes()).sum();
+    let mapped = 2 * (tables + status.segments * u64::from(status.segment_bytes));
+    assert!(status.pool_used_bytes - mapped < status.segment_bytes.into());
+}

@@ -1,0 +1,69 @@
+//! This node's part of repair: writing the twins that the map gives it.
+//!
+//! A checksum is bound to a segment and an offset, and not to a server. So the same bytes are good in
+//! the twin, and no slot changes.
+
+mod tempo;
+mod transfer;
+
+use std::collections::BTreeMap;
+
+use hotshard_format::ids::{MapVersion, SegmentId};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_map::Proposal;
+
+use crate::context::Context;
+use crate::pace::Every;
+use tempo::Tempo;
+use transfer::{Outcome, Transfer};
+
+/// The longest read or write. A lookup on the same link waits for at most one of them from each twin.
+const PIECE: u32 = 64 << 10;
+
+#[derive(Default)]
+pub struct Copier {
+    /// The version of the map that `transfers` follows.
+    followed: MapVersion,
+    /// By the version that began each twin. The oldest goes first, so that they end one by one.
+    transfers: BTreeMap<(MapVersion, SegmentId), Transfer>,
+    tempo: Tempo,
+    /// How many of them had ended at the last poll.
+    ended: usize,
+    proposing: Every,
+}
+
+impl Copier {
+    pub fn poll(&mut self, ctx: &mut Context) {
+        if std::mem::replace(&mut self.followed, ctx.map.version) != ctx.map.version {
+            self.follow(ctx);
+        }
+        self.tempo.follow(ctx);
+        let (mut twins, mut flawed) = (Vec::new(), Vec::new());
+        for (&(begun, segment), transfer) in &mut self.transfers {
+            match transfer.poll(ctx, &mut self.tempo) {
+                Some(Outcome::Written) => twins.push((segment, begun)),
+                Some(Outcome::Flawed) => flawed.push(Proposal::Flawed { segment, begun }),
+                None => {}
+            }
+        }
+        let ended = twins.len() + flawed.len();
+        if std::mem::replace(&mut self.ended, ended) < ended {
+            self.proposing.reset();
+        }
+        if ended > 0 && self.proposing.proposal_due(ctx.now) {
+            ctx.proposals.extend((!twins.is_empty()).then_some(Proposal::Copied { twins }));
+            ctx.proposals.append(&mut flawed);
+        }
+    }
+
+    fn follow(&mut self, ctx: &Context) {
+        self.transfers.retain(|(begun, id), _| {
+            ctx.map.twins.get(id).is_some_and(|twin| twin.begun == *begun)
+                || !upheld(Rule::TwinInMap)
+        });
+        for (&id, twin) in ctx.map.twins.iter().filter(|(_, twin)| twin.copier == ctx.me) {
+            let new = || Transfer::new(ctx, id, twin.extent);
+            self.transfers.entry((twin.begun, id)).or_insert_with(new);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Copies one segment to its twin.
+//!
+//! Adopting a twin may drop a replica. So it gets only batches that are whole, up to an end that a
+//! footer vouches for, and the log's reader takes from the other replica what is damaged in the first.
+
+use std::collections::VecDeque;
+
+use hotshard_format::checksum::Address;
+use hotshard_format::footer::Footer;
+use hotshard_format::ids::SegmentId;
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_map::{Extent, Server};
+use hotshard_wire::verb::Verb;
+
+use super::PIECE;
+use super::tempo::Tempo;
+use crate::context::Context;
+use crate::log_reader::{Found, LogReader, Reply};
+use crate::purpose::Purpose;
+
+/// The most writes that may be unanswered.
+const IN_FLIGHT: usize = 2;
+
+pub enum Outcome {
+    Written,
+    Flawed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Reading,
+    /// All batches have been read.
+    Read,
+    /// They and the footer are on their way.
+    Sent,
+    Flawed,
+}
+
+pub struct Transfer {
+    target: Extent,
+    stage: Stage,
+    reader: LogReader,
+    /// The checked bytes that are yet to be sent, and where they belong.
+    unsent: Vec<u8>,
+    next: Address,
+    writes: VecDeque<Reply>,
+}
+
+impl Transfer {
+    /// It reads the replica that stays, since those are spread over many servers.
+    pub fn new(ctx: &Context, segment: SegmentId, target: Extent) -> Self {
+        let born = ctx.map.segment(segment).map(|row| row.born).unwrap_or_default();
+        let next = Address { segment, born, offset: 0 };
+        let stays = |id| ctx.map.servers.get(&id).is_some_and(Server::is_usable);
+        let reader = LogReader::new(&ctx.map, next, |id| (!stays(id), ctx.pool.rank(id)));
+        let (reader, (unsent, writes)) = (reader.in_pieces_of(PIECE), Default::default());
+        Self { target, stage: Stage::Reading, reader, unsent, next, writes }
+    }
+
+    pub fn poll(&mut self, ctx: &mut Context, tempo: &mut Tempo) -> Option<Outcome> {
+        while let Some(reply) = self.writes.pop_front_if(|reply| reply.get().is_some()) {
+            if reply.get().is_some_and(<[u8]>::is_empty) && upheld(Rule::TwinIsWritten) {
+                *self = Self::new(ctx, self.next.segment, self.target);
+            }
+        }
+        self.read(ctx);
+        while self.write(ctx, tempo).is_some() {
+            self.read(ctx);
+        }
+        match self.stage {
+            Stage::Sent if self.writes.is_empty() => Some(Outcome::Written),
+            Stage::Flawed => Some(Outcome::Flawed),
+            _ => None,
+        }
+    }
+
+    /// Reads on until it has a piece, so that the writes set the pace.
+    fn read(&mut self, ctx: &mut Context) {
+        while self.stage == Stage::Reading && self.unsent.len() < PIECE as usize {
+            match self.reader.next(ctx) {
+                // The map drops the twin of a segment that is lost or freed.
+                None | Some(Found::Lost | Found::Freed) => return,
+                Some(Found::Batch(batch)) if batch.is_whole => self.unsent.extend(&batch.bytes),
+                Some(Found::End) if self.reader.is_at_footed_end() => self.stage = Stage::Read,
+                Some(_) if upheld(Rule::WholeTwin) => self.stage = Stage::Flawed,
+                Some(_) => self.stage = Stage::Read,
+            }
+        }
+    }
+
+    /// Sends the next piece if it may, and with the last one the footer.
+    fn write(&mut self, ctx: &mut Context, tempo: &mut Tempo) -> Option<()> {
+        let length = self.unsent.len().min(PIECE as usize);
+        let is_last = match self.stage {
+            Stage::Reading if length == PIECE as usize => false,
+            Stage::Read => length == self.unsent.len(),
+            _ => return None,
+        };
+        (self.writes.len() < IN_FLIGHT && tempo.is_due(ctx)).then_some(())?;
+        let (end, foot) = (
+            self.next.plus(length as u32),
+            Footer::address(self.next, ctx.map.settings.segment_bytes),
+        );
+        let footer = Footer { end: end.offset, ..Footer::default() }.encode(foot, &ctx.checksums);
+        let Extent { server, offset: start } = self.target;
+        let write =
+            |at: Address, bytes| Verb::Write { offset: start + u64::from(at.offset), bytes };
+        // A write has no result, so the read tells its answer from a broken link.
+        let piece = write(self.next, &self.unsent[..length]);
+        let verbs = [ctx.pool.fence_read(), piece, write(foot, &footer)];
+        let (verbs, reply) = (&verbs[..2 + usize::from(is_last)], Reply::default());
+        ctx.pool.send(server, verbs, Purpose::Log(reply.clone())).then_some(())?;
+        self.writes.push_back(reply);
+        self.unsent.drain(..length);
+        self.next = end;
+        if is_last {
+            self.stage = Stage::Sent;
+        }
+        ctx.counters.repaired_bytes += length as u64;
+        tempo.spend(ctx, length as u64, self.reader.servers().take(1).chain([server]));
+        Some(())
+    }
+}
