@@ -12,7 +12,7 @@ use crate::checksum::{Address, Checksums};
 use crate::encoding::append;
 use crate::former::FormerUpdate;
 use crate::ids::{BatchNumber, Epoch, Incarnation, RequestId, ShardId};
-use crate::record::{Record, Role};
+use crate::record::{Kind, Record, Role};
 use crate::slot::Slot;
 use crate::write::{Error, Outcome};
 
@@ -130,7 +130,8 @@ impl Builder {
         record.encode(&mut self.bytes, checksums);
         let slot = record.slot(tag, start);
         let is_plain = record.role == Role::Value && record.ids.is_empty() && record.loss.is_none();
-        if is_plain { slot.with_proof(checksums.of_key(record.key)) } else { slot }
+        let is_hash = record.kind == Kind::Hash;
+        if is_plain { slot.with_proof(checksums.of_key(record.key), is_hash) } else { slot }
     }
 
     /// Adds bytes that fail their checksum, in place of the record of `slot`, which is damaged in

@@ -155,6 +155,8 @@ pub enum Rule {
     DeleteKeepsIds,
     /// A put keeps the ids of the record that it replaces.
     PutKeepsIds,
+    /// A write replaces a record that it has not read only if the slot has the proof of its key.
+    ProvenKey,
     /// A key's record drops ids only once their chunk is in an earlier batch.
     ChunkBeforeDrop,
     /// A steward calls no id new until it has read all of the key's chunks.

@@ -46,7 +46,7 @@ pub(crate) fn scale(hash: u32, range: u32) -> u32 {
     ((u64::from(hash) * u64::from(range)) >> 32) as u32
 }
 
-/// 60 bits of a key's hash, by a keyed function that has nothing to do with the [`Fingerprint`]'s. Never zero.
+/// 59 bits of a key's hash, by a keyed function that has nothing to do with the [`Fingerprint`]'s. Never zero.
 ///
 /// A slot that has one says without its record whose it is, and that the key has no ids to keep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,8 +59,8 @@ impl KeyProof {
 }
 
 /// From the lowest bit: tag (32), size class (8), expiring (1), offset in 8-byte units (21), segment (22),
-/// the version's lower bits (43), hidden (1), its upper bits (4), and the [`KeyProof`] or zero (60). An
-/// empty slot has tag zero and keeps a version.
+/// the version's lower bits (43), hidden (1), its upper bits (4), whether the proven key is a hash (1), and
+/// the [`KeyProof`] or zero (59). An empty slot has tag zero and keeps a version.
 ///
 /// The version is that of the batch which last changed this one slot, so no content recurs at an address.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -79,13 +79,14 @@ const OFFSET: (u32, u32) = (41, 21);
 const SEGMENT: (u32, u32) = (62, 22);
 const LOW_VERSION: (u32, u32) = (84, 43);
 const HIDDEN: (u32, u32) = (127, 1);
-/// In the top word. The bits below it are the version's.
-const PROOF_AT: u32 = 4;
-const TOP_VERSION: u64 = (1 << PROOF_AT) - 1;
+/// In the top word. The bits below the first are the version's.
+const HASH_AT: u32 = 4;
+const PROOF_AT: u32 = HASH_AT + 1;
+const TOP_VERSION: u64 = (1 << HASH_AT) - 1;
 
 impl Slot {
     /// Versions have this many bits, and never wrap. At 100,000 batches a second they last 44 years.
-    pub const VERSION_BITS: u32 = LOW_VERSION.1 + PROOF_AT;
+    pub const VERSION_BITS: u32 = LOW_VERSION.1 + HASH_AT;
 
     /// A slot that was never used.
     pub const UNUSED: Self = Self { low: 0, high: 0, top: 0 };
@@ -143,8 +144,15 @@ impl Slot {
     }
 
     #[inline]
-    pub(crate) fn with_proof(self, proof: KeyProof) -> Self {
-        Self { top: self.top & TOP_VERSION | proof.0.get() << PROOF_AT, ..self }
+    pub(crate) fn with_proof(self, proof: KeyProof, is_hash: bool) -> Self {
+        let proven = proof.0.get() << PROOF_AT | u64::from(is_hash) << HASH_AT;
+        Self { top: self.top & TOP_VERSION | proven, ..self }
+    }
+
+    /// Whether it has a [proof](Self::proof), and its key holds a hash.
+    #[inline]
+    pub fn proves_hash(self) -> bool {
+        self.top >> HASH_AT & 1 == 1
     }
 
     /// Only a visible value with no ids and no mark of their loss may have one, and an older release's has
@@ -275,9 +283,10 @@ mod tests {
         fn fields_survive(
             tag in 1u32.., at in 0u32..1 << 20, base in 0u32..1 << 20, length in 24u32..2 << 20,
             expiring: bool, segment in 0..crate::MAX_SEGMENTS, version in 0..(1u64 << Slot::VERSION_BITS) - 1, hash: u64,
+            is_hash: bool,
         ) {
             let slot = Slot::in_batch(tag, at * 8, length, expiring)
-                .with_proof(KeyProof::from_hash(hash))
+                .with_proof(KeyProof::from_hash(hash), is_hash)
                 .after(Slot::UNUSED.with_version(version))
                 .placed(SegmentId(segment), base * 8);
             let slot = Slot::from_bytes(slot.to_bytes());
@@ -286,6 +295,7 @@ mod tests {
                 (slot.tag(), slot.offset(), slot.is_expiring(), slot.segment().0, slot.version()),
                 (tag, (at + base) * 8, expiring, segment, version + 1)
             );
+            prop_assert_eq!(slot.proves_hash(), is_hash);
             prop_assert!((length..=length + length / 16 + 8).contains(&slot.size()));
         }
     }

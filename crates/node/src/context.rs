@@ -1,5 +1,7 @@
 //! What every part of a node works with: the time, the map, the lease, and the ways out.
 
+use std::time::Duration;
+
 use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::ids::{Incarnation, MapVersion, Seat, ServerId, ShardId};
 use hotshard_format::lease::WallBound;
@@ -30,6 +32,10 @@ pub struct Context {
     /// When the pool round before this one began, or 5 ms ago if that is later. Background work catches
     /// up from there, so it keeps its pace however far apart they are.
     pub last_pool_round: Moment,
+    /// For how long the steward lets writes gather between two cycles.
+    pub gathering: Duration,
+    /// Swaps or a watermark are to leave for the pool without waiting for its next round.
+    pub pool_is_due: bool,
     /// The time by which expiry is judged, and the one from which it is set.
     pub wall: NotAhead,
     pub expiry_from: NotBehind,
@@ -84,6 +90,8 @@ impl Context {
             now: Moment::default(),
             missed: MissedTime::default(),
             last_pool_round: Moment::default(),
+            gathering: Duration::ZERO,
+            pool_is_due: false,
             wall: NotAhead::default(),
             expiry_from: NotBehind::default(),
             own_wall: UnixMillis::default(),

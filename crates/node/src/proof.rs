@@ -81,6 +81,13 @@ pub struct Proofs {
     first: u64,
     /// Those before this may go.
     proven: u64,
+    /// Those from this one on are all writes, which wait for their steward's next cycle.
+    patient: u64,
+    /// Since when the held requests want a proof, or else from when they will.
+    wanted: Option<Moment>,
+    planned: Moment,
+    /// How much longer than usual the pool may take over it.
+    slack: Duration,
     probe: Option<Probe>,
     probes: u64,
     appealed: Moment,
@@ -92,7 +99,23 @@ pub struct Proofs {
 impl Proofs {
     #[inline]
     pub fn hold(&mut self, request: Held, now: Moment) {
+        if !matches!(request, Held::Write(..)) {
+            self.patient = self.next_number() + 1;
+        }
         self.held.push_back((now, request));
+    }
+
+    /// When the oldest request came that has no proof yet.
+    #[inline]
+    pub fn held_since(&self) -> Moment {
+        self.held.front().map_or(Moment::NEVER, |&(came, _)| came)
+    }
+
+    /// Takes note of when writes are to get their proof, and of how long they gather.
+    pub fn plan(&mut self, now: Moment, for_writes: (Moment, Duration)) {
+        (self.planned, self.slack) =
+            if self.first < self.patient { (now, Duration::ZERO) } else { for_writes };
+        self.wanted = (self.planned <= now).then(|| self.wanted.unwrap_or(now));
     }
 
     /// The number of the next request that is held.
@@ -154,7 +177,10 @@ impl Proofs {
         witnesses: impl FnOnce(&Pool<Purpose>) -> Option<SmallVec<[ServerId; 2]>>,
     ) -> bool {
         let is_prompt = |probe: &Probe| probe.unanswered.iter().all(|id| pool.is_healthy(*id));
-        if self.held.is_empty() || self.probe.as_ref().is_some_and(is_prompt) {
+        if self.held.is_empty()
+            || self.wanted.is_none()
+            || self.probe.as_ref().is_some_and(is_prompt)
+        {
             return false;
         }
         let Some(unanswered) = witnesses(pool) else { return false };
@@ -180,16 +206,20 @@ impl Proofs {
 
     /// When there is something to ask for.
     pub fn due(&self) -> Moment {
-        if self.lacks_time() { self.asked_time + BETWEEN_READINGS } else { self.appeal_due() }
+        match self.wanted {
+            _ if self.lacks_time() => self.asked_time + BETWEEN_READINGS,
+            None if !self.held.is_empty() => self.planned,
+            _ => self.appeal_due(),
+        }
     }
 
     /// When to ask the coordinators.
     pub fn appeal_due(&self) -> Moment {
-        let Some(&(came, _)) = self.held.front().filter(|_| !self.lacks_time) else {
+        let Some(wanted) = self.wanted.filter(|_| !self.lacks_time && !self.held.is_empty()) else {
             return Moment::NEVER;
         };
-        (came + if self.probe.is_some() { PATIENCE } else { INSTANT })
-            .max(self.appealed + BETWEEN_APPEALS)
+        let patience = if self.probe.is_some() { PATIENCE + self.slack } else { INSTANT };
+        (self.held_since().max(wanted) + patience).max(self.appealed + BETWEEN_APPEALS)
     }
 
     pub fn appealed(&mut self, now: Moment) {

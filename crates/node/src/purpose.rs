@@ -49,7 +49,8 @@ pub enum Purpose {
         batch: BatchNumber,
         attempt: u32,
     },
-    WriteBack(Swap),
+    /// The swaps that one server gets for one batch.
+    WriteBack(Box<[Swap]>),
     /// A change that a stale table has missed.
     CatchUp(Advance),
     /// A part of one replica of a draft.

@@ -110,7 +110,7 @@ impl Node {
             Purpose::Append { batch, attempt } => {
                 life.steward.appended(ctx, server, (batch, attempt), result)
             }
-            Purpose::WriteBack(swap) => life.steward.swapped(ctx, swap, result),
+            Purpose::WriteBack(swaps) => life.steward.swapped(ctx, &swaps, result),
             Purpose::Draft { shard, born } => {
                 life.steward.draft_written(shard, born, result.is_some())
             }

@@ -110,6 +110,7 @@ impl Node {
         let has_clock =
             |servers: &[ServerId]| servers.iter().any(|id| ctx.missed.is_shown_by(*id, ctx.now));
         let witnesses = |pool: &_| steward.witnesses(pool).filter(|servers| has_clock(servers));
+        ctx.proofs.plan(ctx.now, (steward.proof_due(ctx), ctx.gathering));
         let probed = ctx.proofs.probe(&mut ctx.pool, ctx.now, witnesses);
         if probed | ctx.proofs.ask_time(&mut ctx.pool, &ctx.map, ctx.now) {
             ctx.pool.send_all(ctx.now, &mut ctx.counters, io);

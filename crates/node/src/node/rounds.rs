@@ -25,6 +25,7 @@ impl Node {
         let reads = is_due && self.reader.wants_round() || self.is_reader_held_up();
         let began = is_due && self.start_round();
         let servers = if reads { self.reader.round(&mut self.ctx) } else { 0 };
+        self.ctx.gathering = self.ctx.scheduler.patience(self.ctx.now).min(self.longest_wait());
         self.deliver_own();
         self.release_proven();
         self.life.steward.answer_all(&mut self.ctx);
@@ -48,6 +49,8 @@ impl Node {
         if self.pool_round_due(peers) <= self.ctx.now {
             self.pool_round(io);
             peers = self.send_to_peers(io);
+        } else if self.ctx.pool_is_due {
+            self.send_to_pool(io);
         }
         self.seek_proof(io);
         self.origin.done.drain(..).for_each(|(ticket, done)| io.complete(ticket, done));
@@ -168,6 +171,7 @@ impl Node {
         }
         let wanted = if self.has_news { ctx.now } else { ctx.wake.min(ctx.pool.wake()) };
         let patient = wanted.max(ctx.scheduler.pool_round_due(most, ctx.now));
+        let patient = patient.min(self.life.steward.cycle_due(ctx));
         match ctx.pool.holds_up_lookups() {
             true => patient.min(ctx.scheduler.reads_due(peers.asked_at, ctx.now)),
             false => patient,
@@ -213,9 +217,15 @@ impl Node {
         self.links.flush(io);
         let (local, ctx) = (self.identity(), &mut self.ctx);
         ctx.pool.maintain(&ctx.map, ctx.now, local, &mut self.links, io);
+        ctx.peers.maintain(&ctx.map, ctx.now, local, &mut self.links, io);
+        self.send_to_pool(io);
+        self.keep_in_touch(io);
+    }
+
+    fn send_to_pool(&mut self, io: &mut impl Io) {
+        let ctx = &mut self.ctx;
+        ctx.pool_is_due = false;
         self.life.steward.post_watermark(ctx);
         ctx.pool.send_all(ctx.now, &mut ctx.counters, io);
-        ctx.peers.maintain(&ctx.map, ctx.now, local, &mut self.links, io);
-        self.keep_in_touch(io);
     }
 }

@@ -15,7 +15,7 @@ use hotshard_map::{Advice, SegmentState};
 use super::read::scan;
 use super::shard::fetch::{Fetch, Fetched};
 use super::shard::{STRIDE, ShardState, rebuild};
-use super::write::key_queue::{KeyQueues, Wait};
+use super::write::key_queue::Wait;
 use super::write::work::Fresh;
 use super::{Asker, FreshRun, QueueId, Steward, Swap, Waiter};
 use crate::advance::Advance;
@@ -106,6 +106,7 @@ impl Steward {
         let mut was_here = self.shards.get(id).is_some();
         if self.reshaper.follow(ctx, &mut self.shards, &mut self.bequests, id) {
             self.writes.queues.forget(id);
+            self.log.abandon(ctx, id);
             ctx.cutoff.lose(id);
             was_here = false;
         }
@@ -144,7 +145,7 @@ impl Steward {
     /// This must run as soon as a link is ready or the map changes, before any newer swap or read of
     /// a table.
     pub fn resume_write_back(&mut self, ctx: &mut Context) {
-        self.write_back.resume(ctx, &mut self.log, |of| self.writes.in_table(of));
+        self.write_back.resume(ctx, &mut self.log);
     }
 
     /// Starts to load the first of the key queues whose reads are about to be taken in, and says how many.
@@ -219,15 +220,13 @@ impl Steward {
 
     /// Takes in buckets of a table, and resumes whoever waited for them.
     pub fn fetched(&mut self, ctx: &mut Context, fetch: Fetch, answer: (ServerId, Option<&[u8]>)) {
-        self.go_on_with(ctx, fetch, |ctx, shard, queues, fetch| {
-            shard.fetched(ctx, queues, fetch, answer)
-        });
+        self.go_on_with(ctx, fetch, |ctx, shard, fetch| shard.fetched(ctx, fetch, answer));
     }
 
     /// The same for buckets that were held back for a proof.
     pub fn fetch_released(&mut self, ctx: &mut Context, fetch: Fetch, is_proven: bool) {
-        self.go_on_with(ctx, fetch, |ctx, shard, queues, fetch| {
-            Some(shard.fetch_released(ctx, queues, fetch, is_proven))
+        self.go_on_with(ctx, fetch, |ctx, shard, fetch| {
+            Some(shard.fetch_released(ctx, fetch, is_proven))
         });
     }
 
@@ -235,11 +234,11 @@ impl Steward {
         &mut self,
         ctx: &mut Context,
         fetch: Fetch,
-        step: impl FnOnce(&mut Context, &mut ShardState, &mut KeyQueues, Fetch) -> Option<Fetched>,
+        step: impl FnOnce(&mut Context, &mut ShardState, Fetch) -> Option<Fetched>,
     ) {
         let Fetch { of, page, waiter, .. } = fetch;
         let fetched = match self.shards.get_mut(of.shard()) {
-            Some(shard) => step(ctx, shard, &mut self.writes.queues, fetch),
+            Some(shard) => step(ctx, shard, fetch),
             None => Some(Fetched::Failed),
         };
         let Some(fetched) = fetched else { return };
@@ -288,16 +287,14 @@ impl Steward {
     ) {
         let stored = fence.is_some_and(|word| ctx.pool.passes_fence(word));
         self.log.answered(server, batch, attempt, stored);
-        let (writes, mut parts) = self.writing();
-        writes.follow_commits(ctx, &mut parts);
+        self.write_back.follow_commits(ctx, &mut self.log);
+        self.publish(ctx);
     }
 
-    /// Takes in what a swap found.
-    #[inline]
-    pub fn swapped(&mut self, ctx: &mut Context, swap: Swap, found: Option<&[u8]>) {
-        if self.write_back.swapped(ctx, &mut self.log, swap, found) && swap.awaited {
-            self.writes.in_table(swap.of);
-        }
+    /// Takes in what a bundle of swaps found.
+    pub fn swapped(&mut self, ctx: &mut Context, swaps: &[Swap], found: Option<&[u8]>) {
+        self.write_back.swapped(ctx, &mut self.log, swaps, found);
+        self.publish(ctx);
     }
 
     /// Goes on with a swap that was held back for a proof.

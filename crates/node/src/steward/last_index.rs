@@ -54,7 +54,7 @@ impl Steward {
 
     /// The steward of the node's next life.
     pub fn successor(mut self) -> Self {
-        let logged = self.writes.queues.unpublished().map(|(of, it, _)| (of.shard(), it.position));
+        let logged = self.log.unpublished().map(|(_, it)| (it.of.shard(), it.position));
         let logged = std::collections::BTreeSet::from_iter(logged);
         for shard in self.shards.into_all() {
             let undecided = logged.range((shard.id, 0)..(shard.id.next(), 0));

@@ -97,7 +97,7 @@ impl Steward {
 
     /// Whether every write that it took has been replied to, and the reply confirmed.
     pub fn is_idle(&self) -> bool {
-        self.writes.queues.is_empty() && self.writes.bulk.is_empty() && self.log.is_empty()
+        self.writes.is_empty() && self.log.is_empty()
     }
 
     pub fn advance_cutoff(&self, ctx: &mut Context) {
@@ -150,13 +150,13 @@ impl Steward {
 
     #[inline]
     fn writing(&mut self) -> (&mut Writes, Parts<'_>) {
-        let Self { writes, shards, log, write_back, reads, .. } = self;
-        (writes, Parts { shards, log, write_back, reads })
+        let Self { writes, shards, log, reads, .. } = self;
+        (writes, Parts { shards, log, reads })
     }
 
     #[inline]
     fn reading(&mut self) -> (&mut Reads, Sources<'_>) {
-        (&mut self.reads, (&mut self.shards, &mut self.writes.queues, &self.log))
+        (&mut self.reads, (&mut self.shards, &self.log))
     }
 
     /// Answers the lookups that have come in.
@@ -168,6 +168,22 @@ impl Steward {
         }
     }
 
+    fn publish(&mut self, ctx: &mut Context) {
+        let (writes, mut parts) = self.writing();
+        writes.publish(ctx, &mut parts);
+    }
+
+    /// When the writes that have gathered are to get their proof.
+    pub fn proof_due(&self, ctx: &Context) -> Moment {
+        self.writes.inbox.proof_due(ctx)
+    }
+
+    /// When it needs a poll for the sake of writes that have theirs.
+    pub fn cycle_due(&self, ctx: &Context) -> Moment {
+        let Writes { inbox, queues, .. } = &self.writes;
+        if inbox.is_empty() && !queues.has_ready() { Moment::NEVER } else { inbox.cycle_due(ctx) }
+    }
+
     /// Does the work that requests wait for.
     pub fn serve(&mut self, ctx: &mut Context) {
         self.answer_all(ctx);
@@ -175,7 +191,7 @@ impl Steward {
         writes.serve(ctx, &mut parts);
     }
 
-    /// Does the background work, serves, and appends.
+    /// Does the background work, begins a cycle if one is due, and appends.
     pub fn poll(&mut self, ctx: &mut Context) {
         self.write_back.poll(ctx, &mut self.log, &self.shards.ids);
         self.cleaner.poll(ctx, &mut self.shards, &self.log, &mut self.writes.queues);
@@ -183,7 +199,17 @@ impl Steward {
         let expiring = (&self.shards, &self.writes.timers, &self.reaper);
         self.clearance.poll(ctx, expiring, self.log.finished);
         self.writes.release_bulk(ctx, &self.spare);
-        self.serve(ctx);
+        self.publish(ctx);
+        let due = self.writes.inbox.cycle_due(ctx);
+        if due <= ctx.now {
+            self.serve(ctx);
+            self.log.close(ctx);
+            if !self.is_behind() {
+                self.writes.inbox.emptied = ctx.now;
+            }
+        } else {
+            ctx.wake_at(due);
+        }
         self.log.append(ctx);
         self.log.poll(ctx, self.shards.ids.len());
         self.review(ctx);
@@ -282,20 +308,18 @@ impl Steward {
     /// equals a recount. It goes over everything, so it is for the simulator.
     pub fn audit(&self) {
         let queues = &self.writes.queues;
-        queues.audit();
+        queues.audit(|of| self.shards.get(of.shard()).is_some_and(|it| it.is_changing(of.tag())));
         self.writes.bulk.audit();
         let (changes, in_upkeep) =
-            (Vec::from_iter(queues.unpublished()), Vec::from_iter(queues.in_upkeep()));
-        let mut busy = changes.iter().map(|(of, ..)| of).chain(&in_upkeep);
+            (Vec::from_iter(self.log.unpublished()), Vec::from_iter(queues.in_upkeep()));
+        let mut busy = changes.iter().map(|(_, it)| &it.of).chain(&in_upkeep);
         assert!(busy.all(|of| self.shards.get(of.shard()).is_some()), "work outlived its shard");
         for shard in self.shards.all() {
-            let own = changes.iter().filter(|(of, ..)| of.shard() == shard.id);
+            let own = changes.iter().filter(|(_, it)| it.of.shard() == shard.id);
             let in_upkeep = in_upkeep.iter().filter(|of| of.shard() == shard.id).count();
-            shard.audit(&Vec::from_iter(own.map(|&(_, logged, _)| logged)), in_upkeep);
+            shard.audit(&Vec::from_iter(own.copied()), in_upkeep);
         }
-        let batches =
-            changes.iter().map(|&(of, logged, is_committed)| (of, logged.batch, is_committed));
-        self.log.audit(&Vec::from_iter(batches), &self.write_back);
+        self.log.audit(&self.write_back);
         self.reshaper.audit(&self.shards);
         self.rebuilder.audit(&self.shards);
         assert!(self.id_bytes() >= self.shards.all().map(|shard| shard.histories.bytes()).sum());

@@ -268,6 +268,7 @@ rules! {
     id_has_one_use: IdHasOneUse, busy_counters;
     delete_keeps_ids: DeleteKeepsIds, busy_counters;
     put_keeps_ids: PutKeepsIds, themed(Theme::Calm);
+    proven_key: ProvenKey, themed(Theme::Calm);
     chunk_before_drop: ChunkBeforeDrop, death_before_a_chunk_has_its_slot;
     load_chunks: LoadChunks, busy_counters;
     forget_lost_ids: ForgetLostIds, records_lost_while_ids_spill;

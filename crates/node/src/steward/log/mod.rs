@@ -8,10 +8,12 @@
 //! A slot takes its version from the batch that changes it: the batch's number, plus the log's *lead*.
 
 mod catch_up;
+pub mod changes;
 mod first_footers;
 mod footers;
 mod growth;
 mod missed;
+mod progress;
 pub mod segments;
 pub mod streams;
 mod trim;
@@ -22,8 +24,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use hotshard_format::Fingerprint;
-use hotshard_format::batch::{Batch, Builder, Entry, Marks, Update};
+use hotshard_format::batch::{Batch, Entry, Marks, Update};
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, ServerId};
 use hotshard_format::rules::{Rule, upheld};
@@ -36,13 +37,12 @@ use crate::context::Context;
 use crate::cutoff::Dates;
 use crate::pace::{Every, Pace};
 use crate::purpose::Purpose;
-use crate::steward::QueueId;
+use crate::steward::log::changes::Changes;
 use crate::steward::log::footers::Footing;
 use crate::steward::log::growth::Growth;
 use crate::steward::log::segments::{Segments, capacity, is_usable};
-use crate::steward::log::streams::{Stream, Streams};
+use crate::steward::log::streams::{OpenBatch, Stream, Streams};
 use crate::steward::log::trim::NextTrim;
-use crate::steward::log::write_back::WriteBack;
 
 /// A batch is closed once it is this long, or an eighth of a segment.
 const BATCH_BYTES: usize = 128 << 10;
@@ -71,8 +71,12 @@ struct Closed {
     /// The servers that have not answered it.
     awaited: ArrayVec<ServerId, 2>,
     committed: bool,
-    queues: Vec<QueueId>,
+    /// Given back once all are published.
+    changes: Changes,
     unpublished: usize,
+    /// The swaps that they wait for, and from when each is published without waiting for the others.
+    awaited_swaps: usize,
+    splits_at: Moment,
     /// No write in it has earlier ones.
     dates: Dates,
     swaps: usize,
@@ -94,6 +98,7 @@ pub struct Log {
     oldest: Dates,
     /// The batches from `finished` on.
     closed: VecDeque<Closed>,
+    spare_changes: Vec<Changes>,
     /// The first batch that is not finished, and the first that is not committed.
     pub finished: BatchNumber,
     pub committed: BatchNumber,
@@ -175,17 +180,6 @@ impl Log {
         }
     }
 
-    fn raise_watermark(&mut self, ctx: &mut Context) {
-        while self.published < self.committed
-            && self.get(self.published).is_some_and(|closed| closed.unpublished == 0)
-        {
-            self.published = self.published.next();
-        }
-        let first = if upheld(Rule::PostPublished) { self.published } else { self.committed };
-        let waiting = self.get(first).map(|closed| closed.version.saturating_sub(1));
-        ctx.watermark = waiting.unwrap_or_else(|| self.last_version());
-    }
-
     #[inline]
     fn get(&mut self, number: BatchNumber) -> Option<&mut Closed> {
         self.closed.get_mut(number.0.checked_sub(self.finished.0)? as usize)
@@ -197,20 +191,14 @@ impl Log {
         self.oldest.stamp
     }
 
-    /// The open batch, to which this key queue is about to add its change. Another stream's may have a
+    /// The open batch, to which the caller is about to add a change. Another stream's may have a
     /// higher number.
     #[inline]
-    pub fn open_batch(
-        &mut self,
-        id: QueueId,
-        stream: Stream,
-        dates: Dates,
-    ) -> (BatchNumber, &mut Builder) {
+    pub fn open_batch(&mut self, stream: Stream, dates: Dates) -> (BatchNumber, &mut OpenBatch) {
         (self.open_dates, self.oldest) = (self.open_dates.min(dates), self.oldest.min(dates));
         let first = self.open_number();
         let (batch, nth) = self.open.open(stream);
-        batch.queues.push(id);
-        (BatchNumber(first.0 + nth), &mut batch.builder)
+        (BatchNumber(first.0 + nth), batch)
     }
 
     /// Adds a missed change to the open batch, or else asks for a segment with room for it.
@@ -243,14 +231,14 @@ impl Log {
         }
     }
 
-    fn close(&mut self, ctx: &Context) {
+    pub fn close(&mut self, ctx: &Context) {
         let marks = self.marks();
         let dates = std::mem::take(&mut self.open_dates);
         while let (number, Some((stream, open))) = (self.open_number(), self.open.next_used()) {
             let batch = open.builder.finish(number, marks, &ctx.checksums);
-            let capacity = open.queues.len();
-            let queues = std::mem::replace(&mut open.queues, Vec::with_capacity(capacity));
-            let (length, unpublished, at) = (batch.length() as usize, queues.len(), ctx.now);
+            let spare = self.spare_changes.pop().unwrap_or_default();
+            let changes = std::mem::replace(&mut open.changes, spare);
+            let (length, unpublished, at) = (batch.length() as usize, changes.list.len(), ctx.now);
             self.bytes += length;
             self.logged += length as u64;
             self.window.sent(length);
@@ -262,7 +250,7 @@ impl Log {
                 stream,
                 length,
                 at,
-                queues,
+                changes,
                 unpublished,
                 dates,
                 ..Closed::default()
@@ -271,9 +259,8 @@ impl Log {
         }
     }
 
-    /// Closes the open batches, and appends every batch that has no place or waits on a stuck server.
+    /// Appends every closed batch that has no place or waits on a stuck server.
     pub fn append(&mut self, ctx: &mut Context) {
-        self.close(ctx);
         let (mut all_placed, mut pauses) = (true, false);
         let (next, marks) = (self.open_number(), self.marks());
         let skip = (self.committed.0 - self.finished.0) as usize;
@@ -338,28 +325,6 @@ impl Log {
         closed.awaited.retain(|awaited| *awaited != server && upheld(Rule::TwoReplicas));
     }
 
-    /// Commits the next batch if it can be, and returns its place and its key queues.
-    pub fn next_committed(&mut self, now: Moment) -> Option<(Address, Vec<QueueId>)> {
-        while self.get(self.committed).is_some_and(|closed| closed.committed) {
-            self.committed = self.committed.next();
-        }
-        let end =
-            if upheld(Rule::CommitInOrder) { self.committed.next() } else { self.open_number() };
-        (self.committed.0..end.0).map(BatchNumber).find_map(|number| {
-            let closed =
-                self.get(number).filter(|closed| closed.awaited.is_empty() && !closed.committed)?;
-            let address = closed.address?;
-            closed.committed = true;
-            let (stream, batch) = (closed.stream, std::mem::take(&mut closed.batch));
-            let (length, at, queues) =
-                (closed.length, closed.at, std::mem::take(&mut closed.queues));
-            self.window.answered(length, at, now);
-            self.segments.committed(number, address);
-            self.open.recycle(stream, batch);
-            Some((address, queues))
-        })
-    }
-
     /// Whether reads wait for a change that cannot be committed, since only one server is usable, and a
     /// recovery would find all that it needs to decide it.
     pub fn is_stranded(&self, ctx: &Context) -> bool {
@@ -367,24 +332,8 @@ impl Log {
             ctx.shown() >= closed.dates.limit || ctx.now >= closed.at + REQUEST_LIMIT
         };
         ctx.map.servers.keys().filter(|&&server| is_usable(ctx, server)).count() < 2
-            && self.closed.iter().any(|it| !it.queues.is_empty() && is_overdue(it))
+            && self.closed.iter().any(|it| !it.committed && it.unpublished > 0 && is_overdue(it))
             && self.segments.are_readable(ctx)
-    }
-
-    pub fn owes_swap(&mut self, number: BatchNumber) {
-        self.get(number).expect("a batch with an unpublished change is not finished").swaps += 1;
-    }
-
-    pub fn swapped(&mut self, number: BatchNumber) {
-        self.get(number).expect("a batch that owes a swap is not finished").swaps -= 1;
-    }
-
-    pub fn owes_missed(&mut self, number: BatchNumber) {
-        self.get(number).expect("a batch that owes a swap is not finished").missed += 1;
-    }
-
-    pub fn kept_missed(&mut self, number: BatchNumber) {
-        self.get(number).expect("a batch with a missed change is not finished").missed -= 1;
     }
 
     /// The first batch that is not yet published and in all current tables. Unlike `finished`, it moves
@@ -392,36 +341,6 @@ impl Log {
     pub fn in_tables(&self) -> BatchNumber {
         let done = self.closed.iter().take_while(|closed| closed.is_in_tables()).count();
         BatchNumber(self.finished.0 + done as u64).min(self.committed)
-    }
-
-    pub fn published(&mut self, number: BatchNumber) {
-        self.get(number)
-            .expect("a batch with an unpublished change is not finished")
-            .unpublished -= 1;
-    }
-
-    /// Each batch's counts agree with the `unpublished` changes and with what write-back still holds.
-    /// A swap that is on its way is known only to the pool, so those give just a lower bound.
-    pub fn audit(&self, unpublished: &[(Fingerprint, BatchNumber, bool)], write_back: &WriteBack) {
-        assert!(self.trim <= self.committed && self.finished <= self.committed);
-        assert_eq!(self.bytes, self.closed.iter().map(|closed| closed.length).sum());
-        let mut counts = vec![[0; 3]; self.closed.len()];
-        let at = |batch: BatchNumber| (batch.0 - self.finished.0) as usize;
-        for &(of, batch, is_committed) in unpublished {
-            let Some(closed) = self.closed.get(at(batch)) else {
-                assert!(!is_committed && self.open.has(of), "an open batch lacks a key queue");
-                continue;
-            };
-            let is_listed = || closed.queues.iter().any(|id| id.of == of);
-            assert!(closed.committed == is_committed && (is_committed || is_listed()));
-            counts[at(batch)][0] += 1;
-        }
-        write_back.missed().for_each(|swap| counts[at(swap.batch)][1] += 1);
-        write_back.unsent().for_each(|swap| counts[at(swap.batch)][2] += 1);
-        for (closed, [unpublished, missed, unsent]) in self.closed.iter().zip(counts) {
-            assert_eq!((closed.unpublished, closed.missed), (unpublished, missed));
-            assert!(closed.swaps >= unsent);
-        }
     }
 
     /// Moves the marks, and looks after the segments.

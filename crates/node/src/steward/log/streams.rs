@@ -2,10 +2,9 @@
 //! and segments of their own, so that a segment dies together and leaves little to move.
 
 use arrayvec::ArrayVec;
-use hotshard_format::Fingerprint;
 use hotshard_format::batch::{Batch, Builder};
 
-use crate::steward::QueueId;
+use super::changes::Changes;
 
 /// Which kind of records a batch or a segment is for.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -23,7 +22,7 @@ pub enum Stream {
 #[derive(Default)]
 pub struct OpenBatch {
     pub builder: Builder,
-    pub queues: Vec<QueueId>,
+    pub changes: Changes,
 }
 
 /// One open batch for each stream. They are numbered in the order of their first use, so they must
@@ -61,8 +60,8 @@ impl Streams {
         self.batches[stream as usize].builder.recycle(batch);
     }
 
-    pub fn has(&self, of: Fingerprint) -> bool {
-        self.batches.iter().any(|batch| batch.queues.iter().any(|id| id.of == of))
+    pub fn changes(&self) -> impl Iterator<Item = &Changes> {
+        self.used.iter().map(|&stream| &self.batches[stream as usize].changes)
     }
 
     /// The next batch, which the caller closes.

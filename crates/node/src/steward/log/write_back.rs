@@ -16,31 +16,46 @@ use hotshard_wire::verb::Verb;
 
 use super::Log;
 use super::catch_up::CatchUp;
+use super::changes::{Logged, Progress};
 use super::missed::Missed;
 use super::watermark::Poster;
 use crate::advance::Advance;
 use crate::context::Context;
 use crate::proof::Held;
 use crate::purpose::Purpose;
-use crate::steward::write::work::Logged;
 
 /// One change of one slot in one table.
 #[derive(Clone, Copy, Debug)]
 pub struct Swap {
     pub of: Fingerprint,
     pub batch: BatchNumber,
+    /// Which of the batch's changes it is.
+    pub nth: u32,
     pub server: ServerId,
     /// The birth of the tables.
     pub born: MapVersion,
     pub position: u32,
     pub old: Cell,
+    /// How many bytes of a cell the table has.
+    pub width: u8,
     pub new: Slot,
     /// The change is not published before the table has it, or is out of use.
     pub awaited: bool,
 }
 
+/// The swaps for one server that are about to be sent together, each with its offset and its new cell.
+#[derive(Default)]
+struct Bundle {
+    swaps: Vec<Swap>,
+    targets: Vec<(u64, Cell)>,
+    /// The highest that a watermark has to cover there.
+    version: u64,
+}
+
 #[derive(Default)]
 pub struct WriteBack {
+    /// They are empty between calls.
+    bundles: Vec<(ServerId, Bundle)>,
     /// Swaps for servers that are not ready, in order. They go first when a link is back.
     unsent: Vec<Swap>,
     missed: Missed,
@@ -49,79 +64,108 @@ pub struct WriteBack {
 }
 
 impl WriteBack {
-    /// Takes a change that has just been committed to each of its shard's tables, and returns how many it awaits.
+    /// Takes the changes of each batch that can be committed to their shards' tables.
+    pub fn follow_commits(&mut self, ctx: &mut Context, log: &mut Log) {
+        while let Some((batch, at, mut changes)) = log.next_committed(ctx.now) {
+            let (mut swaps, mut awaited) = (0, 0);
+            for (nth, logged) in (0..).zip(&mut changes.list) {
+                if logged.progress == Progress::Abandoned {
+                    continue;
+                }
+                logged.new = logged.new.placed(at.segment, at.offset);
+                // An evicted steward may have loaded its heir's slot, but commits nothing after that.
+                assert!(logged.new.is_after(logged.old), "a slot's version only rises");
+                let (sent, awaits) = self.begin(ctx, log, (batch, nth), logged);
+                logged.progress = Progress::Awaits(awaits);
+                (swaps, awaited) = (swaps + sent, awaited + usize::from(awaits));
+            }
+            log.begin_swaps(ctx, batch, changes, [swaps, awaited]);
+            self.send_bundles(ctx);
+        }
+    }
+
+    /// Returns how many swaps the change has, and how many tables it awaits.
     #[inline]
-    pub fn begin(
+    fn begin(
         &mut self,
-        ctx: &mut Context,
+        ctx: &Context,
         log: &mut Log,
-        of: Fingerprint,
-        logged: &Logged,
-    ) -> u8 {
-        let tables = &ctx.shard(of.shard()).tables;
-        let (born, replicas) = (tables.born, tables.replicas.clone());
-        let Logged { batch, position, old, new, .. } = *logged;
-        let layout = ctx.map.layout(of.shard());
+        (batch, nth): (BatchNumber, u32),
+        &Logged { of, position, old, new, .. }: &Logged,
+    ) -> (usize, u8) {
+        let (tables, layout) = (&ctx.shard(of.shard()).tables, ctx.map.layout(of.shard()));
+        let (born, width) = (tables.born, layout.shape().cell_bytes() as u8);
         let (old, cell) = (layout.cell(position, old), layout.cell(position, new));
         let swap = |Extent { server, .. }, awaited| Swap {
             of,
             batch,
+            nth,
             server,
             born,
             position,
             old,
+            width,
             new,
             awaited,
         };
         let mut awaited = 0;
-        for &table in &replicas {
+        for &table in &tables.replicas {
             let is_awaited = awaited == 0 || upheld(Rule::WriteThrough);
             awaited += u8::from(is_awaited);
-            log.owes_swap(batch);
-            self.send(ctx, (table, layout), swap(table, is_awaited), &cell);
+            self.bundle((table, layout), swap(table, is_awaited), cell);
         }
-        for stale in &ctx.shard(of.shard()).tables.stale {
+        for stale in &tables.stale {
             awaited += u8::from(self.missed.add(log, &self.catch_up, swap(stale.replica, true)));
         }
-        awaited
+        (tables.replicas.len(), awaited)
     }
 
     #[inline]
-    fn send(
-        &mut self,
-        ctx: &mut Context,
-        (table, layout): (Extent, Layout),
-        swap: Swap,
-        new: &Cell,
-    ) {
-        let offset = table.offset + layout.shape().offset(swap.position);
-        let verb = Verb::Swap { offset, expected: layout.bytes(&swap.old), new: layout.bytes(new) };
+    fn bundle(&mut self, (table, layout): (Extent, Layout), swap: Swap, new: Cell) {
+        let at = self.bundles.iter().position(|it| it.0 == swap.server).unwrap_or_else(|| {
+            self.bundles.push((swap.server, Bundle::default()));
+            self.bundles.len() - 1
+        });
+        let Bundle { swaps, targets, version } = &mut self.bundles[at].1;
+        swaps.push(swap);
+        targets.push((table.offset + layout.shape().offset(swap.position), new));
         if layout.checks.is_some() {
-            self.poster.note_swap(swap.server, swap.new.version());
-        }
-        if !ctx.pool.send(swap.server, &[verb], Purpose::WriteBack(swap)) {
-            self.unsent.push(swap);
+            *version = swap.new.version().max(*version);
         }
     }
 
-    /// Takes in what a swap found, or nothing if its link broke. Says whether the table has it.
-    #[inline]
+    fn send_bundles(&mut self, ctx: &mut Context) {
+        for (server, bundle) in self.bundles.iter_mut().filter(|it| !it.1.swaps.is_empty()) {
+            let verbs = bundle.swaps.iter().zip(&bundle.targets).map(|(swap, (offset, new))| {
+                let width = usize::from(swap.width);
+                Verb::Swap { offset: *offset, expected: &swap.old[..width], new: &new[..width] }
+            });
+            let purpose = Purpose::WriteBack(bundle.swaps[..].into());
+            if !ctx.pool.send(*server, &Vec::from_iter(verbs), purpose) {
+                self.unsent.extend(&bundle.swaps);
+            }
+            self.poster.note_swap(*server, bundle.version);
+            bundle.swaps.clear();
+            bundle.targets.clear();
+        }
+    }
+
+    /// Takes in what a bundle of swaps found, or nothing if its link broke.
     pub fn swapped(
         &mut self,
         ctx: &mut Context,
         log: &mut Log,
-        swap: Swap,
-        found: Option<&[u8]>,
-    ) -> bool {
-        let Some(found) = found.map(padded) else {
-            self.unsent.push(swap);
-            return false;
-        };
-        let has_it = found == swap.old || self.follow_up(ctx, swap, found);
-        if has_it {
-            log.swapped(swap.batch);
+        swaps: &[Swap],
+        results: Option<&[u8]>,
+    ) {
+        let Some(mut results) = results else { return self.unsent.extend(swaps) };
+        for swap in swaps {
+            let found = results.split_off(..usize::from(swap.width));
+            let found = padded(found.expect("each swap has a result"));
+            if found == swap.old || self.follow_up(ctx, *swap, found) {
+                log.swapped(swap, swap.awaited);
+            }
         }
-        has_it
     }
 
     /// Sends a swap again that has found something else, unless the table has its change, which it says.
@@ -155,17 +199,12 @@ impl WriteBack {
     pub fn send_again(&mut self, ctx: &mut Context, swap: Swap) {
         let Some(table) = current_table(ctx, &swap) else { return self.unsent.push(swap) };
         let layout = ctx.map.layout(swap.of.shard());
-        self.send(ctx, (table, layout), swap, &layout.cell(swap.position, swap.new));
+        self.bundle((table, layout), swap, layout.cell(swap.position, swap.new));
+        self.send_bundles(ctx);
     }
 
-    /// Sends the swaps that had to wait, unless their tables are stale or have left the map. A key
-    /// queue that waited for one of those is shown to `release`.
-    pub fn resume(
-        &mut self,
-        ctx: &mut Context,
-        log: &mut Log,
-        mut release: impl FnMut(Fingerprint),
-    ) {
+    /// Sends the swaps that had to wait, unless their tables are stale or have left the map.
+    pub fn resume(&mut self, ctx: &mut Context, log: &mut Log) {
         let mut swaps = self.missed.recall(log);
         swaps.append(&mut self.unsent);
         swaps.sort_by_key(|swap| swap.batch);
@@ -177,10 +216,7 @@ impl WriteBack {
             let tables = &ctx.shard(swap.of.shard()).tables;
             let is_stale = tables.born == swap.born && tables.stale_on(swap.server).is_some();
             let is_awaited = is_stale && self.missed.add(log, &self.catch_up, swap);
-            log.swapped(swap.batch);
-            if swap.awaited && !is_awaited {
-                release(swap.of);
-            }
+            log.swapped(&swap, swap.awaited && !is_awaited);
         }
     }
 
@@ -191,6 +227,7 @@ impl WriteBack {
     }
 
     pub fn follow_map(&mut self, ctx: &mut Context) {
+        self.bundles.retain(|(server, _)| ctx.map.servers.contains_key(server));
         self.catch_up.follow_map(ctx);
     }
 
@@ -243,9 +280,19 @@ mod tests {
             let (server, of) = (ServerId(1), Fingerprint::new(ShardId(0), 7));
             let mut ctx = with_tables([Extent { server, offset: 0 }]);
             ctx.lease = Moment::NEVER;
-            let (batch, born, position, awaited) = Default::default();
-            let swap =
-                Swap { of, batch, server, born, position, old: flipped(old, 0), new, awaited };
+            let (batch, nth, born, position, width, awaited) = Default::default();
+            let swap = Swap {
+                of,
+                batch,
+                nth,
+                server,
+                born,
+                position,
+                old: flipped(old, 0),
+                width,
+                new,
+                awaited,
+            };
             let mut write_back = WriteBack::default();
             assert!(!write_back.follow_up(&mut ctx, swap, found));
             assert_eq!(write_back.unsent().any(|it| it.old == found), is_replaced, "{found:?}");

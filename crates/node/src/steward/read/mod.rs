@@ -16,7 +16,6 @@ use hotshard_format::time::Moment;
 use self::sketch::Sketch;
 use super::log::Log;
 use super::shard::{STRIDE, ShardState, Shards};
-use super::write::key_queue::KeyQueues;
 use super::{Asker, Waiter};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
@@ -32,7 +31,7 @@ const LOOKUPS_FOR_PLACE: usize = 4;
 const WARMING: (u32, u64, Duration) = (4 << 10, 128 << 20, Duration::from_millis(20));
 
 /// What an answer depends on: the published state, and the changes that are not published yet.
-pub type Sources<'a> = (&'a mut Shards, &'a mut KeyQueues, &'a Log);
+pub type Sources<'a> = (&'a mut Shards, &'a Log);
 
 #[derive(Default)]
 pub struct Reads {
@@ -57,14 +56,12 @@ impl Reads {
     }
 
     /// Answers the lookups that came in since the last poll.
-    pub fn answer_waiting(&mut self, ctx: &mut Context, (shards, queues, log): Sources<'_>) {
+    pub fn answer_waiting(&mut self, ctx: &mut Context, (shards, log): Sources<'_>) {
         let mut waiting = std::mem::take(&mut self.waiting);
         for stride in waiting.chunks(STRIDE) {
             stride.iter().for_each(|&(_, of)| self.sketch.prefetch(of));
             shards.prefetch_for_lookups(stride.iter().map(|&(_, of)| of)).prefetch_searches();
-            stride
-                .iter()
-                .for_each(|&(asker, of)| self.answer(ctx, (shards, queues, log), asker, of));
+            stride.iter().for_each(|&(asker, of)| self.answer(ctx, (shards, log), asker, of));
         }
         waiting.clear();
         self.waiting = waiting;
@@ -74,7 +71,7 @@ impl Reads {
     pub fn answer(
         &mut self,
         ctx: &mut Context,
-        (shards, queues, log): Sources<'_>,
+        (shards, log): Sources<'_>,
         asker: Asker,
         of: Fingerprint,
     ) {
@@ -83,13 +80,13 @@ impl Reads {
         };
         // The origin may have said "unknown" by now, and this lookup would then be the last word.
         if ctx.is_overdue(log.oldest_stamp())
-            && queues.logged_mut(of).is_some_and(|logged| ctx.is_overdue(logged.stamp))
+            && shard.logged_stamp(of.tag()).is_some_and(|stamp| ctx.is_overdue(stamp))
             && upheld(Rule::AwaitOverdue)
         {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
         // A lookup that gets a copy will not come again, so it is no reason to move the shard.
-        if let Some(granted) = self.answer_from_cache(ctx, shard, queues, asker, of) {
+        if let Some(granted) = self.answer_from_cache(ctx, shard, asker, of) {
             shard.load.lookups += u32::from(!granted);
             ctx.counters.lookups_served += 1;
         } else {
@@ -103,7 +100,6 @@ impl Reads {
         &self,
         ctx: &mut Context,
         shard: &mut ShardState,
-        queues: &mut KeyQueues,
         Asker { peer, request }: Asker,
         of: Fingerprint,
     ) -> Option<bool> {
@@ -118,7 +114,7 @@ impl Reads {
             && has_room_for_copy
             && shard.grants_copies()
             && ctx.config.tuning.grants_copies()
-            && queues.logged_mut(of).is_none();
+            && !shard.is_changing(of.tag());
         let cached = shard.cache.get_mut(of.tag())?;
         if granted {
             cached.share_with(peer.seat);
@@ -180,14 +176,14 @@ impl Reads {
     /// Caches a hot key's record, if the slot that it was read for is still the only one.
     pub fn warm(
         &mut self,
-        (shards, queues, _): Sources<'_>,
+        (shards, _): Sources<'_>,
         of: Fingerprint,
         slot: Slot,
         record: Record<'_>,
     ) {
         if let Some(shard) = shards.get_mut(of.shard())
             && matches!(shard.index.find(of.tag()).as_deref(), Some([(_, only)]) if *only == slot)
-            && queues.logged_mut(of).is_none()
+            && !shard.is_changing(of.tag())
         {
             shard.cache.admit(of.tag(), record.into(), &mut self.room);
         }

@@ -26,7 +26,6 @@ use crate::context::Context;
 use crate::proof::Held;
 use crate::purpose::Purpose;
 use crate::steward::Waiter;
-use crate::steward::write::key_queue::KeyQueues;
 
 /// A read of buckets for the index: a page if `page`, else those of the fingerprint's tag.
 #[derive(Debug)]
@@ -131,12 +130,11 @@ impl ShardState {
     pub fn fetched(
         &mut self,
         ctx: &mut Context,
-        queues: &mut KeyQueues,
         fetch: Fetch,
         (server, bytes): (ServerId, Option<&[u8]>),
     ) -> Option<Fetched> {
         let fetched = match bytes.filter(|_| self.epoch == fetch.epoch) {
-            Some(bytes) => self.take_in(ctx, queues, fetch, server, bytes)?,
+            Some(bytes) => self.take_in(ctx, fetch, server, bytes)?,
             None => Fetched::Failed,
         };
         Some(self.ended(fetched))
@@ -152,7 +150,6 @@ impl ShardState {
     fn take_in(
         &mut self,
         ctx: &mut Context,
-        queues: &mut KeyQueues,
         mut fetch: Fetch,
         server: ServerId,
         bytes: &[u8],
@@ -190,7 +187,7 @@ impl ShardState {
             (None, _) => vec![(tables[0], bytes)],
         };
         if self.are_only_unwritten(ctx, &runs, &opinions) {
-            return Some(self.reconcile(ctx, queues, &fetch, &opinions));
+            return Some(self.reconcile(ctx, &fetch, &opinions));
         }
         let opinions = opinions.into_iter().map(|(table, bytes)| (table, bytes.to_vec())).collect();
         let (number, born) = (ctx.proofs.next_number(), self.born);
@@ -229,13 +226,7 @@ impl ShardState {
     }
 
     /// Ends a fetch that has waited for a proof.
-    pub fn fetch_released(
-        &mut self,
-        ctx: &mut Context,
-        queues: &mut KeyQueues,
-        fetch: Fetch,
-        is_proven: bool,
-    ) -> Fetched {
+    pub fn fetch_released(&mut self, ctx: &mut Context, fetch: Fetch, is_proven: bool) -> Fetched {
         let read = fetch.proof.and_then(|number| self.unproven.remove(&number));
         let is_current = |read: &Unproven| {
             let tables = &ctx.shard(self.id).tables.replicas;
@@ -246,7 +237,7 @@ impl ShardState {
         let read = read.filter(|read| is_proven && ctx.holds_lease() && is_current(read));
         let fetched = read.map_or(Fetched::Failed, |read| {
             let opinions = read.opinions.iter().map(|(table, bytes)| (*table, &bytes[..]));
-            self.reconcile(ctx, queues, &fetch, &Vec::from_iter(opinions))
+            self.reconcile(ctx, &fetch, &Vec::from_iter(opinions))
         });
         self.ended(fetched)
     }
@@ -256,14 +247,12 @@ impl ShardState {
     fn reconcile(
         &mut self,
         ctx: &mut Context,
-        queues: &mut KeyQueues,
         fetch: &Fetch,
         opinions: &[(Extent, &[u8])],
     ) -> Fetched {
         let numbers = self.runs(fetch).into_iter().flatten();
         let renews = matches!(fetch.waiter, Waiter::Renewal);
-        let Some((good, flaws)) = Reconciling::run(ctx, (self, queues), renews, numbers, opinions)
-        else {
+        let Some((good, flaws)) = Reconciling::run(ctx, self, renews, numbers, opinions) else {
             return Fetched::Failed;
         };
         // What is kept in memory, and how fast it is loaded, is for the loader to say.
@@ -308,11 +297,11 @@ mod tests {
             let bytes = [7; BUCKET_BYTES as usize];
             let (of, epoch, waiter) = (Fingerprint::new(shard.id, 0), shard.epoch, Waiter::Load);
             let fetch = Fetch { of, epoch, page: Some(0), waiter, first: None, proof: None };
-            shard.fetched(&mut ctx, &mut KeyQueues::default(), fetch, (server, Some(&bytes)));
+            shard.fetched(&mut ctx, fetch, (server, Some(&bytes)));
             assert!(ctx.counters.damaged_slots == 0 && !shard.index.has_bucket(0));
 
             let Some(Held::Fetch(fetch)) = ctx.proofs.next() else { panic!("nothing is held") };
-            shard.fetch_released(&mut ctx, &mut KeyQueues::default(), *fetch, is_proven);
+            shard.fetch_released(&mut ctx, *fetch, is_proven);
             assert_eq!(ctx.counters.damaged_slots > 0, is_proven);
             assert_eq!(shard.index.has_bucket(0), is_proven);
         }

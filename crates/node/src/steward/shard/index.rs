@@ -237,8 +237,14 @@ impl Index {
 
     /// Starts to bring in the run with a position.
     #[inline]
-    pub fn prefetch_slot(&self, position: u32) {
+    pub fn prefetch_run(&self, position: u32) {
         self.run(self.shape.bucket_of(position)).into_iter().for_each(prefetch);
+    }
+
+    #[inline]
+    pub fn prefetch_slot(&self, position: u32) {
+        let run = self.run(self.shape.bucket_of(position));
+        run.into_iter().for_each(|run| run.prefetch(position..position + 1));
     }
 
     /// Starts to bring the runs of the tag's buckets into the processor's cache.

@@ -26,6 +26,7 @@ use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
+use hotshard_format::time::Moment;
 use hotshard_map::{Mark, Shard, ShardLoad};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -38,10 +39,10 @@ pub use self::set::{Ahead, Shards};
 use self::size::Sparseness;
 use self::stage::Stage;
 use self::unclaimed::Latest;
+use super::log::changes::Logged;
 use super::read::cache::Cache;
 use super::upkeep::clean::Cleaning;
 use super::write::ids::Histories;
-use super::write::work::Logged;
 use crate::context::Context;
 
 /// The number of requests whose cache misses overlap.
@@ -114,6 +115,8 @@ struct Fill {
 /// What the shard has in the log.
 #[derive(Default)]
 struct Unpublished {
+    /// The tags that have a change there, each with the earliest stamp of its writes.
+    stamps: FxHashMap<u32, Moment>,
     /// Empty slots that logged changes will fill.
     reserved: FxHashSet<u32>,
     /// The shard has nothing in the log once the batches before this are finished.
@@ -227,9 +230,28 @@ impl ShardState {
         vacancy.map(|(position, slot, _)| (position, slot))
     }
 
+    /// Whether the tag has a change that is logged and not published.
+    #[inline]
+    pub fn is_changing(&self, tag: u32) -> bool {
+        self.logged_stamp(tag).is_some()
+    }
+
+    /// The earliest stamp of the writes in that change.
+    #[inline]
+    pub fn logged_stamp(&self, tag: u32) -> Option<Moment> {
+        self.unpublished.stamps.get(&tag).copied()
+    }
+
     /// Takes note that a change of this slot is in `batch`.
     #[inline]
-    pub fn note_logged(&mut self, (position, old): (u32, Slot), batch: BatchNumber) {
+    pub fn note_logged(
+        &mut self,
+        (tag, stamp): (u32, Moment),
+        (position, old): (u32, Slot),
+        batch: BatchNumber,
+    ) {
+        let earlier = self.unpublished.stamps.insert(tag, stamp);
+        assert!(earlier.is_none(), "a fingerprint has one change in the log at a time");
         self.index.pin(position, batch);
         self.unpublished.needed = self.unpublished.needed.max(batch.next());
         if old.is_empty() {
@@ -240,6 +262,7 @@ impl ShardState {
     /// Puts a committed change in the index.
     #[inline]
     pub fn publish(&mut self, logged: &Logged) {
+        self.unpublished.stamps.remove(&logged.of.tag());
         self.index.set(logged.position, logged.new);
         if logged.old.is_empty() {
             self.unpublished.reserved.remove(&logged.position);
@@ -254,12 +277,13 @@ impl ShardState {
         }
     }
 
-    /// Its counts agree with the `changes` that its key queues have logged, and with a recount.
-    pub fn audit(&self, changes: &[&Logged], in_upkeep: usize) {
-        let Unpublished { reserved, needed } = &self.unpublished;
-        let inserts = changes.iter().filter(|change| change.old.is_empty());
-        assert_eq!(*reserved, inserts.map(|change| change.position).collect());
-        assert!(changes.iter().all(|change| change.batch < *needed));
+    /// Its counts agree with the `changes` that it has in the log, and with a recount.
+    pub fn audit(&self, changes: &[(BatchNumber, &Logged)], in_upkeep: usize) {
+        let Unpublished { stamps, reserved, needed } = &self.unpublished;
+        let inserts = changes.iter().filter(|(_, change)| change.old.is_empty());
+        assert_eq!(*reserved, inserts.map(|(_, change)| change.position).collect());
+        assert!(changes.iter().all(|(batch, it)| batch < needed && self.is_changing(it.of.tag())));
+        assert_eq!(stamps.len(), changes.len());
         assert_eq!(self.in_upkeep as usize, in_upkeep);
         assert!(self.relocating <= self.in_upkeep);
         assert_eq!(self.cache.bytes, self.cache.recount());

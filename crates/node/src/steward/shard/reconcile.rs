@@ -5,18 +5,17 @@
 //! the slot is awaited while a table is out of reach, and lost once none is.
 
 use arrayvec::ArrayVec;
+use hotshard_format::BUCKET_BYTES;
 use hotshard_format::ids::ShardId;
 use hotshard_format::layout::Layout;
 use hotshard_format::slot::Slot;
 use hotshard_format::table::Cell;
-use hotshard_format::{BUCKET_BYTES, Fingerprint};
 use hotshard_map::{Extent, Place};
 use hotshard_wire::verb::Verb;
 
 use super::ShardState;
 use crate::context::Context;
 use crate::purpose::Purpose;
-use crate::steward::write::key_queue::KeyQueues;
 
 const BUCKET: usize = BUCKET_BYTES as usize;
 /// Each awaited slot takes memory, and may keep segments from the cleaner. Beyond this many in a shard,
@@ -33,7 +32,6 @@ pub fn version_of_lost(ctx: &Context, shard: ShardId) -> u64 {
 pub struct Reconciling<'a> {
     ctx: &'a mut Context,
     shard: &'a mut ShardState,
-    queues: &'a mut KeyQueues,
     layout: Layout,
     /// It also rewrites cells that are only unwritten.
     renews: bool,
@@ -47,13 +45,13 @@ impl<'a> Reconciling<'a> {
     /// there. It gives nothing if some position cannot be told yet.
     pub fn run(
         ctx: &'a mut Context,
-        (shard, queues): (&'a mut ShardState, &'a mut KeyQueues),
+        shard: &'a mut ShardState,
         renews: bool,
         numbers: impl Iterator<Item = u32>,
         opinions: &[(Extent, &[u8])],
     ) -> Option<(Vec<Slot>, u32)> {
         let (layout, is_written) = (ctx.map.layout(shard.id), ctx.map.is_written(shard.id));
-        let mut it = Self { ctx, shard, queues, layout, renews, is_written, flaws: 0, damaged: 0 };
+        let mut it = Self { ctx, shard, layout, renews, is_written, flaws: 0, damaged: 0 };
         let mut slots = Vec::new();
         for (at, bucket) in numbers.enumerate() {
             let parts = opinions.iter().map(|&(table, all)| (table, &all[at * BUCKET..][..BUCKET]));
@@ -152,8 +150,7 @@ impl<'a> Reconciling<'a> {
 
     /// Whether the tables may be ahead of the index at this position, which holds `slot`.
     fn is_changing(&mut self, position: u32, slot: Slot) -> bool {
-        self.shard.unpublished.reserved.contains(&position)
-            || self.queues.logged_mut(Fingerprint::new(self.shard.id, slot.tag())).is_some()
+        self.shard.unpublished.reserved.contains(&position) || self.shard.is_changing(slot.tag())
     }
 
     /// Swaps the `good` bytes in for each run of the cells whose bits are set.
@@ -187,8 +184,7 @@ mod tests {
         shard.index.install_page(0, &[]);
         shard.index.settle(3, Slot::LOST);
         let bytes = ctx.map.layout(shard.id).encode(0, [Slot::UNUSED; 8]);
-        let parts = (&mut shard, &mut KeyQueues::default());
-        Reconciling::run(&mut ctx, parts, true, 0..1, &[(table, &bytes)]).unwrap();
+        Reconciling::run(&mut ctx, &mut shard, true, 0..1, &[(table, &bytes)]).unwrap();
         assert!(!shard.index.has_lost_slots() && shard.index.tally.of_table() == Some(0));
     }
 }

@@ -35,18 +35,6 @@ impl Writes {
         self.first_writes(stride).for_each(|queued| prefetch_start(put_value(&queued.write)));
     }
 
-    /// For queues whose changes are about to be written back and published.
-    #[inline]
-    pub(super) fn prefetch_logged(&self, ctx: &Context, shards: &Shards, stride: &[QueueId]) {
-        let ahead = self.prefetch_queues(ctx, shards, stride);
-        let positions = stride.iter().filter_map(|&id| {
-            Some((&shards.get(id.of.shard())?.index, self.queues.get(id)?.logged()?.position))
-        });
-        positions.clone().for_each(|(index, position)| index.prefetch_page(position));
-        ahead.prefetch_cached();
-        positions.for_each(|(index, position)| index.prefetch_slot(position));
-    }
-
     #[inline]
     fn prefetch_queues<'a>(
         &self,

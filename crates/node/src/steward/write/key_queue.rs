@@ -1,5 +1,5 @@
-//! A key queue orders the writes of one fingerprint. It has at most one change in the log at a time;
-//! the writes that arrive meanwhile wait, and are then combined into one record.
+//! A key queue holds the writes of one fingerprint that cannot be logged at once. A fingerprint has at
+//! most one unpublished change; the writes that arrive meanwhile are then combined into one record.
 //!
 //! A queue exists only while it has work, and is always in one [`Stage`]. Every change of stage is
 //! in this file.
@@ -8,10 +8,9 @@
 //!                 ┌─────────────── Stalled ◄─────┬───────────┬────────────┐
 //!                 ▼ retry                        │           │ failed     │ waited too long
 //!   new work ─► Ready ─► Running ─── held up ────┴──────► Reading    AwaitingLog
-//!                         │ ▲ ▲                              │            │
-//!         no work ◄───────┤ │ └────── answered, or room ─────┴────────────┘
-//!                         ▼ └──────── published ─┐
-//!                       Logged ─────────────► Committed
+//!                 ▲       │ │ ▲                              │            │
+//!       published │       │ │ └────── answered, or room ─────┴────────────┘
+//!    AwaitingPublish ◄────┘ └─► no work
 //! ```
 //!
 //! A running queue goes back to `Ready` when the [turn](crate::turn) is spent, and by way of
@@ -30,7 +29,7 @@ use rustc_hash::FxHashSet;
 
 use super::ids::Chore;
 use super::queue_table::{QueueId, QueueTable};
-use super::work::{Kept, Logged, Queued, Task};
+use super::work::{Kept, Queued, Task};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
 use crate::cutoff::Dates;
@@ -38,8 +37,6 @@ use crate::pace::Every;
 use crate::steward::RECHECK;
 use crate::steward::shard::{STRIDE, ShardState};
 
-/// The most that queued writes may add up to. Beyond it they are refused.
-const QUEUE_BYTES: usize = 64 << 20;
 /// The longest wait for a log that moves.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// A step for a write that goes through this many KiB needs a pass. Passes are out for only so many
@@ -67,10 +64,8 @@ enum Stage {
     AwaitingLog,
     /// In the list of those that wait for a pass.
     AwaitingPass,
-    /// In the list of a batch that is not committed.
-    Logged,
-    /// In the list of those whose change may not be published yet.
-    Committed,
+    /// Its fingerprint has an unpublished change.
+    AwaitingPublish,
 }
 
 /// What a queue that still has work waits for.
@@ -79,6 +74,7 @@ pub enum Wait {
     Read,
     Retry,
     Turn,
+    Publish,
     /// A pass for this many KiB.
     Pass(u16),
     /// Room in a log that is committed this far.
@@ -93,7 +89,7 @@ enum Upkeep {
     Due,
     /// Its logged change is all that there was to do.
     Ending,
-    /// The same two, if the cleaner has asked. A flag beside them would take a queue past four cache lines.
+    /// The same two, if the cleaner has asked.
     RelocationDue,
     RelocationEnding,
 }
@@ -107,8 +103,6 @@ impl Upkeep {
 #[derive(Default)]
 pub struct KeyQueue {
     stage: Stage,
-    /// It has one just while it is `Logged` or `Committed`.
-    logged: Option<Logged>,
     writes: VecDeque<Queued>,
     /// What `writes` count against the limit.
     bytes: u32,
@@ -121,17 +115,22 @@ pub struct KeyQueue {
     pub kept: Option<Box<Kept>>,
 }
 
-fn bytes(queued: &Queued) -> u32 {
+#[inline]
+pub fn is_heavy(bytes: usize) -> bool {
+    bytes >> 10 >= HEAVY.into()
+}
+
+/// What a write counts against the limit on those that are queued.
+#[inline]
+pub fn bytes(queued: &Queued) -> u32 {
     (size_of::<KeyQueue>() + size_of::<Queued>() + queued.length) as u32
 }
 
 impl KeyQueue {
-    /// What its next step is for, unless it has no work or has logged a change.
+    /// What its next step is for, unless it has no work.
     #[inline]
     pub fn task(&self) -> Option<Task> {
-        if self.logged().is_some() {
-            None
-        } else if matches!(self.upkeep, Upkeep::Due | Upkeep::RelocationDue) {
+        if matches!(self.upkeep, Upkeep::Due | Upkeep::RelocationDue) {
             Some(Task::Upkeep)
         } else if self.chores.is_some() {
             Some(Task::Chore)
@@ -140,16 +139,9 @@ impl KeyQueue {
         }
     }
 
-    /// Its change that is in the log and not published, committed or not.
     #[inline]
-    pub fn logged(&self) -> Option<&Logged> {
-        self.logged.as_ref()
-    }
-
-    #[inline]
-    pub fn log(&mut self, logged: Logged) {
-        assert!(matches!(self.stage, Stage::Running), "a key has one change in the log at a time");
-        (self.stage, self.logged) = (Stage::Logged, Some(logged));
+    pub fn is_in_upkeep(&self) -> bool {
+        self.upkeep != Upkeep::Unasked
     }
 
     #[inline]
@@ -259,7 +251,6 @@ pub struct KeyQueues {
     stalled: Vec<QueueId>,
     awaiting_log: VecDeque<LogWait>,
     awaiting_pass: VecDeque<(QueueId, u16)>,
-    committed: Vec<QueueId>,
     retry: Every,
     hopeless: Every,
     /// The sum of the queues' `pass`.
@@ -274,8 +265,8 @@ impl KeyQueues {
         self.active.is_empty()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.bytes >= QUEUE_BYTES
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn has_ready(&self) -> bool {
@@ -292,13 +283,13 @@ impl KeyQueues {
 
     /// Whether some queue waits for a thing of which no message will tell.
     pub fn needs_recheck(&self) -> bool {
-        !self.committed.is_empty() || !self.stalled.is_empty() || !self.awaiting_pass.is_empty()
+        !self.stalled.is_empty() || !self.awaiting_pass.is_empty()
     }
 
     #[inline]
-    pub fn push_write(&mut self, of: Fingerprint, queued: Queued) {
+    pub fn push_write(&mut self, queued: Queued) {
         self.bytes += bytes(&queued) as usize;
-        let is_read = queued.is_read();
+        let (of, is_read) = (queued.of, queued.is_read());
         let queue = self.open(of);
         queue.bytes += bytes(&queued);
         queue.writes.push_back(queued);
@@ -329,7 +320,7 @@ impl KeyQueues {
     }
 
     pub fn is_in_upkeep(&self, of: Fingerprint) -> bool {
-        self.find(of).and_then(|id| self.get(id)).is_some_and(|it| it.upkeep != Upkeep::Unasked)
+        self.find(of).and_then(|id| self.get(id)).is_some_and(KeyQueue::is_in_upkeep)
     }
 
     #[inline]
@@ -340,11 +331,6 @@ impl KeyQueues {
     #[inline]
     pub fn get(&self, id: QueueId) -> Option<&KeyQueue> {
         self.active.get(id)
-    }
-
-    #[inline]
-    pub fn logged_mut(&mut self, of: Fingerprint) -> Option<&mut Logged> {
-        self.active.get_mut(self.find(of)?)?.logged.as_mut()
     }
 
     #[inline]
@@ -413,7 +399,7 @@ impl KeyQueues {
                     _ => self.awaiting_log.push_front(wait),
                 }
             }
-            None if queue.logged().is_some() => {}
+            Some(Wait::Publish) => (queue.stage, queue.kept) = (Stage::AwaitingPublish, None),
             None => {
                 queue.reset();
                 self.active.close(id);
@@ -504,40 +490,21 @@ impl KeyQueues {
         }
     }
 
-    /// Takes note that the batch with the queue's change is committed. The caller then tries to
-    /// [`publish`](Self::publish) it.
+    /// Takes note that a change of the fingerprint has been published.
     #[inline]
-    pub fn commit(&mut self, id: QueueId) -> Option<&mut Logged> {
-        let queue = self.active.get_mut(id)?;
-        let logged = queue.logged.as_mut()?;
-        queue.stage = Stage::Committed;
-        Some(logged)
-    }
-
-    /// Hands over the queue's committed change if `may_publish` agrees, and leaves it `Running`.
-    #[inline]
-    pub fn publish(
-        &mut self,
-        id: QueueId,
-        shard: &mut ShardState,
-        may_publish: impl FnOnce(&mut ShardState, &Logged) -> bool,
-    ) -> Option<Logged> {
-        let queue = self.active.get_mut(id).filter(|queue| queue.stage == Stage::Committed)?;
-        if !may_publish(shard, queue.logged()?) {
-            self.committed.push(id);
-            return None;
-        }
+    pub fn published(&mut self, shard: &mut ShardState, of: Fingerprint) {
+        let Some(id) = self.find(of) else { return };
+        let queue = self.active.get_mut(id).expect("it was there a moment ago");
         if matches!(queue.upkeep, Upkeep::Ending | Upkeep::RelocationEnding) {
             queue.end_upkeep(shard);
         }
-        queue.stage = Stage::Running;
-        queue.logged.take()
-    }
-
-    /// The queues whose changes could not be published so far. The caller tries each again.
-    #[inline]
-    pub fn take_committed(&mut self) -> Vec<QueueId> {
-        std::mem::take(&mut self.committed)
+        if queue.stage == Stage::AwaitingPublish && queue.task().is_some() {
+            queue.stage = Stage::Ready;
+            self.ready.push_back(id);
+        } else if queue.stage == Stage::AwaitingPublish {
+            queue.reset();
+            self.active.close(id);
+        }
     }
 
     /// Forgets what queues know of a shard that this node has lost. Their writes will be refused.
@@ -546,7 +513,7 @@ impl KeyQueues {
         for id in Vec::from_iter(all.filter(|id| id.of.shard() == shard)) {
             let queue = self.active.get_mut(id).expect("it was there a moment ago");
             (queue.upkeep, queue.chores) = (Upkeep::Unasked, None);
-            if queue.logged.take().is_some() {
+            if queue.stage == Stage::AwaitingPublish {
                 queue.stage = Stage::Stalled;
                 self.stalled.push(id);
             }
@@ -557,7 +524,7 @@ impl KeyQueues {
 /// Checking the invariants.
 impl KeyQueues {
     /// Each queue is in just the list that its stage says, and the bytes add up.
-    pub fn audit(&self) {
+    pub fn audit(&self, is_changing: impl Fn(Fingerprint) -> bool) {
         let is_stalled = |id: &QueueId| self.get(*id).is_some_and(|it| it.stage == Stage::Stalled);
         let stalled = FxHashSet::from_iter(self.stalled.iter().copied().filter(is_stalled));
         let lists = [
@@ -565,7 +532,6 @@ impl KeyQueues {
             (Vec::from_iter(stalled), Stage::Stalled),
             (self.awaiting_log.iter().map(|it| it.id).collect(), Stage::AwaitingLog),
             (self.awaiting_pass.iter().map(|it| it.0).collect(), Stage::AwaitingPass),
-            (self.committed.clone(), Stage::Committed),
         ];
         for (list, stage) in lists {
             let members = self.active.iter().filter(|(_, queue)| queue.stage == stage);
@@ -575,23 +541,13 @@ impl KeyQueues {
                 "a list is wrong"
             );
         }
-        for (_, queue) in self.active.iter() {
+        for (id, queue) in self.active.iter() {
             assert!(!matches!(queue.stage, Stage::Running), "a key queue was left running");
-            assert_eq!(
-                queue.logged.is_some(),
-                matches!(queue.stage, Stage::Logged | Stage::Committed)
-            );
+            assert!(queue.stage != Stage::AwaitingPublish || is_changing(id.of));
             assert_eq!(queue.bytes, queue.writes.iter().map(bytes).sum());
         }
         assert_eq!(self.passes, self.active.iter().map(|(_, queue)| u32::from(queue.pass)).sum());
         assert_eq!(self.bytes, self.active.iter().map(|(_, queue)| queue.bytes as usize).sum());
-    }
-
-    /// The changes that are logged and not published, each with whether it is committed.
-    pub fn unpublished(&self) -> impl Iterator<Item = (Fingerprint, &Logged, bool)> {
-        self.active.iter().filter_map(|(id, queue)| {
-            Some((id.of, queue.logged()?, queue.stage == Stage::Committed))
-        })
     }
 
     pub fn in_upkeep(&self) -> impl Iterator<Item = Fingerprint> {

@@ -1,11 +1,16 @@
-//! The write path. A write joins its key's queue, which takes steps until the write is in the log.
-//! Once that is committed, and nobody can read the old value any more, it is published.
+//! The write path. A write waits in the inbox for the next cycle. If the index says all that it needs,
+//! it is then logged at once. Any other joins its key's queue, which takes steps until it is in the log.
+//! Once its batch is committed, and nobody can read the old value any more, it is published.
 
 mod ahead;
 mod apply;
+mod blind;
 mod bulk;
+pub mod change;
 pub mod ids;
+mod inbox;
 pub mod key_queue;
+pub mod outlook;
 mod publish;
 pub mod queue_table;
 mod step;
@@ -18,13 +23,14 @@ use hotshard_format::write::{Error, Write};
 use self::apply::put_value;
 use self::bulk::BulkQueue;
 use self::ids::{Done, Ids};
+use self::inbox::Inbox;
 use self::key_queue::{KeyQueue, KeyQueues, Wait};
+use self::outlook::Outlook;
 use self::queue_table::QueueId;
 use self::step::{Pause, WriteStep, longest_entry};
 use self::work::{Fresh, Key, Queued};
 use super::Asker;
 use super::log::Log;
-use super::log::write_back::WriteBack;
 use super::read::Reads;
 use super::shard::{ShardState, Shards};
 use super::spare::Spare;
@@ -34,28 +40,40 @@ use crate::context::Context;
 
 /// Key queues are run this many strides at a time, so that lookups wait behind no more.
 const STRIDES_AT_ONCE: usize = 8;
+/// The most that queued writes may add up to. Beyond it they are refused.
+const QUEUE_BYTES: usize = 64 << 20;
 
 /// The steward's other parts that a write passes through.
 pub struct Parts<'a> {
     pub shards: &'a mut Shards,
     pub log: &'a mut Log,
-    pub write_back: &'a mut WriteBack,
     pub reads: &'a mut Reads,
 }
 
 #[derive(Default)]
 pub struct Writes {
+    pub inbox: Inbox,
     pub queues: KeyQueues,
     pub bulk: BulkQueue,
     pub ids: Ids,
     pub timers: Timers,
+    pub outlook: Outlook,
     behind: bool,
 }
 
 impl Writes {
-    /// Whether more key queues were ready than the last poll ran.
+    /// Whether more writes were ready than the last poll took up.
     pub fn is_behind(&self) -> bool {
         self.behind
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.inbox.is_empty() && self.queues.is_empty() && self.bulk.is_empty()
+    }
+
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.inbox.bytes() + self.queues.bytes() >= QUEUE_BYTES
     }
 
     /// Queues a write from an origin.
@@ -74,32 +92,31 @@ impl Writes {
         if key.len() + longest_put > longest_entry(settings) {
             return asker.reply(ctx, Err(Error::ValueTooLong));
         }
-        if shards.get(of.shard()).is_none() || self.queues.is_full() {
+        if shards.get(of.shard()).is_none() || self.is_full() {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
         let length = key.len() + write.payload();
         let (key, dates) = (Key::from_slice(key), Default::default());
-        let mut queued = Queued { asker, key, write, deadline, dates, length };
+        let mut queued = Queued { of, asker, key, write, deadline, dates, length };
         queued.date(ctx);
         match patience {
             1.. => self.bulk.push(ctx, of, queued, patience),
-            0 => self.queues.push_write(of, queued),
+            0 => self.inbox.push(queued),
         }
     }
 
-    /// Lets the bulk writes whose turn has come join their keys' queues.
+    /// Lets the bulk writes whose turn has come join the inbox.
     pub fn release_bulk(&mut self, ctx: &mut Context, spare: &Spare) {
-        while let Some((of, queued)) = self.bulk.next(ctx, spare) {
-            match self.queues.is_full() {
+        while let Some((_, queued)) = self.bulk.next(ctx, spare) {
+            match self.is_full() {
                 true => queued.asker.turn_away(ctx, Unreadable::ForNow),
-                false => self.queues.push_write(of, queued),
+                false => self.inbox.push(queued),
             }
         }
     }
 
-    /// Publishes what may be, and runs the key queues that can go on.
+    /// Takes up the inbox, and runs the key queues that can go on.
     pub fn serve(&mut self, ctx: &mut Context, parts: &mut Parts<'_>) {
-        self.queues.take_committed().into_iter().for_each(|id| self.publish(ctx, parts, id));
         while self.queues.awaits_log() && !parts.log.is_crowded(ctx) && !ctx.turn.is_spent() {
             let stride = self.queues.first_awaiting_log();
             self.prefetch_reading(ctx, parts, &stride);
@@ -114,6 +131,7 @@ impl Writes {
         }
         self.queues.end_long_waits(ctx, parts.log.committed);
         self.queues.retry_stalled(ctx.now);
+        self.take_inbox(ctx, parts);
         for _ in 0..STRIDES_AT_ONCE {
             self.queues.give_passes();
             if !self.queues.has_ready() || ctx.turn.is_spent() {
@@ -126,7 +144,7 @@ impl Writes {
         self.queues.give_passes();
         self.queues.refuse_hopeless(ctx);
         let is_put_off = self.queues.awaits_log() && ctx.turn.is_spent();
-        self.behind = self.queues.has_ready() || is_put_off;
+        self.behind = self.queues.has_ready() || !self.inbox.is_empty() || is_put_off;
     }
 
     /// Takes a key queue as far as it can go. A record that has just been read for it is copied only
@@ -138,10 +156,11 @@ impl Writes {
         id: QueueId,
         fresh: Fresh<'_>,
     ) {
-        let (ids, timers) = (&mut self.ids, &mut self.timers);
+        let (ids, timers, outlook) = (&mut self.ids, &mut self.timers, self.outlook.at(ctx));
         self.queues.run(id, ctx.now, |queue| {
-            let wait = take_steps(ctx, parts, (ids, timers), (id, queue), fresh);
-            if wait.is_some() && !matches!(fresh, Fresh::Nothing) {
+            let wait = take_steps(ctx, parts, (ids, timers, outlook), (id, queue), fresh);
+            let needs_it = !matches!(wait, None | Some(Wait::Publish));
+            if needs_it && !matches!(fresh, Fresh::Nothing) {
                 queue.kept.get_or_insert_default().add(fresh);
             }
             wait
@@ -160,7 +179,7 @@ impl Writes {
 fn take_steps(
     ctx: &mut Context,
     parts: &mut Parts<'_>,
-    (ids, timers): (&mut Ids, &mut Timers),
+    (ids, timers, outlook): (&mut Ids, &mut Timers, &Outlook),
     (id, queue): (QueueId, &mut KeyQueue),
     fresh: Fresh<'_>,
 ) -> Option<Wait> {
@@ -176,8 +195,12 @@ fn take_steps(
             while queue.pop_chore().is_some() {}
             return None;
         };
+        if shard.is_changing(id.of.tag()) {
+            return Some(Wait::Publish);
+        }
         let (log, sketch) = (&mut *parts.log, &mut parts.reads.sketch);
-        match (WriteStep { ctx, shard, log, sketch, ids, timers, queue, id }).step(task, fresh) {
+        let mut step = WriteStep { ctx, shard, log, sketch, ids, timers, outlook, queue, id };
+        match step.step(task, fresh) {
             Ok(()) => queue.give_pass_back(),
             Err(Pause::Heavy(kib)) => return Some(Wait::Pass(kib)),
             Err(Pause::Reading) => return Some(Wait::Read),
@@ -189,7 +212,7 @@ fn take_steps(
             }
         }
     }
-    None
+    queue.is_in_upkeep().then_some(Wait::Publish)
 }
 
 fn turn_away(ctx: &mut Context, queue: &mut KeyQueue, why: Unreadable) {

@@ -1,54 +1,47 @@
-//! The second half of a write: once it is committed, write it back, and once all current tables
-//! have it, publish it and acknowledge it.
+//! The second half of a batch: once it is committed, write its changes back, and once all current
+//! tables have them, publish and acknowledge them.
 
-use hotshard_format::Fingerprint;
-use hotshard_format::checksum::Address;
+use hotshard_format::write::Error;
 
-use super::queue_table::QueueId;
-use super::work::{Change, Fresh, Logged};
 use super::{Parts, Writes};
 use crate::context::Context;
-use crate::steward::shard::{STRIDE, ShardState};
+use crate::steward::log::changes::{Change, Changes, Logged, Progress};
+use crate::steward::shard::{STRIDE, Shards};
 
 impl Writes {
-    /// Goes on with the changes of each batch that has just been committed.
-    pub fn follow_commits(&mut self, ctx: &mut Context, parts: &mut Parts<'_>) {
-        while let Some((at, queues)) = parts.log.next_committed(ctx.now) {
-            for stride in queues.chunks(STRIDE) {
-                self.prefetch_logged(ctx, parts.shards, stride);
-                stride.iter().for_each(|&id| self.commit(ctx, parts, id, at));
-                stride.iter().for_each(|&id| self.publish(ctx, parts, id));
+    /// Makes the committed changes visible that may be. The others are tried again by later polls.
+    pub fn publish(&mut self, ctx: &mut Context, parts: &mut Parts<'_>) {
+        let Parts { shards, log, reads, .. } = parts;
+        log.publish(ctx, |ctx, Changes { list, replies }| {
+            let mut published = 0;
+            for stride in list.chunks_mut(STRIDE) {
+                prefetch_slots(shards, stride);
+                for logged in stride.iter_mut().filter(|it| it.progress == Progress::Awaits(0)) {
+                    let shard = shards.get_mut(logged.of.shard());
+                    let Some(shard) = shard.filter(|it| it.barriers_passed(ctx)) else { continue };
+                    shard.publish(logged);
+                    (logged.progress, published) = (Progress::Published, published + 1);
+                    if let Change::Value(record) = &mut logged.change {
+                        reads.replace_cached(shard, logged.of.tag(), record.take());
+                    }
+                    for nth in logged.replies.clone() {
+                        let (asker, result) = &mut replies[nth as usize];
+                        asker.reply(ctx, std::mem::replace(result, Err(Error::Unknown)));
+                    }
+                    self.queues.published(shard, logged.of);
+                }
             }
-        }
+            published
+        });
     }
+}
 
-    fn commit(&mut self, ctx: &mut Context, parts: &mut Parts<'_>, id: QueueId, at: Address) {
-        let (of, Some(logged)) = (id.of, self.queues.commit(id)) else { return };
-        logged.new = logged.new.placed(at.segment, at.offset);
-        // An evicted steward may have loaded its heir's slot, but commits nothing after that.
-        assert!(logged.new.is_after(logged.old), "a slot's version only rises");
-        logged.awaited = parts.write_back.begin(ctx, parts.log, of, logged);
-    }
-
-    /// Takes note that a table has a key queue's change, or is out of use.
-    pub fn in_table(&mut self, of: Fingerprint) {
-        self.queues.logged_mut(of).into_iter().for_each(|logged| logged.awaited -= 1);
-    }
-
-    /// Makes a key queue's committed change visible if it may be. If not, a later poll tries again.
-    pub(super) fn publish(&mut self, ctx: &mut Context, parts: &mut Parts<'_>, id: QueueId) {
-        let of = id.of;
-        let Some(shard) = parts.shards.get_mut(of.shard()) else { return };
-        let may_publish = |shard: &mut ShardState, logged: &Logged| {
-            logged.awaited == 0 && shard.barriers_passed(ctx)
-        };
-        let Some(logged) = self.queues.publish(id, shard, may_publish) else { return };
-        shard.publish(&logged);
-        if let Change::Value(record) = logged.change {
-            parts.reads.replace_cached(shard, of.tag(), record);
-        }
-        parts.log.published(logged.batch);
-        logged.replies.into_iter().for_each(|(asker, result)| asker.reply(ctx, result));
-        self.advance(ctx, parts, id, Fresh::Nothing);
-    }
+/// Each loop reads only what the one before has asked for, so the stride's cache misses overlap.
+#[inline]
+fn prefetch_slots(shards: &Shards, stride: &[Logged]) {
+    let due = stride.iter().filter(|it| it.progress == Progress::Awaits(0));
+    let positions = due.filter_map(|it| Some((&shards.get(it.of.shard())?.index, it.position)));
+    positions.clone().for_each(|(index, position)| index.prefetch_page(position));
+    positions.clone().for_each(|(index, position)| index.prefetch_run(position));
+    positions.for_each(|(index, position)| index.prefetch_slot(position));
 }

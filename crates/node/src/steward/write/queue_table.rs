@@ -1,7 +1,6 @@
 //! Holds the key queues side by side, so that whoever has a queue's id knows its address.
 //!
-//! A write comes back to its queue three times, each time with cold caches. Only a new write has to
-//! search for it.
+//! A queue that has waited for a read is thus found again with no search.
 
 use hotshard_format::Fingerprint;
 use hotshard_wire::prefetch::{prefetch, prefetch_whole};
@@ -175,8 +174,8 @@ mod tests {
     }
 
     #[test]
-    fn a_key_queue_takes_four_cache_lines() {
-        assert_eq!(size_of::<Place<KeyQueue>>(), 4 * 64);
+    fn a_key_queue_takes_two_cache_lines() {
+        assert_eq!(size_of::<Place<KeyQueue>>(), 2 * 64);
     }
 
     proptest! {

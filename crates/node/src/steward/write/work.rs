@@ -1,11 +1,10 @@
-//! What a key queue holds: writes that have not begun, what it has read for them, and the change that
-//! it has logged.
+//! What a key queue holds: writes that have not begun, and what it has read for them.
 
-use hotshard_format::ids::BatchNumber;
+use hotshard_format::Fingerprint;
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
-use hotshard_format::write::{Error, Outcome, Write};
+use hotshard_format::write::Write;
 use smallvec::SmallVec;
 
 use crate::context::Context;
@@ -14,10 +13,10 @@ use crate::owned_record::OwnedRecord;
 use crate::steward::Asker;
 
 pub type Key = SmallVec<[u8; 32]>;
-pub type Replies = SmallVec<[(Asker, Result<Outcome, Error>); 1]>;
 
 /// A write that has not begun.
 pub struct Queued {
+    pub of: Fingerprint,
     pub asker: Asker,
     pub key: Key,
     pub write: Write,
@@ -54,29 +53,6 @@ impl Queued {
             |step: &Write| matches!(step, Write::Delete { .. } | Write::DeleteIfEquals(_));
         !self.write.stores() && !self.write.steps().iter().any(deletes)
     }
-}
-
-/// What a logged change does to its key.
-pub enum Change {
-    /// The record only moves, so copies stay good.
-    Relocation,
-    /// With the record to cache, if the key is hot and alone under its tag.
-    Value(Option<OwnedRecord>),
-}
-
-/// A change that is in the log and not yet published.
-pub struct Logged {
-    pub batch: BatchNumber,
-    /// The earliest stamp of its writes.
-    pub stamp: Moment,
-    pub position: u32,
-    pub old: Slot,
-    /// Relative to the batch until that is committed.
-    pub new: Slot,
-    /// How many tables it waits for, once it is committed.
-    pub awaited: u8,
-    pub change: Change,
-    pub replies: Replies,
 }
 
 /// What has just been read for a key queue, and is still in the frame that brought it.

@@ -8,16 +8,20 @@ use hotshard_format::slot::Slot;
 use hotshard_format::time::Uptime;
 use hotshard_format::write::{Error, Outcome, Write};
 use hotshard_map::Space;
+use smallvec::SmallVec;
 
-use super::{Applied, Known, Pause, WriteStep, longest_entry};
+use super::{Known, Pause, WriteStep, longest_entry, terms};
 use crate::channel::pool::Unreadable;
 use crate::cutoff::Dates;
 use crate::large_replies::{LARGE_REPLY, large_bytes};
+use crate::steward::log::changes::{Change, Reply};
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
-use crate::steward::write::apply::{State, Terms, growth, is_blind, returns_value};
+use crate::steward::write::apply::{State, growth, is_blind, returns_value};
 use crate::steward::write::ids::{self, Gate, Passage, lost_until, remember_until};
-use crate::steward::write::work::{Change, Key, Queued, Replies};
+use crate::steward::write::work::{Key, Queued};
+
+type Replies = SmallVec<[Reply; 4]>;
 
 /// One key, while its writes are applied.
 struct Group<'a> {
@@ -148,7 +152,8 @@ impl WriteStep<'_> {
         lost_until(self.ctx, loss).and(loss)
     }
 
-    fn apply_queued(&mut self, group: &mut Group<'_>) -> Applied {
+    /// Gives the replies to the writes that it has applied, and the earliest of their dates.
+    fn apply_queued(&mut self, group: &mut Group<'_>) -> (Replies, Dates) {
         let space = self.ctx.map.globals.space;
         let (mut replies, mut bytes, mut dates) = (Replies::new(), 0, Dates::NONE);
         let (key, may_store) = (group.key, space.has_room() && group.has_place);
@@ -178,7 +183,9 @@ impl WriteStep<'_> {
             };
             let work = std::mem::take(&mut group.state.work) + queued.length + large_bytes(&result);
             self.ctx.turn.pay(work);
-            share.pay(if is_first { 0 } else { work });
+            if !is_first {
+                share.pay(work);
+            }
             if result == Err(Error::TryAgain) {
                 queued.asker.turn_away(self.ctx, Unreadable::ForNow);
                 continue;
@@ -228,9 +235,7 @@ impl WriteStep<'_> {
         }
         let has_id = write.steps().iter().any(|step| step.id().is_some());
         let until = if has_id { remember_until(self.ctx) } else { Until::NEVER };
-        let room = longest_entry(&self.ctx.map.settings) - key.len();
-        let (wall, from, turn) = (self.ctx.wall, self.ctx.expiry_from, self.ctx.turn.fresh());
-        let terms = Terms { wall, from, until, room, turn };
+        let terms = terms(self.ctx, key, until);
         match self.ctx.map.globals.space {
             Space::Crowded => state.apply_unless_it_grows(write, terms),
             _ => state.apply(write, terms),

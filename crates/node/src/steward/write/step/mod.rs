@@ -4,12 +4,9 @@ mod combine;
 mod unlogged;
 mod upkeep;
 
-use std::borrow::Cow;
-use std::time::Duration;
-
-use hotshard_format::batch::{Entry, USUAL_REPLY, USUAL_UPDATE, Update};
 use hotshard_format::ids::BatchNumber;
-use hotshard_format::record::{Record, Role};
+use hotshard_format::record::Record;
+use hotshard_format::seen::Until;
 use hotshard_format::slot::Slot;
 use hotshard_map::Settings;
 
@@ -18,22 +15,21 @@ use crate::context::Context;
 use crate::cutoff::Dates;
 use crate::owned_record::OwnedRecord;
 use crate::purpose::Reader;
+use crate::steward::Waiter;
 use crate::steward::log::Log;
-use crate::steward::log::streams::Stream;
+use crate::steward::log::changes::{Change, Reply};
 use crate::steward::read::sketch::Sketch;
 use crate::steward::shard::ShardState;
 use crate::steward::shard::index::Candidates;
-use crate::steward::upkeep::clean::footprint;
-use crate::steward::upkeep::timers::{End, Timers};
+use crate::steward::upkeep::timers::Timers;
+use crate::steward::write::apply::Terms;
+use crate::steward::write::blind::{self, needs_no_value};
+use crate::steward::write::change::Logger;
 use crate::steward::write::ids::Ids;
 use crate::steward::write::key_queue::KeyQueue;
+use crate::steward::write::outlook::Outlook;
 use crate::steward::write::queue_table::QueueId;
-use crate::steward::write::work::{Change, Fresh, Logged, Readings, Replies, Task};
-use crate::steward::{Asker, Waiter};
-
-/// A logged write cannot be refused, and has yet to stand in the servers' queues: for its append, and perhaps
-/// for its swap. So it needs this many times their length before its limit, up to half the longest deadline.
-const QUEUES_AHEAD: (u32, Duration) = (3, Duration::from_millis(900));
+use crate::steward::write::work::{Fresh, Readings, Task};
 
 /// Why a key queue cannot go on now.
 pub enum Pause {
@@ -47,9 +43,6 @@ pub enum Pause {
     TurnAway(Unreadable),
 }
 
-/// The replies to the writes of one change, and the earliest of their dates.
-type Applied = (Replies, Dates);
-
 /// A slot of the key queue's tag: its position, its content, and its record unless that is lost.
 type Known<'a> = (u32, Slot, Option<Record<'a>>);
 
@@ -61,6 +54,7 @@ pub struct WriteStep<'a> {
     pub sketch: &'a mut Sketch,
     pub ids: &'a mut Ids,
     pub timers: &'a mut Timers,
+    pub outlook: &'a Outlook,
     pub queue: &'a mut KeyQueue,
     pub id: QueueId,
 }
@@ -68,6 +62,13 @@ pub struct WriteStep<'a> {
 /// The most that a key and its value may add up to, so that a batch has room for replies too.
 pub fn longest_entry(settings: &Settings) -> usize {
     settings.segment_bytes as usize / 3
+}
+
+/// The terms for a write of this key that is applied now.
+#[inline]
+pub fn terms(ctx: &Context, key: &[u8], until: Until) -> Terms {
+    let room = longest_entry(&ctx.map.settings) - key.len();
+    Terms { wall: ctx.wall, from: ctx.expiry_from, until, room, turn: ctx.turn.fresh() }
 }
 
 impl From<Unreadable> for Pause {
@@ -81,12 +82,13 @@ impl WriteStep<'_> {
     pub fn step(&mut self, task: Task, fresh: Fresh<'_>) -> Result<(), Pause> {
         let kept = self.queue.kept.take();
         let result = self.step_with(task, Readings(fresh, kept.as_deref()));
-        self.queue.kept = kept.filter(|_| self.queue.logged().is_none());
+        self.queue.kept = kept;
         result
     }
 
     fn step_with(&mut self, task: Task, readings: Readings<'_>) -> Result<(), Pause> {
-        let reads_only = self.log.is_backed_up() || self.has_late_table();
+        let reads_only =
+            self.log.is_backed_up() || self.outlook.has_late_table(self.ctx, self.shard.id);
         if !self.shard.takes_writes(self.ctx) || reads_only && !self.has_unlogged_read() {
             return Err(Pause::Stalled);
         }
@@ -111,6 +113,9 @@ impl WriteStep<'_> {
         if task == Task::Write {
             self.queue.lacks_pass(stored).map(Pause::Heavy).map_or(Ok(()), Err)?;
         }
+        if task == Task::Write && !reads_only && self.write_blind(&found)? {
+            return Ok(());
+        }
         self.read_records(&found, readings)?;
         if !reads_only {
             self.wait_for_window()?;
@@ -130,21 +135,26 @@ impl WriteStep<'_> {
         result
     }
 
-    /// A change could not be published now. While it is not logged, it can still be refused in time.
+    /// Logs the queue's only write with no read if it can, and says whether it did.
     #[inline]
-    fn has_late_table(&self) -> bool {
-        let tables = &self.ctx.shard(self.shard.id).tables.replicas;
-        tables.iter().any(|table| self.ctx.pool.is_stuck(table.server, self.ctx.now))
+    fn write_blind(&mut self, found: &Candidates) -> Result<bool, Pause> {
+        let (writes, tag) = (self.queue.writes(), self.id.of.tag());
+        let only = writes.front().filter(|it| writes.len() == 1 && needs_no_value(&it.write));
+        let place = only.and_then(|it| blind::place(self.ctx, self.shard, (tag, &it.key), found));
+        let Some(place) = place else { return Ok(false) };
+        self.wait_for_window()?;
+        let queued = self.queue.pop_write().expect("it was there a moment ago");
+        let Self { ctx, shard, log, timers, sketch, .. } = self;
+        Logger { ctx, shard, log, timers }.write_blind(sketch, place, queued);
+        Ok(true)
     }
 
     /// Refuses the writes that would hardly be published in time, or that are older than the steward's
     /// hold on the shard. Says whether none is left.
-    /// Bulky records need twice as long, since a few that meet on one server double its queue.
     #[inline]
     fn refuse_late(&mut self, stored: u32) -> bool {
         let length = self.queue.writes().front().map_or(0, |queued| queued.length);
-        let times = QUEUES_AHEAD.0 << u32::from(length.max(stored as usize) >= BULKY as usize);
-        let ahead = (times * self.ctx.pool.backlog()).min(QUEUES_AHEAD.1);
+        let ahead = self.outlook.time_needed(length.max(stored as usize));
         let now = self.ctx.shown();
         let stamp = self.ctx.cutoff.of_heir(self.shard.id, now).unwrap_or_default();
         self.queue.refuse(self.ctx, Dates { stamp, limit: now + ahead });
@@ -158,7 +168,7 @@ impl WriteStep<'_> {
     }
 
     /// Makes sure that each slot's record is read, cached or lost. A tag is never taken for the key.
-    /// Even a put needs the whole record, since only its checksum vouches for its key and its ids.
+    /// It takes the whole record, since only its checksum vouches for its key and its ids.
     #[inline]
     fn read_records(&mut self, found: &Candidates, readings: Readings<'_>) -> Result<(), Pause> {
         for &(_, slot) in found {
@@ -178,77 +188,21 @@ impl WriteStep<'_> {
         Ok(())
     }
 
-    /// Appends the slot's next content and the replies to the open batch. A change of value also
-    /// recalls the key's copies, while the batch is on its way.
     fn log(
         &mut self,
         position: u32,
         old: Slot,
         record: Option<Record<'_>>,
         change: Change,
-        (replies, dates): Applied,
+        applied: (impl IntoIterator<Item = Reply>, Dates),
     ) -> BatchNumber {
-        let (ctx, shard, tag) = (&mut *self.ctx, &mut *self.shard, self.id.of.tag());
-        let stream = match change {
-            Change::Relocation => Stream::Moved,
-            Change::Value(Some(_)) => Stream::Hot,
-            Change::Value(None) => Stream::New,
-        };
-        let lead = self.log.lead();
-        let (batch, builder) = self.log.open_batch(self.id, stream, dates);
-        let new = record.map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums));
-        let new = match shard.index.shape().is_former {
-            true => new.after(old),
-            false => new.with_version(lead + batch.0),
-        };
-        builder.entry(&Entry::Update(Update {
-            shard: shard.id,
-            epoch: shard.epoch,
-            position,
-            slot: new,
-        }));
-        for (Asker { peer, request }, result) in &replies {
-            let (origin, request, result) = (peer.incarnation, *request, Cow::Borrowed(result));
-            builder.entry(&Entry::Reply { origin, request, result });
-        }
-        self.log.close_if_long(ctx);
-        ctx.counters.records += 1;
-        if let Some(at) = record.and_then(End::of) {
-            self.timers.set(at, self.id.of, new.size(), ctx.config.memory_budget);
-            if stream != Stream::Moved {
-                self.timers.written.0 += 1;
-                self.timers.written.1 += u64::from(new.size());
-            }
-        }
-        let room = |slot: Slot| match slot.is_empty() {
-            true => 0,
-            false => i64::from(footprint(slot.size(), ctx.map.settings.segment_bytes)),
-        };
-        ctx.grown += room(new) - room(old);
-        if !replies.is_empty()
-            || record.is_some_and(|it| it.role == Role::Chunk) && stream != Stream::Moved
-        {
-            let bytes = record.map_or(0, |record| record.length())
-                + USUAL_UPDATE
-                + USUAL_REPLY * replies.len();
-            ctx.counters.stored_bytes += bytes as u64;
-        }
-        shard.note_logged((position, old), batch);
-        if let Some(entry) = shard.cache.get_mut(tag).filter(|_| matches!(change, Change::Value(_)))
-        {
-            entry.written(ctx.peers.len());
-            entry.recall(ctx, self.id.of);
-        }
-        self.queue.log(Logged {
-            batch,
-            stamp: dates.stamp,
-            position,
-            old,
-            new,
-            awaited: 0,
+        let Self { ctx, shard, log, timers, id, .. } = self;
+        Logger { ctx, shard, log, timers }.log(
+            id.of.tag(),
+            (position, old),
+            record,
             change,
-            replies,
-        });
-        batch
+            applied,
+        )
     }
 }

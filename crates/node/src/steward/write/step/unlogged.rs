@@ -9,10 +9,10 @@ use hotshard_format::time::NotAhead;
 use hotshard_format::write::Error;
 use hotshard_map::Proposal;
 
-use super::{Known, Pause, WriteStep, longest_entry};
+use super::{Known, Pause, WriteStep, terms};
 use crate::channel::pool::Unreadable;
 use crate::large_replies::large_bytes;
-use crate::steward::write::apply::{State, Terms};
+use crate::steward::write::apply::State;
 
 impl WriteStep<'_> {
     /// A read passes the writes before it. None of those has been answered, and an origin that needs
@@ -57,9 +57,7 @@ impl WriteStep<'_> {
                 queued.asker.turn_away(self.ctx, Unreadable::ForNow);
                 continue;
             }
-            let (until, turn) = (Until::NEVER, self.ctx.turn.fresh());
-            let room = longest_entry(&self.ctx.map.settings) - queued.key.len();
-            let terms = Terms { wall, from: self.ctx.expiry_from, until, room, turn };
+            let terms = terms(self.ctx, &queued.key, Until::NEVER);
             let is_lost = own.is_none() && records.clone().any(|record| record.is_none());
             let result =
                 if is_lost { Err(Error::DataLoss) } else { state.apply(queued.write, terms) };

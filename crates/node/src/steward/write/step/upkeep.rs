@@ -7,19 +7,15 @@ use hotshard_format::slot::Slot;
 use hotshard_map::{SegmentState, Space};
 use zerocopy::IntoBytes;
 
-use super::{Applied, Known, Pause, WriteStep, longest_entry};
+use super::{Known, Pause, WriteStep, longest_entry};
 use crate::channel::pool::Unreadable;
-use crate::cutoff::Dates;
 use crate::owned_record::OwnedRecord;
+use crate::steward::log::changes::Change;
 use crate::steward::shard::index::Candidates;
 use crate::steward::upkeep::timers::End;
 use crate::steward::write::apply::State;
+use crate::steward::write::change::unasked;
 use crate::steward::write::ids::{Done, Need, Recent, forgetting_time, lost_until};
-use crate::steward::write::work::{Change, Replies};
-
-fn unasked() -> Applied {
-    (Replies::new(), Dates::NONE)
-}
 
 impl WriteStep<'_> {
     /// The most that upkeep adds to the log, or `None` if there is nothing to relocate or expire.

@@ -1,0 +1,168 @@
+//! Follows each batch from its commit until its changes are published and in all tables.
+
+use hotshard_format::checksum::Address;
+use hotshard_format::ids::{BatchNumber, ShardId};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::Moment;
+
+use super::Log;
+use super::changes::{Changes, Logged, Progress};
+use super::write_back::{Swap, WriteBack};
+use crate::context::Context;
+use crate::steward::RECHECK;
+
+/// The lists of this many published batches are kept for use again.
+const SPARES: usize = 8;
+
+impl Log {
+    /// Commits the next batch if it can be, and returns its place. Its changes are to be given back
+    /// to [`Self::begin_swaps`].
+    pub(super) fn next_committed(
+        &mut self,
+        now: Moment,
+    ) -> Option<(BatchNumber, Address, Changes)> {
+        while self.get(self.committed).is_some_and(|closed| closed.committed) {
+            self.committed = self.committed.next();
+        }
+        let end =
+            if upheld(Rule::CommitInOrder) { self.committed.next() } else { self.open_number() };
+        (self.committed.0..end.0).map(BatchNumber).find_map(|number| {
+            let closed =
+                self.get(number).filter(|closed| closed.awaited.is_empty() && !closed.committed)?;
+            let address = closed.address?;
+            closed.committed = true;
+            let (stream, batch) = (closed.stream, std::mem::take(&mut closed.batch));
+            let (length, at, changes) =
+                (closed.length, closed.at, std::mem::take(&mut closed.changes));
+            self.window.answered(length, at, now);
+            self.segments.committed(number, address);
+            self.open.recycle(stream, batch);
+            Some((number, address, changes))
+        })
+    }
+
+    /// The batches of one cycle share the frames of their swaps, so those leave once the last is committed.
+    pub(super) fn begin_swaps(
+        &mut self,
+        ctx: &mut Context,
+        number: BatchNumber,
+        changes: Changes,
+        [swaps, awaited]: [usize; 2],
+    ) {
+        let closed = self.get(number).expect("it has just been committed");
+        (closed.changes, closed.awaited_swaps) = (changes, awaited);
+        (closed.swaps, closed.splits_at) = (closed.swaps + swaps, ctx.now + RECHECK);
+        let at = closed.at;
+        ctx.pool_is_due |= self.get(number.next()).is_none_or(|next| next.at > at);
+    }
+
+    pub(super) fn owes_swap(&mut self, number: BatchNumber) {
+        self.get(number).expect("a batch with a missed change is not finished").swaps += 1;
+    }
+
+    /// Takes note that a swap is owed no more, and perhaps that its change need not wait for that table.
+    #[inline]
+    pub(super) fn swapped(&mut self, swap: &Swap, releases: bool) {
+        let closed = self.get(swap.batch).expect("a batch that owes a swap is not finished");
+        closed.swaps -= 1;
+        closed.awaited_swaps -= usize::from(releases);
+        if releases
+            && let Progress::Awaits(tables) = &mut closed.changes.list[swap.nth as usize].progress
+        {
+            *tables -= 1;
+        }
+    }
+
+    pub(super) fn owes_missed(&mut self, number: BatchNumber) {
+        self.get(number).expect("a batch that owes a swap is not finished").missed += 1;
+    }
+
+    pub(super) fn kept_missed(&mut self, number: BatchNumber) {
+        self.get(number).expect("a batch with a missed change is not finished").missed -= 1;
+    }
+
+    /// Shows `publish` the changes of each batch that is in its tables, and from time to time those of one that
+    /// a late table or a barrier holds up. It says how many it has published.
+    #[inline]
+    pub fn publish(
+        &mut self,
+        ctx: &mut Context,
+        mut publish: impl FnMut(&mut Context, &mut Changes) -> usize,
+    ) {
+        let skip = self.published.0.saturating_sub(self.finished.0) as usize;
+        for closed in self.closed.range_mut(skip..).filter(|it| it.committed && it.unpublished > 0)
+        {
+            if closed.awaited_swaps == 0 || closed.splits_at <= ctx.now {
+                closed.unpublished -= publish(ctx, &mut closed.changes);
+                closed.splits_at = ctx.now + RECHECK;
+            }
+            if closed.unpublished > 0 {
+                ctx.wake_at(closed.splits_at);
+                continue;
+            }
+            let mut changes = std::mem::take(&mut closed.changes);
+            if self.spare_changes.len() < SPARES {
+                changes.list.clear();
+                changes.replies.clear();
+                self.spare_changes.push(changes);
+            }
+        }
+        self.raise_watermark(ctx);
+    }
+
+    pub(super) fn raise_watermark(&mut self, ctx: &mut Context) {
+        while self.published < self.committed
+            && self.get(self.published).is_some_and(|closed| closed.unpublished == 0)
+        {
+            self.published = self.published.next();
+        }
+        let first = if upheld(Rule::PostPublished) { self.published } else { self.committed };
+        let waiting = self.get(first).map(|closed| closed.version.saturating_sub(1));
+        let watermark = waiting.unwrap_or_else(|| self.last_version());
+        ctx.pool_is_due |= std::mem::replace(&mut ctx.watermark, watermark) < watermark;
+    }
+
+    /// Gives up the unpublished changes of a shard that this node has lost.
+    pub fn abandon(&mut self, ctx: &Context, shard: ShardId) {
+        self.close(ctx);
+        let all = self.closed.iter_mut().flat_map(|closed| &mut closed.changes.list);
+        for logged in all.filter(|it| it.of.shard() == shard && it.progress != Progress::Published)
+        {
+            logged.progress = Progress::Abandoned;
+        }
+    }
+
+    /// The changes that are logged and may yet be published, each with its batch.
+    pub fn unpublished(&self) -> impl Iterator<Item = (BatchNumber, &Logged)> {
+        let batches = self.closed.iter().map(|closed| &closed.changes).chain(self.open.changes());
+        let all = (self.finished.0..)
+            .zip(batches)
+            .flat_map(|(number, it)| it.list.iter().map(move |it| (BatchNumber(number), it)));
+        all.filter(|(_, it)| matches!(it.progress, Progress::Uncommitted | Progress::Awaits(_)))
+    }
+
+    /// Each batch's counts agree with its changes and with what write-back still holds.
+    /// A swap that is on its way is known only to the pool, so those give just a lower bound.
+    pub fn audit(&self, write_back: &WriteBack) {
+        assert!(self.trim <= self.committed && self.finished <= self.committed);
+        assert_eq!(self.bytes, self.closed.iter().map(|closed| closed.length).sum());
+        let mut counts = vec![[0; 2]; self.closed.len()];
+        let at = |batch: BatchNumber| (batch.0 - self.finished.0) as usize;
+        write_back.missed().for_each(|swap| counts[at(swap.batch)][0] += 1);
+        write_back.unsent().for_each(|swap| counts[at(swap.batch)][1] += 1);
+        for (closed, [missed, unsent]) in self.closed.iter().zip(counts) {
+            let (mut unpublished, mut awaited) = (0, 0);
+            for logged in &closed.changes.list {
+                unpublished += usize::from(logged.progress != Progress::Published);
+                match logged.progress {
+                    Progress::Uncommitted => assert!(!closed.committed),
+                    Progress::Awaits(tables) => awaited += usize::from(tables),
+                    Progress::Published => assert!(closed.committed),
+                    Progress::Abandoned => panic!("a change outlived its shard"),
+                }
+            }
+            let kept = [closed.unpublished, closed.awaited_swaps, closed.missed];
+            assert!(kept == [unpublished, awaited, missed] && closed.swaps >= unsent);
+        }
+    }
+}

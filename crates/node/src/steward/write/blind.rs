@@ -1,0 +1,79 @@
+//! Logs a put or a delete from what the index alone says of its key, with no read and no key queue.
+
+use hotshard_format::record::{Content, Kind};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::seen::Until;
+use hotshard_format::slot::Slot;
+use hotshard_format::write::{Error, Write};
+use hotshard_map::Space;
+
+use super::apply::{State, is_blind};
+use super::change::Logger;
+use super::ids::lost_until;
+use super::step::terms;
+use super::work::Queued;
+use crate::channel::pool::Unreadable;
+use crate::context::Context;
+use crate::steward::log::changes::Change;
+use crate::steward::read::sketch::Sketch;
+use crate::steward::shard::ShardState;
+
+/// Whether the write needs to know no more than whether its key exists, and of what kind it is.
+#[inline]
+pub fn needs_no_value(write: &Write) -> bool {
+    is_blind(write) || matches!(write, Write::Delete { return_old: false })
+}
+
+/// The key's slot, or a vacancy if it has none, provided that the slots `found` under its tag leave
+/// no doubt, and that its record has nothing to carry over.
+///
+/// A key whose record was lost may have a second slot. And only a record says whether it has expired.
+#[inline]
+pub fn place(
+    ctx: &Context,
+    shard: &mut ShardState,
+    (tag, key): (u32, &[u8]),
+    found: &[(u32, Slot)],
+) -> Option<(u32, Slot)> {
+    match *found {
+        _ if ctx.map.globals.space != Space::Ample => None,
+        [(position, slot)] => {
+            let is_own = slot.proof() == Some(ctx.checksums.of_key(key))
+                || !upheld(Rule::ProvenKey) && slot.is_visible();
+            (is_own && !slot.is_expiring()).then_some((position, slot))
+        }
+        [] if shard.renewal.may_delete => None,
+        [] if lost_until(ctx, ctx.map.ageing.accepted_loss).is_some() => None,
+        [] => shard.vacancy(tag),
+        _ => None,
+    }
+}
+
+impl Logger<'_> {
+    /// Applies a write that [needs no value](needs_no_value) at its [`place`].
+    #[inline]
+    pub fn write_blind(self, sketch: &mut Sketch, place: (u32, Slot), queued: Queued) {
+        let Queued { of, asker, key, write, dates, length, .. } = queued;
+        let mut state = match place.1 {
+            old if old.is_empty() => State::default(),
+            old => {
+                let kind = if old.proves_hash() { Kind::Hash } else { Kind::String };
+                State::from(Content { kind, ..Content::default() })
+            }
+        };
+        let result = state.apply(write, terms(self.ctx, &key, Until::NEVER));
+        self.ctx.turn.pay(state.work + length);
+        if matches!(result, Err(Error::TryAgain)) {
+            return asker.turn_away(self.ctx, Unreadable::ForNow);
+        }
+        self.shard.load.writes += 1;
+        self.ctx.counters.writes_served += 1;
+        if !state.changed {
+            return asker.reply(self.ctx, result);
+        }
+        let is_cached = self.shard.cache.get_mut(of.tag()).map(|it| it.requested()).is_some();
+        let record = state.record(&key);
+        let cached = record.filter(|_| is_cached || sketch.sees(of)).map(Into::into);
+        self.log(of.tag(), place, record, Change::Value(cached), (Some((asker, result)), dates));
+    }
+}

@@ -1,0 +1,99 @@
+//! Puts one change into the log. Every change of a slot passes through here.
+
+use std::borrow::Cow;
+
+use hotshard_format::Fingerprint;
+use hotshard_format::batch::{Entry, USUAL_REPLY, USUAL_UPDATE, Update};
+use hotshard_format::ids::BatchNumber;
+use hotshard_format::record::{Record, Role};
+use hotshard_format::slot::Slot;
+
+use crate::context::Context;
+use crate::cutoff::Dates;
+use crate::steward::Asker;
+use crate::steward::log::Log;
+use crate::steward::log::changes::{Change, Logged, Progress, Reply};
+use crate::steward::log::streams::{OpenBatch, Stream};
+use crate::steward::shard::ShardState;
+use crate::steward::upkeep::clean::footprint;
+use crate::steward::upkeep::timers::{End, Timers};
+
+/// In place of the replies and dates of a change that no caller waits for.
+pub fn unasked() -> (Option<Reply>, Dates) {
+    (None, Dates::NONE)
+}
+
+pub struct Logger<'a> {
+    pub ctx: &'a mut Context,
+    pub shard: &'a mut ShardState,
+    pub log: &'a mut Log,
+    pub timers: &'a mut Timers,
+}
+
+impl Logger<'_> {
+    /// Appends the slot's next content and the replies to the open batch. A change of value also
+    /// recalls the key's copies, while the batch is on its way. `dates` are the earliest of its writes.
+    #[inline]
+    pub fn log(
+        self,
+        tag: u32,
+        (position, old): (u32, Slot),
+        record: Option<Record<'_>>,
+        change: Change,
+        (replies, dates): (impl IntoIterator<Item = Reply>, Dates),
+    ) -> BatchNumber {
+        let Self { ctx, shard, log, timers } = self;
+        let stream = match change {
+            Change::Relocation => Stream::Moved,
+            Change::Value(Some(_)) => Stream::Hot,
+            Change::Value(None) => Stream::New,
+        };
+        let (of, lead) = (Fingerprint::new(shard.id, tag), log.lead());
+        let (batch, OpenBatch { builder, changes }) = log.open_batch(stream, dates);
+        let new = record.map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums));
+        let new = match shard.index.shape().is_former {
+            true => new.after(old),
+            false => new.with_version(lead + batch.0),
+        };
+        let update = Update { shard: shard.id, epoch: shard.epoch, position, slot: new };
+        builder.entry(&Entry::Update(update));
+        let first = changes.replies.len();
+        changes.replies.extend(replies);
+        for (Asker { peer, request }, result) in &changes.replies[first..] {
+            let (origin, request, result) = (peer.incarnation, *request, Cow::Borrowed(result));
+            builder.entry(&Entry::Reply { origin, request, result });
+        }
+        let replies = first as u32..changes.replies.len() as u32;
+        let (answered, progress) = (replies.len(), Progress::Uncommitted);
+        changes.list.push(Logged { of, position, old, new, progress, change, replies });
+        log.close_if_long(ctx);
+        shard.note_logged((tag, dates.stamp), (position, old), batch);
+
+        ctx.counters.records += 1;
+        let room = |slot: Slot| match slot.is_empty() {
+            true => 0,
+            false => i64::from(footprint(slot.size(), ctx.map.settings.segment_bytes)),
+        };
+        ctx.grown += room(new) - room(old);
+        let end = record.and_then(End::of);
+        if let Some(at) = end {
+            timers.set(at, of, new.size(), ctx.config.memory_budget);
+        }
+        if stream == Stream::Moved {
+            return batch;
+        }
+        if end.is_some() {
+            timers.written.0 += 1;
+            timers.written.1 += u64::from(new.size());
+        }
+        if answered > 0 || record.is_some_and(|it| it.role == Role::Chunk) {
+            let bytes = record.map_or(0, |it| it.length()) + USUAL_UPDATE + USUAL_REPLY * answered;
+            ctx.counters.stored_bytes += bytes as u64;
+        }
+        if let Some(entry) = shard.cache.get_mut(tag) {
+            entry.written(ctx.peers.len());
+            entry.recall(ctx, of);
+        }
+        batch
+    }
+}
