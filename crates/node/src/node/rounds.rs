@@ -89,7 +89,7 @@ impl Node {
         let (ctx, steward) = (&self.ctx, &self.life.steward);
         let expects_frames =
             steward.has_shards() || self.origin.has_started_lookups() || self.reader.has_started();
-        if expects_frames {
+        if expects_frames && !steward.is_swapping() {
             ctx.scheduler.rest(ctx.now).min(self.longest_wait() / 2)
         } else {
             Duration::ZERO

@@ -173,6 +173,11 @@ impl Steward {
         writes.publish(ctx, &mut parts);
     }
 
+    /// Whether changes are on their way to the tables, so that readers meet them unsettled until the answers are in.
+    pub fn is_swapping(&self) -> bool {
+        self.log.is_swapping()
+    }
+
     /// When the writes that have gathered are to get their proof.
     pub fn proof_due(&self, ctx: &Context) -> Moment {
         self.writes.inbox.proof_due(ctx)

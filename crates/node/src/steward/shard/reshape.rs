@@ -20,12 +20,17 @@ use crate::steward::log::Log;
 
 const LONG_FREEZE: Duration = Duration::from_millis(10);
 
+/// Advice is kept for this long, which is well before the planner gives it up and plans afresh.
+const ADVICE_KEEPS: Duration = Duration::from_millis(500);
+
 #[derive(Default)]
 pub struct Reshaper {
     /// The shards that are not in [`Stage::Serving`], oldest first.
     reshaping: Vec<ShardId>,
     /// Releases for epochs that this node's map has not reached.
     early_releases: FxHashMap<ShardId, Epoch>,
+    /// Advice that a rebuild stands in the way of, with when it came. The loss of a server may end that rebuild.
+    put_off: Vec<(Advice, Moment)>,
 }
 
 impl Reshaper {
@@ -35,10 +40,18 @@ impl Reshaper {
 
     /// Takes the planner's advice, if the shard is free to be reshaped.
     pub fn advised(&mut self, ctx: &Context, shards: &mut Shards, advice: Advice) {
+        self.consider(ctx, shards, (advice, ctx.now));
+    }
+
+    fn consider(&mut self, ctx: &Context, shards: &mut Shards, (advice, came): (Advice, Moment)) {
         if let Some(shard) = shards.get_mut(advice.shard).filter(|it| it.epoch == advice.epoch)
-            && (rebuild_allows_advice(ctx, shard) && shard.stage.is_serving())
+            && shard.stage.is_serving()
+            && ctx.now - came < ADVICE_KEEPS
             && ctx.shard(shard.id).placement != advice.placement
         {
+            if !rebuild_allows_advice(ctx, shard) {
+                return self.put_off.push((advice, came));
+            }
             shard.stage.advise(advice.placement, ctx.now);
             self.reshaping.push(shard.id);
         }
@@ -65,6 +78,7 @@ impl Reshaper {
 
     /// Takes each reshape as far as it can go.
     pub fn poll(&mut self, ctx: &mut Context, shards: &mut Shards, log: &Log) {
+        std::mem::take(&mut self.put_off).into_iter().for_each(|it| self.consider(ctx, shards, it));
         self.reshaping.retain(|&id| {
             let Some(shard) = shards.get_mut(id) else { return false };
             follow_advice(ctx, shard);

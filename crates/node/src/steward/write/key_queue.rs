@@ -475,14 +475,17 @@ impl KeyQueues {
         self.awaiting_log.pop_front().map(|wait| wait.id)
     }
 
-    /// Refuses the writes that have waited too long for a log that is now committed this far.
+    /// Refuses the writes that have waited too long for a log that is now committed this far. That
+    /// only helps those that have come since, so the end of a burst waits on.
     #[inline]
     pub fn end_long_waits(&mut self, ctx: &mut Context, committed: BatchNumber) {
         let now = ctx.now;
+        let is_fed = self.awaiting_log.back().is_some_and(|last| now - last.since < PATIENCE / 2);
         while let Some(wait) = self.awaiting_log.pop_front_if(|first| now - first.since > PATIENCE)
         {
             // A log that stands still waits for a server to be given up, and will then catch up.
-            let due = if wait.committed < committed { Moment::NEVER } else { ctx.shown() };
+            let due =
+                if is_fed && wait.committed < committed { Moment::NEVER } else { ctx.shown() };
             self.run(wait.id, now, |queue| {
                 queue.refuse_due(ctx, due);
                 Some(Wait::Retry)
