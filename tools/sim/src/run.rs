@@ -68,6 +68,9 @@ impl World {
             self.read_everything()?;
             self.count_keys()?;
             self.write_again()?;
+        } else {
+            self.repeat_old_ids();
+            self.finish_jobs()?;
         }
         self.compare_coordinators()
     }

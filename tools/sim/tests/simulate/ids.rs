@@ -60,6 +60,15 @@ pub fn records_lost_while_ids_spill(seed: u64) -> Plan {
     plan
 }
 
+/// Two of three servers are lost, and the steward has no room to cache records. A table survives, so the
+/// keys are put anew even if a write was stuck in the log.
+pub fn records_with_ids_lost(seed: u64) -> Plan {
+    let mut plan = busy_counters(seed);
+    (plan.setup.reckless, plan.setup.servers, plan.setup.node_memory) = (true, 3, 1 << 10);
+    let loss = Fault::LoseLog { down: 10 * MILLI };
+    Plan { scenes: vec![at(500, Who::AnyNode, &[(0, Who::Subject, loss)])], ..plan }
+}
+
 /// The random faults of any theme, with the load of [`busy_counters`] and ids that soon expire.
 fn busy_counters_in_any_weather(seed: u64) -> Plan {
     let mut plan = Plan::themed(Theme::TURNS[seed as usize % Theme::TURNS.len()], seed);

@@ -18,7 +18,7 @@ use crate::frozen::{
 };
 use crate::ids::{
     busy_counters, death_before_a_chunk_has_its_slot, records_lost_while_ids_spill,
-    steward_in_the_past,
+    records_with_ids_lost, steward_in_the_past,
 };
 use crate::script::{SEGMENT, assert_reaches, at, crash, cut, on, plan, run_without};
 use crate::watermarks::{
@@ -272,7 +272,7 @@ rules! {
     chunk_before_drop: ChunkBeforeDrop, death_before_a_chunk_has_its_slot;
     load_chunks: LoadChunks, busy_counters;
     forget_lost_ids: ForgetLostIds, records_lost_while_ids_spill;
-    refuse_lost_ids: RefuseLostIds, records_lost_while_ids_spill;
+    refuse_lost_ids: RefuseLostIds, records_with_ids_lost;
     reap_before_forgetting: ReapBeforeForgetting, ahead_with_no_room;
     shared_clock: SharedClock, steward_in_the_past;
 }
