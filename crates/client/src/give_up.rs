@@ -3,7 +3,8 @@
 //! A write is stamped [well before](hotshard_format::time::FINAL_AFTER) its deadline, however late the
 //! node gets to it. So from that deadline on, `Unknown` is as final as if the node had said it.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
@@ -18,6 +19,8 @@ use crate::jobs::Kind;
 const GRACE: (Duration, Duration) = (Duration::from_millis(30), Duration::from_millis(100));
 /// An idle pipeline keeps memory for at most this many jobs.
 const KEPT_PLACES: usize = 4096;
+/// So many jobs begin, at least, between two passes over all times.
+const LEAST_TIDIED: usize = 32;
 
 pub(crate) struct GiveUp {
     pub at: Moment,
@@ -61,41 +64,70 @@ impl GiveUp {
 pub(crate) struct Flights {
     /// With its caller's token. One that was given up keeps its place until the node ends it too.
     all: Slab<Option<(u64, GiveUp)>>,
-    by_time: BTreeSet<(Moment, usize)>,
+    /// Each place with its time. A job that ends leaves its entry behind, since to find it would cost
+    /// more than all else here, but the first entry is always that of a job that is awaited.
+    by_time: BinaryHeap<Reverse<(Moment, usize)>>,
+    /// The number of entries at which those that were left behind are cleared away.
+    tidy_at: usize,
 }
 
 impl Flights {
     /// Returns the token for the node.
     #[inline]
     pub fn begin(&mut self, token: u64, give_up: GiveUp) -> u64 {
+        if self.by_time.len() >= self.tidy_at {
+            self.by_time.retain(|entry| is_awaited(&self.all, entry));
+            self.tidy_at = 2 * self.by_time.len() + LEAST_TIDIED;
+        }
         let (at, place) = (give_up.at, self.all.insert(Some((token, give_up))));
-        self.by_time.insert((at, place));
+        self.by_time.push(Reverse((at, place)));
         place as u64
     }
 
-    /// Returns the caller's token and result, unless the job was given up.
+    /// Takes the node's results, and adds to `out` those that were not given up, with their callers' tokens.
     #[inline]
-    pub fn end(&mut self, place: u64, done: Done) -> Option<(u64, Done)> {
-        let flight = self.all.remove(place as usize);
+    pub fn end(&mut self, results: impl Iterator<Item = (u64, Done)>, out: &mut Vec<(u64, Done)>) {
+        results.for_each(|(place, done)| {
+            if let Some((token, give_up)) = self.all.remove(place as usize) {
+                out.push((token, give_up.end_with(Some(done))));
+            }
+        });
         if self.all.is_empty() && self.all.capacity() > KEPT_PLACES {
-            self.all = Slab::new();
+            *self = Self::default();
         }
-        let (token, give_up) = flight?;
-        self.by_time.remove(&(give_up.at, place as usize));
-        Some((token, give_up.end_with(Some(done))))
+        self.skip_ended();
+    }
+
+    #[inline]
+    fn skip_ended(&mut self) {
+        while self.by_time.peek().is_some_and(|entry| !is_awaited(&self.all, entry)) {
+            self.by_time.pop();
+        }
     }
 
     #[inline]
     pub fn next_due(&self) -> Option<Moment> {
-        self.by_time.first().map(|(at, _)| *at)
+        self.by_time.peek().map(|Reverse((at, _))| *at)
     }
 
+    #[inline]
     pub fn give_up(&mut self, now: Moment, out: &mut Vec<(u64, Done)>) {
-        while let Some((_, place)) = self.by_time.first().copied().filter(|(at, _)| *at <= now) {
-            self.by_time.pop_first();
+        while let Some(&Reverse((_, place))) = self.by_time.peek().filter(|it| it.0.0 <= now) {
+            self.by_time.pop();
             let ended = self.all[place].take_if(|(_, give_up)| give_up.is_due(now));
             out.extend(ended.map(|(token, give_up)| (token, give_up.end_with(None))));
-            self.by_time.extend(self.all[place].as_ref().map(|(_, give_up)| (give_up.at, place)));
+            let later = self.all[place].as_ref().map(|(_, give_up)| Reverse((give_up.at, place)));
+            self.by_time.extend(later);
+            self.skip_ended();
         }
     }
+}
+
+/// Whether the job in an entry's place is to be given up at that entry's time.
+#[inline]
+fn is_awaited(
+    all: &Slab<Option<(u64, GiveUp)>>,
+    &Reverse((at, place)): &Reverse<(Moment, usize)>,
+) -> bool {
+    matches!(all.get(place), Some(Some((_, give_up))) if give_up.at == at)
 }

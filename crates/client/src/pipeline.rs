@@ -201,9 +201,7 @@ impl Pipeline {
     fn collect(&mut self) {
         // The clock is read first, so that a result which came before then always counts.
         let now = self.flights.next_due().map(|_| Moment(clock::boot_nanos()));
-        for (place, done) in self.mailbox.take() {
-            self.answered.extend(self.flights.end(place, done));
-        }
+        self.flights.end(self.mailbox.take(), &mut self.answered);
         now.into_iter().for_each(|now| self.flights.give_up(now, &mut self.answered));
     }
 
