@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
-use hotshard_node::{Done, Job};
+use hotshard_node::{Done, Job, Lookups};
 use slab::Slab;
 
 use crate::jobs::Kind;
@@ -24,7 +24,9 @@ const LEAST_TIDIED: usize = 32;
 
 pub(crate) struct GiveUp {
     pub at: Moment,
-    end: Done,
+    kind: Kind,
+    /// A batch as it was sent. It is boxed so that other jobs are small to keep.
+    batch: Option<Box<Lookups>>,
     /// It is a write, and has not been given more time yet.
     may_wait_again: bool,
 }
@@ -32,13 +34,13 @@ pub(crate) struct GiveUp {
 impl GiveUp {
     #[inline]
     pub fn of(job: &Job, began: Moment, deadline: Moment) -> Self {
-        let (end, grace) = match job {
+        let (batch, grace) = match job {
             Job::Lookups(lookups) => {
-                (Done::Lookups(lookups.clone()), ((deadline - began) / 10).clamp(GRACE.0, GRACE.1))
+                (Some(Box::new(lookups.clone())), ((deadline - began) / 10).clamp(GRACE.0, GRACE.1))
             }
-            _ => (Kind::of(job).failure(Error::Unknown), GRACE.1),
+            _ => (None, GRACE.1),
         };
-        Self { at: deadline + grace, end, may_wait_again: job.is_write() }
+        Self { at: deadline + grace, kind: Kind::of(job), batch, may_wait_again: job.is_write() }
     }
 
     /// Whether the time has come. If a write's has long passed, the whole process may have stood
@@ -50,13 +52,22 @@ impl GiveUp {
         now >= self.at
     }
 
-    /// The job's result, given the node's if there is one. A node that has stopped gives an empty
-    /// batch for each that it had, and no empty one is ever sent to it.
+    /// The job's result, given the node's if there is one.
     #[inline]
     pub fn end_with(self, done: Option<Done>) -> Done {
-        let is_lost = |done: &Done| matches!(done, Done::Lookups(batch) if batch.is_empty());
-        done.filter(|done| !is_lost(done)).unwrap_or(self.end)
+        done.filter(|done| !is_lost(done)).unwrap_or_else(|| self.end())
     }
+
+    #[cold]
+    fn end(self) -> Done {
+        self.batch.map_or_else(|| self.kind.failure(Error::Unknown), |batch| Done::Lookups(*batch))
+    }
+}
+
+/// A node that has stopped gives an empty batch for each that it had, and no empty one is ever sent to it.
+#[inline]
+fn is_lost(done: &Done) -> bool {
+    matches!(done, Done::Lookups(batch) if batch.is_empty())
 }
 
 /// A pipeline's jobs that the node has not ended. It knows each by its place here.
@@ -86,12 +97,19 @@ impl Flights {
 
     /// Takes the node's results, and adds to `out` those that were not given up, with their callers' tokens.
     #[inline]
-    pub fn end(&mut self, results: impl Iterator<Item = (u64, Done)>, out: &mut Vec<(u64, Done)>) {
-        results.for_each(|(place, done)| {
-            if let Some((token, give_up)) = self.all.remove(place as usize) {
-                out.push((token, give_up.end_with(Some(done))));
+    pub fn end(&mut self, mut results: Vec<(u64, Done)>, out: &mut Vec<(u64, Done)>) {
+        // Results are large, and another core wrote them. So they are copied once, and all together.
+        let first = out.len();
+        out.append(&mut results);
+        let is_given_up = |(token, done): &mut (u64, Done)| {
+            let Some((callers, give_up)) = self.all.remove(*token as usize) else { return true };
+            *token = callers;
+            if is_lost(done) {
+                *done = give_up.end();
             }
-        });
+            false
+        };
+        out.extract_if(first.., is_given_up).for_each(drop);
         if self.all.is_empty() && self.all.capacity() > KEPT_PLACES {
             *self = Self::default();
         }
@@ -115,7 +133,7 @@ impl Flights {
         while let Some(&Reverse((_, place))) = self.by_time.peek().filter(|it| it.0.0 <= now) {
             self.by_time.pop();
             let ended = self.all[place].take_if(|(_, give_up)| give_up.is_due(now));
-            out.extend(ended.map(|(token, give_up)| (token, give_up.end_with(None))));
+            out.extend(ended.map(|(token, give_up)| (token, give_up.end())));
             let later = self.all[place].as_ref().map(|(_, give_up)| Reverse((give_up.at, place)));
             self.by_time.extend(later);
             self.skip_ended();

@@ -39,7 +39,13 @@ impl Mailbox {
     /// Takes all results.
     #[inline]
     pub fn take(&self) -> impl Iterator<Item = (u64, Done)> {
-        self.results.take().flatten()
+        self.take_deliveries().flatten()
+    }
+
+    /// The same, in the lists in which they came.
+    #[inline]
+    pub fn take_deliveries(&self) -> impl Iterator<Item = Vec<(u64, Done)>> + use<> {
+        self.results.take()
     }
 
     /// Has the next delivery wake `waker`. Returns false instead if results wait already.

@@ -24,7 +24,6 @@ pub struct Pending<T>(State<T>);
 /// Turns the end of a job into what the caller asked for.
 pub(crate) type Convert<T> = fn(Done) -> Result<T, Error>;
 
-#[expect(clippy::large_enum_variant, reason = "nearly every request is sent")]
 enum State<T> {
     Ready(Option<Result<T, Error>>),
     Sent { mailbox: Arc<Mailbox>, convert: Convert<T>, give_up: GiveUp, alarm: Option<Arc<Alarm>> },

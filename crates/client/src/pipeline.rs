@@ -98,9 +98,9 @@ impl Pipeline {
     /// in its time or never, but if its steward has not answered by then, it waits for up to the limit
     /// to learn which.
     #[inline]
-    pub fn submit(&mut self, token: u64, job: Job, within: Duration) {
+    pub fn submit(&mut self, token: u64, mut job: Job, within: Duration) {
         let now = Moment(clock::boot_nanos());
-        let job = self.begin(job, now);
+        self.begin(&mut job, now);
         self.queue(token, job, now, (within, crate::REQUEST_LIMIT));
     }
 
@@ -116,11 +116,11 @@ impl Pipeline {
     /// waits until `in_doubt` to learn what became of it.
     #[doc(hidden)]
     #[inline]
-    pub fn submit_until(&mut self, token: u64, job: Job, deadline: Instant, in_doubt: Instant) {
+    pub fn submit_until(&mut self, token: u64, mut job: Job, deadline: Instant, in_doubt: Instant) {
         // In this order, time that passes between the two readings only shortens the job's life.
         let now = Moment(clock::boot_nanos());
         let within = deadline.saturating_duration_since(Instant::now());
-        let job = self.begin(job, now);
+        self.begin(&mut job, now);
         if job.is_write() && within < LEAST_WRITE_TIME {
             return self.answered.push((token, Done::Write(Err(Error::TryAgain))));
         }
@@ -133,12 +133,15 @@ impl Pipeline {
     }
 
     #[inline]
-    fn begin(&mut self, job: Job, now: Moment) -> Job {
-        let Some(flow) = &mut self.flow else { return job };
-        if let Job::Lookups(lookups) = &job {
+    fn begin(&mut self, job: &mut Job, now: Moment) {
+        let Some(flow) = &mut self.flow else { return };
+        if let Job::Lookups(lookups) = job {
             flow.look_up(lookups.len());
         }
-        if job.is_write() { job.yielding(flow.begin_write_at(now)) } else { job }
+        let patience = if job.is_write() { flow.begin_write_at(now) } else { Duration::ZERO };
+        if !patience.is_zero() {
+            *job = std::mem::replace(job, Job::Count).yielding(patience);
+        }
     }
 
     #[inline]
@@ -196,13 +199,13 @@ impl Pipeline {
         }
     }
 
-    /// Takes in the node's results, and ends the jobs that it is late with.
+    /// Adds the node's results to `out`, and ends the jobs that it is late with.
     #[inline]
-    fn collect(&mut self) {
+    fn collect(flights: &mut Flights, mailbox: &Mailbox, out: &mut Vec<(u64, Done)>) {
         // The clock is read first, so that a result which came before then always counts.
-        let now = self.flights.next_due().map(|_| Moment(clock::boot_nanos()));
-        self.flights.end(self.mailbox.take(), &mut self.answered);
-        now.into_iter().for_each(|now| self.flights.give_up(now, &mut self.answered));
+        let now = flights.next_due().map(|_| Moment(clock::boot_nanos()));
+        mailbox.take_deliveries().for_each(|results| flights.end(results, out));
+        now.into_iter().for_each(|now| flights.give_up(now, out));
     }
 
     /// Flushes, and does one turn of the node's work on this thread. If there is none it may sleep
@@ -225,9 +228,9 @@ impl Pipeline {
     #[inline]
     pub fn drain(&mut self, out: &mut Vec<(u64, Done)>) {
         let before = out.len();
-        self.collect();
-        self.is_armed &= self.answered.is_empty();
         out.append(&mut self.answered);
+        Self::collect(&mut self.flights, &self.mailbox, out);
+        self.is_armed &= out.len() == before;
         if let Some(flow) = &mut self.flow {
             let writes = out[before..].iter().filter(|(_, done)| matches!(done, Done::Write(_)));
             writes.for_each(|_| flow.end_write());
@@ -240,7 +243,7 @@ impl Pipeline {
         if std::mem::take(&mut self.drove) {
             self.store.stop_driving();
         }
-        self.collect();
+        Self::collect(&mut self.flights, &self.mailbox, &mut self.answered);
         self.is_armed = self.answered.is_empty() && self.mailbox.arm(&self.waker);
         if self.is_armed {
             self.set_alarm();

@@ -66,9 +66,8 @@ struct Asked {
 }
 
 /// A request that is due and has not started.
-#[expect(clippy::large_enum_variant, reason = "a box would cost each auction an allocation")]
 enum Drawn {
-    Auction(Lookups, Asked),
+    Auction(Asked),
     Update(Pick),
     /// An auction that has lost half of its time already. Dropping it costs next to nothing, so a
     /// generator that is behind still gives the store the others in good time.
@@ -99,7 +98,8 @@ struct Loop<'a, T> {
     shifts_passed: usize,
     flights: Slab<Flight>,
     keys_under_way: usize,
-    spare: Vec<(Lookups, Asked)>,
+    spare_asked: Vec<Asked>,
+    spare_lookups: Vec<Lookups>,
     found: Offered,
 }
 
@@ -117,7 +117,8 @@ impl<'a> Run<'a> {
             shifts_passed: 0,
             flights: Slab::new(),
             keys_under_way: 0,
-            spare: Vec::new(),
+            spare_asked: Vec::new(),
+            spare_lookups: Vec::new(),
             found: Offered::default(),
         };
         state.go();
@@ -192,16 +193,11 @@ impl<T: Target> Loop<'_, T> {
         if Duration::from_nanos(now - self.next_at) > self.run.plan.deadline / 2 {
             return Drawn::Overdue;
         }
-        let (mut lookups, mut asked) = self.spare.pop().unwrap_or_default();
-        lookups.clear();
+        let mut asked = self.spare_asked.pop().unwrap_or_default();
         asked.picks.clear();
-        // Each ledger word loads while the next keys are drawn.
-        self.run.arrivals.next_auction(heat, |pick| {
-            ledger.prefetch(pick.key);
-            lookups.push(&pick.key.name()).expect("the workload's batch was checked");
-            asked.picks.push(pick);
-        });
-        Drawn::Auction(lookups, asked)
+        self.run.arrivals.next_auction(heat, &mut asked.picks);
+        asked.picks.iter().for_each(|pick| ledger.prefetch(pick.key));
+        Drawn::Auction(asked)
     }
 
     #[inline]
@@ -209,30 +205,36 @@ impl<T: Target> Loop<'_, T> {
         self.ticks.at(at).under_way += 1;
         let (late, plan) = (Duration::from_nanos(now - at), self.run.plan);
         let has_room = self.keys_under_way < MOST_UNDER_WAY;
-        let (cargo, job, within) = match request {
-            Drawn::Auction(lookups, mut asked) if has_room => {
+        match request {
+            Drawn::Auction(mut asked) if has_room => {
+                let mut lookups = self.spare_lookups.pop().unwrap_or_default();
+                lookups.clear();
+                for pick in &asked.picks {
+                    lookups.push(&pick.key.name()).expect("the workload's batch was checked");
+                }
                 asked.floors.clear();
                 asked.floors.extend(asked.picks.iter().map(|pick| self.run.judge.floor(pick.key)));
                 self.keys_under_way += asked.picks.len();
                 // The store must leave time for the answer to be collected.
                 let left = plan.deadline.saturating_sub(late + plan.cadence);
-                (Cargo::Auction(asked), Job::Lookups(lookups), left)
+                let token = self.flights.insert(Flight { at, cargo: Cargo::Auction(asked) });
+                self.target.submit(token as u64, Job::Lookups(lookups), left);
             }
             Drawn::Update(pick) if has_room && late < REQUEST_LIMIT => {
                 let judge = &mut *self.run.judge;
                 let (ticket, job) =
                     if pick.deletes { judge.begin_delete(pick.key) } else { judge.begin(pick.key) };
                 self.keys_under_way += 1;
-                (Cargo::Update(ticket, pick, now), job, REQUEST_LIMIT)
+                let token =
+                    self.flights.insert(Flight { at, cargo: Cargo::Update(ticket, pick, now) });
+                self.target.submit(token as u64, job, REQUEST_LIMIT);
             }
             unsent => {
                 let tick = self.ticks.at(at);
                 tick.counts.unsent += 1;
-                return tick.end(!matches!(unsent, Drawn::Update(_)), now - at, true);
+                tick.end(!matches!(unsent, Drawn::Update(_)), now - at, true);
             }
-        };
-        let token = self.flights.insert(Flight { at, cargo });
-        self.target.submit(token as u64, job, within);
+        }
     }
 
     fn finish_all(&mut self, ended: &mut Vec<(u64, Done)>) {
@@ -244,11 +246,12 @@ impl<T: Target> Loop<'_, T> {
                 prefetch_values(lookups);
             }
         }
-        ended.drain(..).for_each(|(token, done)| self.finish(token, done, now));
+        ended.iter_mut().for_each(|(token, done)| self.finish(*token, done, now));
+        ended.clear();
     }
 
     #[inline]
-    fn finish(&mut self, token: u64, done: Done, now: u64) {
+    fn finish(&mut self, token: u64, done: &mut Done, now: u64) {
         let Flight { at, cargo } = self.flights.remove(token as usize);
         match (cargo, done) {
             (Cargo::Auction(asked), Done::Lookups(lookups)) => {
@@ -257,7 +260,7 @@ impl<T: Target> Loop<'_, T> {
                     let verdict = self.run.judge.read(pick.key, floor, lookups.content(index));
                     answered += usize::from(self.enter(pick, verdict, at, None));
                 }
-                let is_hot = |pick: &&Pick| pick.hot && pick.key.kind == Kind::Feature;
+                let is_hot = |pick: &&Pick| pick.hot & (pick.key.kind == Kind::Feature);
                 let copied = lookups.copied().map(|index| &asked.picks[index]);
                 let counts = &mut self.ticks.at(at).counts;
                 counts.hot_features += asked.picks.iter().filter(is_hot).count() as u64;
@@ -265,13 +268,14 @@ impl<T: Target> Loop<'_, T> {
                 self.ticks.at(at).end(true, now - at, answered < asked.picks.len());
                 self.ticks.at(now).counts.lookups_answered += answered as u64;
                 self.keys_under_way -= asked.picks.len();
-                self.spare.push((lookups, asked));
+                self.spare_asked.push(asked);
+                self.spare_lookups.push(std::mem::take(lookups));
             }
             (Cargo::Update(ticket, pick, began), Done::Write(end)) => {
-                let verdict = self.run.judge.end(ticket, &end);
+                let verdict = self.run.judge.end(ticket, end);
                 let acknowledged = self.enter(pick, verdict, began, Some(now));
                 self.ticks.at(at).end(false, now - at, !acknowledged);
-                self.ticks.at(at).counts.unknown_updates += u64::from(end == Err(Error::Unknown));
+                self.ticks.at(at).counts.unknown_updates += u64::from(*end == Err(Error::Unknown));
                 self.ticks.at(now).counts.updates_acknowledged += u64::from(acknowledged);
                 self.keys_under_way -= 1;
             }

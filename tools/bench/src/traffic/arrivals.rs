@@ -123,19 +123,29 @@ impl Arrivals {
         }
     }
 
-    /// Draws an auction, and passes each key on as soon as it is drawn.
+    /// Draws an auction, and appends its keys to `picks`.
     #[inline]
-    pub fn next_auction(&mut self, heat: &Heat, mut take: impl FnMut(Pick)) {
+    pub fn next_auction(&mut self, heat: &Heat, picks: &mut Vec<Pick>) {
         for (kind, count) in self.batch {
-            for _ in 0..count {
-                take(if self.rng.sample(self.hot) {
-                    self.ranked(kind, heat)
-                } else {
-                    let kind = if kind == Kind::Feature { self.cold_feature() } else { kind };
-                    self.cold(kind, heat)
-                });
+            let (first, key) = (picks.len(), Key { kind, id: 0 });
+            let blank = Pick { key, hot: false, sampled: false, deletes: false };
+            picks.resize(first + count as usize, blank);
+            for part in picks[first..].chunks_mut(u64::BITS as usize) {
+                self.fill(part, kind, heat);
             }
         }
+    }
+
+    /// No processor can guess which keys are hot. So that is first drawn for all, as the bits of a word,
+    /// and then each sort of key has a loop of its own.
+    #[inline]
+    fn fill(&mut self, picks: &mut [Pick], kind: Kind, heat: &Heat) {
+        let hot = picks.iter().fold(0, |bits, _| bits << 1 | u64::from(self.rng.sample(self.hot)));
+        for place in ones(hot ^ u64::MAX >> (u64::BITS as usize - picks.len())) {
+            let kind = if kind == Kind::Feature { self.cold_feature() } else { kind };
+            picks[place] = self.cold(kind, heat);
+        }
+        ones(hot).for_each(|place| picks[place] = self.ranked(kind, heat));
     }
 
     /// What a lookup of a feature outside the hot set asks for.
@@ -189,6 +199,16 @@ impl Arrivals {
     }
 }
 
+/// The places of the bits that are set.
+#[inline]
+fn ones(mut bits: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let place = (bits != 0).then(|| bits.trailing_zeros() as usize);
+        bits &= bits.wrapping_sub(1);
+        place
+    })
+}
+
 /// One rank or id in 1,024. Rank 15 is hot enough to be copied and written all the time, yet takes
 /// few enough requests for each to be recorded.
 #[inline]
@@ -212,7 +232,7 @@ mod tests {
             if let Some(pick) = arrivals.next_update(&heat) {
                 updates.push(pick);
             } else {
-                arrivals.next_auction(&heat, |pick| lookups.push(pick));
+                arrivals.next_auction(&heat, &mut lookups);
             }
         }
         (lookups, updates, heat)
