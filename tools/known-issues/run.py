@@ -2,7 +2,8 @@
 """Runs the tests of the open bugs, each of which is expected to fail, and prints the list.
 
 A case exits with 0 if the promise held, 1 if the bug showed and 2 if it could not be set up. This fails if a case could not be
-set up, if a bug that always shows has stopped showing, or if the cases, expected.toml and the README's known issues disagree. It needs root.
+set up, if a bug that always shows has stopped showing, if a fixed one shows,
+or if the cases, expected.toml and the README's known issues disagree. It needs root.
 """
 
 import argparse
@@ -45,16 +46,17 @@ def attempt(name: str, binary: Path) -> tuple[Outcome, str]:
             return Outcome.NOT_RUN, f"exit status {done.returncode}\n{done.stdout}{done.stderr}"
 
 
-def is_as_expected(name: str, always: bool, binary: Path) -> bool:
+def is_as_expected(name: str, always: bool, is_fixed: bool, binary: Path) -> bool:
     began = time.monotonic()
     for _ in range(TRIES if always else 1):
         outcome, output = attempt(name, binary)
         if outcome is not Outcome.HELD:
             break
     has_gone = always and outcome is Outcome.HELD
-    verdict = "NO LONGER SHOWS" if has_gone else outcome.value
+    is_back = is_fixed and outcome is Outcome.SHOWED
+    verdict = "NO LONGER SHOWS" if has_gone else "SHOWS AGAIN" if is_back else outcome.value
     print(f"{verdict:17}{name} ({time.monotonic() - began:.0f} s) {output}", flush=True)
-    return not has_gone and outcome is not Outcome.NOT_RUN
+    return not has_gone and not is_back and outcome is not Outcome.NOT_RUN
 
 
 def main() -> None:
@@ -65,16 +67,19 @@ def main() -> None:
     options = parser.parse_args()
 
     expected: dict[str, list[str]] = tomllib.loads((HERE / "expected.toml").read_text())
-    listed = expected["race"] + expected["always"]
+    listed = expected["race"] + expected["always"] + expected["fixed"]
     cases = {path.stem for path in (HERE / "cases").glob("*.py")}
     described = set(re.findall(r"known-issues/cases/(\w+)\.py", (TOP / "README.md").read_text()))
-    if strays := (cases ^ set(listed)) | (cases ^ described):
+    if strays := (cases ^ set(listed)) | ((cases - set(expected["fixed"])) ^ described):
         sys.exit(f"each case must be in cases/, expected.toml and the README, and these are not: {sorted(strays)}")
 
+    def judge(name: str) -> bool:
+        return is_as_expected(name, name in expected["always"], name in expected["fixed"], options.binary)
+
     with ThreadPoolExecutor(options.j) as pool:
-        results = list(pool.map(lambda name: is_as_expected(name, name in expected["always"], options.binary), options.names or listed))
+        results = list(pool.map(judge, options.names or listed))
     if not all(results):
-        sys.exit("mend each case that could not be set up; if a bug is fixed, remove its case and its line in the README")
+        sys.exit("mend each case that could not be set up; if a bug is fixed, list its case under `fixed` and remove its line in the README")
 
 
 if __name__ == "__main__":

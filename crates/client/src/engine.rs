@@ -146,7 +146,7 @@ impl Engine {
 
     /// When a turn is due even without input.
     fn due(&self) -> Moment {
-        self.node_due.min(self.outputs.links.due())
+        self.node_due.min(self.outputs.links.due()).min(self.outputs.jobs.drafts_due())
     }
 
     /// When a sleep must end.
@@ -168,6 +168,7 @@ impl Engine {
         }
         self.node_due = self.node.poll(clock::now(), &mut self.outputs);
         self.outputs.jobs.time_finished(&self.shared.latencies);
+        self.outputs.jobs.send_drafts(self.node.batches(), now.moment);
         self.outputs.jobs.hand_back();
         self.status_is_stale = true;
         let end = Moment(clock::boot_nanos());

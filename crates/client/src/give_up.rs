@@ -2,6 +2,9 @@
 //!
 //! A write is stamped [well before](hotshard_format::time::FINAL_AFTER) its deadline, however late the
 //! node gets to it. So from that deadline on, `Unknown` is as final as if the node had said it.
+//!
+//! A batch ends with the answers of its last *draft*: a copy that the node sends its caller when
+//! the batch is near its deadline.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -14,18 +17,31 @@ use slab::Slab;
 
 use crate::jobs::Kind;
 
-/// The least and the most time that the node gets after a deadline, for handing the result back. The
-/// least outlasts a busy turn, since a batch that is given up loses the answers that the node has for it.
-const GRACE: (Duration, Duration) = (Duration::from_millis(30), Duration::from_millis(100));
+/// The time that the node gets after a deadline, for handing back a result other than a batch.
+const GRACE: Duration = Duration::from_millis(100);
+/// The bounds on the time that a batch's answers get to reach the caller.
+const HAND_BACK: (Duration, Duration) = (Duration::from_micros(200), Duration::from_millis(1));
 /// An idle pipeline keeps memory for at most this many jobs.
 const KEPT_PLACES: usize = 4096;
 /// So many jobs begin, at least, between two passes over all times.
 const LEAST_TIDIED: usize = 32;
 
+#[inline]
+fn hand_back(within: Duration) -> Duration {
+    (within / 10).clamp(HAND_BACK.0, HAND_BACK.1)
+}
+
+/// How long to let a batch run so that what it has found reaches its caller `within` this long.
+/// [`Store::get_many`](crate::Store::get_many) allows for that itself, and a
+/// [`Pipeline`](crate::Pipeline) does not.
+pub fn less_hand_back(within: Duration) -> Duration {
+    within - hand_back(within).min(within / 4)
+}
+
 pub(crate) struct GiveUp {
     pub at: Moment,
     kind: Kind,
-    /// A batch as it was sent. It is boxed so that other jobs are small to keep.
+    /// A batch as it was sent, or its last draft. It is boxed so that other jobs are small to keep.
     batch: Option<Box<Lookups>>,
     /// It is a write, and has not been given more time yet.
     may_wait_again: bool,
@@ -35,19 +51,21 @@ impl GiveUp {
     #[inline]
     pub fn of(job: &Job, began: Moment, deadline: Moment) -> Self {
         let (batch, grace) = match job {
-            Job::Lookups(lookups) => {
-                (Some(Box::new(lookups.clone())), ((deadline - began) / 10).clamp(GRACE.0, GRACE.1))
-            }
-            _ => (None, GRACE.1),
+            Job::Lookups(lookups) => (Some(Box::new(lookups.clone())), hand_back(deadline - began)),
+            _ => (None, GRACE),
         };
         Self { at: deadline + grace, kind: Kind::of(job), batch, may_wait_again: job.is_write() }
+    }
+
+    pub fn keep(&mut self, draft: Box<Lookups>) {
+        self.batch = Some(draft);
     }
 
     /// Whether the time has come. If a write's has long passed, the whole process may have stood
     /// still, so the node gets its grace again, since it can often tell what became of the write.
     pub fn is_due(&mut self, now: Moment) -> bool {
-        if now > self.at + GRACE.1 / 2 && std::mem::take(&mut self.may_wait_again) {
-            self.at = now + GRACE.1 / 2;
+        if now > self.at + GRACE / 2 && std::mem::take(&mut self.may_wait_again) {
+            self.at = now + GRACE / 2;
         }
         now >= self.at
     }
@@ -93,6 +111,12 @@ impl Flights {
         let (at, place) = (give_up.at, self.all.insert(Some((token, give_up))));
         self.by_time.push(Reverse((at, place)));
         place as u64
+    }
+
+    pub fn keep(&mut self, token: u64, draft: Box<Lookups>) {
+        if let Some((_, give_up)) = &mut self.all[token as usize] {
+            give_up.keep(draft);
+        }
     }
 
     /// Takes the node's results, and adds to `out` those that were not given up, with their callers' tokens.

@@ -1,5 +1,7 @@
 //! Jobs between a caller's hand-off and its result. Each gets a result, whatever the node does.
 
+mod drafts;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::thread;
@@ -92,6 +94,7 @@ pub(crate) struct Running {
     large_bytes: usize,
     began: Moment,
     deadline: Deadline,
+    draft_due: Moment,
     token: u64,
     mailbox: Arc<Mailbox>,
 }
@@ -116,6 +119,8 @@ pub(crate) struct Jobs {
     running: Slab<Running>,
     running_bytes: usize,
     finished: Vec<(Running, Done)>,
+    /// No batch needs a draft before this.
+    drafts_due: Moment,
 }
 
 impl Jobs {
@@ -126,8 +131,16 @@ impl Jobs {
         let request = self.next_held(now, has_room).or_else(|| self.next_arrived(has_room))?;
         let large_bytes = request.large_bytes();
         let Request { job, began, deadline, token, mailbox } = request;
-        let running =
-            Running { kind: Kind::of(&job), large_bytes, began, deadline, token, mailbox };
+        let draft_due = self.plan_draft(&job, began, deadline.at);
+        let running = Running {
+            kind: Kind::of(&job),
+            large_bytes,
+            began,
+            deadline,
+            draft_due,
+            token,
+            mailbox,
+        };
         Some((self.adopt(running), job, deadline))
     }
 
@@ -224,16 +237,18 @@ impl Jobs {
 
     /// Returns whether every `wake` returned.
     fn deliver_all(&mut self) -> bool {
-        let mut woken = true;
+        // A thread that waits for several calls in turn would otherwise be woken for each.
+        let mut asleep = smallvec::SmallVec::<[_; 16]>::new();
         self.finished.sort_unstable_by_key(|(job, _)| Arc::as_ptr(&job.mailbox));
         while let Some((last, _)) = self.finished.last() {
             let mailbox = last.mailbox.clone();
             let others = |(job, _): &(Running, Done)| !Arc::ptr_eq(&job.mailbox, &mailbox);
             let first = self.finished.partition_point(others);
-            woken &=
-                mailbox.deliver(self.finished.drain(first..).map(|(job, done)| (job.token, done)));
+            if mailbox.leave(self.finished.drain(first..).map(|(job, done)| (job.token, done))) {
+                asleep.push(mailbox);
+            }
         }
-        woken
+        asleep.iter().filter(|mailbox| !mailbox.wake()).count() == 0
     }
 
     /// Ends every job, because the node is gone. A write that the node had may still be logged, so

@@ -50,6 +50,7 @@ mod workers;
 
 pub use config::{Config, JoinError};
 pub use flow::Flow;
+pub use give_up::less_hand_back;
 pub use hotshard_format::fields::{Field, Fields, FieldsBuf};
 pub use hotshard_format::record::{Content, Kind};
 pub use hotshard_format::time::{LEAST_WRITE_TIME, REMEMBER_IDS_FOR, REQUEST_LIMIT, UnixMillis};
@@ -66,7 +67,6 @@ pub use hotshard_node::{Answer, Done, Entry, Job, Lookups, Page, Phase, Status, 
 pub use metrics::Metrics;
 pub use pending::Pending;
 pub use pipeline::Pipeline;
-pub use requests::less_hand_back;
 pub use store::Store;
 #[doc(hidden)]
 pub use {hotshard_format::write::most_returned, hotshard_node::Account, hotshard_node::Credit};

@@ -3,7 +3,7 @@
 use std::panic;
 use std::task::Waker;
 
-use hotshard_node::Done;
+use hotshard_node::{Done, Lookups};
 
 use crate::pile::Pile;
 
@@ -13,21 +13,28 @@ pub(crate) struct Mailbox {
     results: Pile<Vec<(u64, Done)>>,
     /// At most one. While the caller exchanges it there is none, but `arm` then finds the result.
     waker: Pile<Waker>,
+    /// The [drafts](crate::give_up) of batches. They wake nobody.
+    pub drafts: Pile<(u64, Box<Lookups>)>,
 }
 
 impl Mailbox {
     /// Adds results, and wakes the caller if it asked for that. Returns false if its `wake` panicked,
     /// which must not keep other callers from their results.
     pub fn deliver(&self, results: impl IntoIterator<Item = (u64, Done)>) -> bool {
-        !self.results.add(results.into_iter().collect()) || self.wake()
+        !self.leave(results) || self.wake()
     }
 
-    /// The same with no result, for a caller that has waited long enough.
+    /// Only adds results. Returns whether [`wake`](Self::wake) must follow.
+    pub fn leave(&self, results: impl IntoIterator<Item = (u64, Done)>) -> bool {
+        self.results.add(results.into_iter().collect())
+    }
+
+    /// Wakes a caller that has waited long enough.
     pub fn ring(&self) -> bool {
         !self.results.disarm() || self.wake()
     }
 
-    fn wake(&self) -> bool {
+    pub fn wake(&self) -> bool {
         self.waker.take().all(|waker| panic::catch_unwind(|| waker.wake()).is_ok())
     }
 

@@ -54,7 +54,8 @@ impl<T> Pending<T> {
     fn end(&mut self) -> Result<T, Error> {
         match std::mem::replace(&mut self.0, State::Ready(None)) {
             State::Ready(result) => result.expect("the result was taken by polling"),
-            State::Sent { mailbox, convert, give_up, .. } => {
+            State::Sent { mailbox, convert, mut give_up, .. } => {
+                mailbox.drafts.take().for_each(|(_, draft)| give_up.keep(draft));
                 convert(give_up.end_with(mailbox.take().next().map(|(_, done)| done)))
             }
         }

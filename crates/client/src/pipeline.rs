@@ -204,7 +204,10 @@ impl Pipeline {
     fn collect(flights: &mut Flights, mailbox: &Mailbox, out: &mut Vec<(u64, Done)>) {
         // The clock is read first, so that a result which came before then always counts.
         let now = flights.next_due().map(|_| Moment(clock::boot_nanos()));
-        mailbox.take_deliveries().for_each(|results| flights.end(results, out));
+        let deliveries = mailbox.take_deliveries();
+        // A draft comes before its result, so in this order none is left for a later job with that token.
+        mailbox.drafts.take().for_each(|(token, draft)| flights.keep(token, draft));
+        deliveries.for_each(|results| flights.end(results, out));
         now.into_iter().for_each(|now| flights.give_up(now, out));
     }
 

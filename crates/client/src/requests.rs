@@ -7,7 +7,7 @@ use std::time::Duration;
 use hotshard_format::time::Moment;
 use hotshard_link::clock;
 
-use crate::give_up::GiveUp;
+use crate::give_up::{GiveUp, less_hand_back};
 use crate::jobs::Request;
 use crate::mailbox::Mailbox;
 use crate::pending::Convert;
@@ -15,15 +15,6 @@ use crate::{
     Condition, Done, Error, Expiry, Job, Lookups, Outcome, Page, Pending, REQUEST_LIMIT, Store,
     Write, WriteId,
 };
-
-/// The bounds on the time that a batch's answers get to reach the caller.
-const HAND_BACK: (Duration, Duration) = (Duration::from_micros(200), Duration::from_millis(1));
-
-/// How long to let a batch run so that what it has found reaches its caller `within` this long.
-/// [`Store::get_many`] allows for that itself, and a [`Pipeline`](crate::Pipeline) does not.
-pub fn less_hand_back(within: Duration) -> Duration {
-    within - (within / 10).clamp(HAND_BACK.0, HAND_BACK.1).min(within / 4)
-}
 
 /// Unwraps the [`Done`] that belongs to a kind of job.
 macro_rules! unwrap_done {

@@ -5,10 +5,10 @@ use std::time::Duration;
 use hotshard_format::time::{Moment, Now};
 
 use super::{Node, TICK};
-use crate::Io;
 use crate::channel::peers::Outlook;
 use crate::context::Context;
 use crate::turn::Turn;
+use crate::{Io, Lookups, Ticket};
 
 /// While a move, a barrier or a recovery waits, pool rounds are at most this far apart. Each takes
 /// several round trips in turn, and other nodes' writes wait for it.
@@ -67,6 +67,11 @@ impl Node {
     /// So would any job whose [`start_by`](crate::start_by) is before that time.
     pub fn jobs_wanted(&self) -> usize {
         self.ctx.scheduler.jobs_wanted(self.jobs(), self.ctx.now)
+    }
+
+    /// The batches that have not ended, with the answers that they have so far.
+    pub fn batches(&self) -> impl Iterator<Item = (Ticket, &Lookups)> {
+        self.origin.batches()
     }
 
     /// Whether the queues of writes are so short that one which is submitted now will be taken.

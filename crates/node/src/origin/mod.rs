@@ -132,6 +132,13 @@ impl Origin {
         self.jobs.is_empty()
     }
 
+    pub fn batches(&self) -> impl Iterator<Item = (Ticket, &Lookups)> {
+        self.jobs.iter().filter_map(|(_, running)| match &running.work {
+            Work::Lookups(lookups) => Some((running.ticket, lookups)),
+            _ => None,
+        })
+    }
+
     /// Whether replies to lookups are on their way.
     pub fn has_started_lookups(&self) -> bool {
         self.admissions[0].has_started() || self.admissions[DEEP].has_started()

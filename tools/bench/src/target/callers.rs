@@ -27,7 +27,10 @@ enum Started {
 impl Started {
     fn new(store: &Store, job: Job, within: Duration) -> Self {
         match job {
-            Job::Lookups(lookups) => Self::Lookups(store.look_up(lookups, within)),
+            Job::Lookups(lookups) => {
+                let keys = (0..lookups.len()).map(|index| lookups.key(index));
+                Self::Lookups(store.get_many(keys, within))
+            }
             Job::Write { key, write } => Self::Write(store.write(key, write)),
             job => unreachable!("the generator made {job:?}"),
         }

@@ -19,9 +19,9 @@ pub enum Caller {
     Pipeline,
     /// A Pipeline whose thread does the node's work too
     Drive,
-    /// Store::look_up and Store::write from ordinary threads, which wait for the answers
+    /// Store::get_many and Store::write from ordinary threads, which wait for the answers
     Threads,
-    /// Store::look_up and Store::write from a tokio task for each request
+    /// Store::get_many and Store::write from a tokio task for each request
     Tokio,
 }
 
