@@ -150,6 +150,17 @@ impl Connection {
         }
     }
 
+    /// Exchanges the buffer that it reads into for `other`, unless that holds input. Returns whether
+    /// it did. Connections that pass one buffer round find it in the processor's cache.
+    pub fn trade_buffer(&mut self, other: &mut Vec<u8>) -> bool {
+        self.inbox.trade(other)
+    }
+
+    /// The body of the next frame, if all of it has been read.
+    pub fn peek(&self) -> Option<&[u8]> {
+        self.inbox.peek(self.max_body).filter(|_| self.is_established())
+    }
+
     /// Takes the next input from the bytes that were read.
     #[inline]
     pub fn receive(&mut self) -> Result<Option<Input<'_>>, LinkError> {

@@ -43,6 +43,20 @@ impl Inbox {
         Ok((count, full))
     }
 
+    pub fn trade(&mut self, other: &mut Vec<u8>) -> bool {
+        let is_empty = self.taken == self.bytes.len();
+        if is_empty {
+            std::mem::swap(&mut self.bytes, other);
+            self.bytes.clear();
+            self.taken = 0;
+        }
+        is_empty
+    }
+
+    pub fn peek(&self, limit: usize) -> Option<&[u8]> {
+        frame::take(&mut &self.bytes[self.taken..], limit).ok()?
+    }
+
     /// Whether [`Inbox::take`] has a frame or an error to give.
     pub fn has_frame(&self, limit: usize) -> bool {
         frame::take(&mut &self.bytes[self.taken..], limit) != Ok(None)

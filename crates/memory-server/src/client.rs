@@ -18,6 +18,7 @@ pub(crate) struct Client {
     pub last_active: u64,
     /// Replies that the injected network still holds, after `released` bytes that it has let go.
     pub replies: Vec<u8>,
+    pub own: Option<Vec<u8>>,
     released: usize,
     /// The departure time and the length of each run of held replies.
     held: VecDeque<(u64, usize)>,
@@ -26,7 +27,7 @@ pub(crate) struct Client {
 impl Client {
     pub fn new(connection: Connection, now: u64) -> Self {
         let (replies, held) = Default::default();
-        Self { connection, place: None, last_active: now, replies, released: 0, held }
+        Self { connection, place: None, last_active: now, replies, own: None, released: 0, held }
     }
 
     /// Whether its requests must wait for earlier replies to leave.

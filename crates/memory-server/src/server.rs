@@ -11,7 +11,7 @@ use std::{io, mem};
 
 use hotshard_link::clock::boot_nanos;
 use hotshard_link::{
-    Connection, Duty, Input, LinkError, Poller, Ready, Secret, Spin, listen, random,
+    Connection, Duty, Input, LinkError, Poller, Ready, Secret, Spin, listen, random, tries,
 };
 use hotshard_wire::frame::PREFIX;
 use hotshard_wire::region::{MAX_CONNECTIONS, RACK};
@@ -62,6 +62,8 @@ pub struct Server {
     /// Clients to serve in the next turn. This and `departures` may name ones that are gone.
     ready: Vec<usize>,
     departures: BinaryHeap<Reverse<(u64, usize)>>,
+    input: Vec<u8>,
+    outputs: Vec<Vec<u8>>,
     leaving: Leaving,
     courier: Courier,
     /// The connections that had just sent a frame at the last sweep.
@@ -101,6 +103,8 @@ impl Server {
             clients: Slab::new(),
             ready: Vec::new(),
             departures: BinaryHeap::new(),
+            input: Vec::new(),
+            outputs: Vec::new(),
             leaving: Leaving::default(),
             courier: Courier::default(),
             active: 0,
@@ -159,12 +163,27 @@ impl Server {
             let input = !events.is_empty() || !self.ready.is_empty();
             if input || start >= departure.min(self.next_sweep) {
                 self.turn(&events, start);
+                while tries('d')
+                    && !self.rest.is_zero()
+                    && self
+                        .departures
+                        .peek()
+                        .is_some_and(|it| it.0.0 < boot_nanos() + OVERSHOOT_NANOS)
+                {
+                    self.release_due();
+                }
+                if tries('l') && !self.rest.is_zero() && input {
+                    thread::sleep(
+                        self.rest.saturating_sub(Duration::from_nanos(boot_nanos() - start)),
+                    );
+                }
                 let end = boot_nanos();
                 self.counters.busy_nanos.add(end - start);
                 rested &= !input;
                 looked = if input { start } else { looked };
                 duty.worked(start, end);
                 if input
+                    && !tries('z')
                     && (self.active <= SPIN_CONNECTIONS || duty.is_busy() && self.rest.is_zero())
                 {
                     spin.worked(end);
@@ -187,7 +206,9 @@ impl Server {
         }
         self.release_due();
         let mut keys = mem::take(&mut self.ready);
-        keys.sort_unstable();
+        if !tries('f') {
+            keys.sort_unstable();
+        }
         keys.dedup();
         for key in keys {
             self.serve(key);
@@ -208,7 +229,15 @@ impl Server {
         if !self.clients.contains(key) {
             return;
         }
-        match self.exchange(key) {
+        let lent = tries('i') && self.clients[key].connection.trade_buffer(&mut self.input);
+        let outcome = self.exchange(key);
+        if !self.clients.contains(key) {
+            return;
+        }
+        if lent {
+            self.clients[key].connection.trade_buffer(&mut self.input);
+        }
+        match outcome {
             Ok(()) => self.ready.extend(self.clients[key].is_ready().then_some(key)),
             Err(error) => {
                 if matches!(error, LinkError::Handshake(_) | LinkError::TooLong(_)) {
@@ -226,6 +255,13 @@ impl Server {
         if !client.is_blocked() {
             moved += client.connection.read()?;
         }
+        if tries('p')
+            && let Some(body) = client.connection.peek()
+        {
+            self.region.warm(body);
+            self.release_due();
+        }
+        let Some(client) = self.clients.get_mut(key) else { return Ok(()) };
         self.region.set_clock(boot_nanos());
         let earlier_replies = client.replies.len();
         let mut request_bytes = 0;
@@ -234,6 +270,12 @@ impl Server {
                 None => break,
                 Some(Input::Established(remote)) => return self.admit(key, remote),
                 Some(Input::Frame(body)) => {
+                    if tries('o') && client.replies.is_empty() && client.own.is_none() {
+                        client.own = Some(mem::replace(
+                            &mut client.replies,
+                            self.outputs.pop().unwrap_or_default(),
+                        ));
+                    }
                     request_bytes += PREFIX + body.len();
                     let outcome = self.region.execute(body, &mut client.replies);
                     count_frame(&self.counters, outcome, &mut self.next_warning);
@@ -276,7 +318,13 @@ impl Server {
             else {
                 continue;
             };
-            match client.release(now) {
+            let outcome = client.release(now);
+            if client.replies.is_empty()
+                && let Some(own) = client.own.take()
+            {
+                self.outputs.push(mem::replace(&mut client.replies, own));
+            }
+            match outcome {
                 Ok(()) => self.ready.extend(client.is_ready().then_some(key)),
                 Err(_) => self.close(key),
             }
@@ -339,10 +387,13 @@ impl Server {
 
 /// The rest for this many active connections, which sent `frames` since the last sweep.
 fn rest(active: usize, frames: u64) -> Duration {
-    if active <= FEW_CONNECTIONS {
+    if active <= FEW_CONNECTIONS && !tries('e') || tries('r') {
         return Duration::ZERO;
     }
     let gap = Duration::from_nanos(SWEEP_NANOS * active as u64 / frames.max(1));
+    if tries('g') {
+        return (gap / 4).min(LONGEST_REST);
+    }
     (gap / RESTS).min(REST_FOR_CONNECTION * active as u32).min(LONGEST_REST)
 }
 
