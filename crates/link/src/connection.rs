@@ -12,7 +12,8 @@ use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
 use rustix::net::{SendFlags, send};
 
-use crate::inbox::{Inbox, MAX_IDLE_CAPACITY};
+use crate::buffers::MAX_IDLE_CAPACITY;
+use crate::inbox::Inbox;
 use crate::{Ready, Secret, start_handshake};
 
 /// Why a connection is over.
@@ -134,6 +135,10 @@ impl Connection {
         if !self.unread || self.inbox.has_frame(self.max_body) {
             return Ok(0);
         }
+        // A stranger could keep a large buffer by sending half a frame.
+        if self.is_established() {
+            self.inbox.borrow_buffer();
+        }
         match self.inbox.read(&self.stream) {
             Ok((0, _)) => Err(LinkError::Closed),
             Ok((count, full)) => {
@@ -150,24 +155,17 @@ impl Connection {
         }
     }
 
-    /// Exchanges the buffer that it reads into for `other`, unless that holds input. Returns whether
-    /// it did. Connections that pass one buffer round find it in the processor's cache.
-    pub fn trade_buffer(&mut self, other: &mut Vec<u8>) -> bool {
-        self.inbox.trade(other)
-    }
-
-    /// The body of the next frame, if all of it has been read.
-    pub fn peek(&self) -> Option<&[u8]> {
-        self.inbox.peek(self.max_body).filter(|_| self.is_established())
-    }
-
     /// Takes the next input from the bytes that were read.
     #[inline]
     pub fn receive(&mut self) -> Result<Option<Input<'_>>, LinkError> {
         if self.handshake.is_some() {
             return Ok(self.shake_hands()?.map(Input::Established));
         }
-        Ok(self.inbox.take(self.max_body)?.map(|place| Input::Frame(self.inbox.body(place))))
+        let Some(place) = self.inbox.take(self.max_body)? else {
+            self.inbox.release();
+            return Ok(None);
+        };
+        Ok(Some(Input::Frame(self.inbox.body(place))))
     }
 
     #[cold]

@@ -7,12 +7,12 @@ use hotshard_wire::frame::{self, PREFIX, TooLong};
 use rustix::buffer::spare_capacity;
 use rustix::net::{RecvFlags, recv};
 
+use crate::buffers::{self, MAX_IDLE_CAPACITY};
+
 /// The room for a read starts small, since the sender is not yet trusted, and doubles whenever a
 /// read fills it.
 const FIRST_ROOM: usize = 1 << 10;
 const MAX_ROOM: usize = 256 << 10;
-/// A buffer that one large frame stretched past this is given back.
-pub(crate) const MAX_IDLE_CAPACITY: usize = 4 << 20;
 
 pub(crate) struct Inbox {
     bytes: Vec<u8>,
@@ -43,18 +43,17 @@ impl Inbox {
         Ok((count, full))
     }
 
-    pub fn trade(&mut self, other: &mut Vec<u8>) -> bool {
-        let is_empty = self.taken == self.bytes.len();
-        if is_empty {
-            std::mem::swap(&mut self.bytes, other);
-            self.bytes.clear();
-            self.taken = 0;
-        }
-        is_empty
+    pub fn borrow_buffer(&mut self) {
+        buffers::borrow(&mut self.bytes);
     }
 
-    pub fn peek(&self, limit: usize) -> Option<&[u8]> {
-        frame::take(&mut &self.bytes[self.taken..], limit).ok()?
+    /// Gives its buffer back, unless a part of a frame is left in it.
+    #[inline]
+    pub fn release(&mut self) {
+        if self.taken == self.bytes.len() {
+            buffers::give_back(&mut self.bytes);
+            self.taken = 0;
+        }
     }
 
     /// Whether [`Inbox::take`] has a frame or an error to give.
@@ -72,7 +71,7 @@ impl Inbox {
         }))
     }
 
-    /// A body that was taken since the last read.
+    /// A body that was taken since the last read or release.
     #[inline]
     pub fn body(&self, place: Range<usize>) -> &[u8] {
         &self.bytes[place]

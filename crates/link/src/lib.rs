@@ -1,6 +1,7 @@
 //! The operating system's side of a link: authenticated, framed TCP connections that never block,
 //! an event loop's wait, the clocks, and the cluster secret.
 
+pub mod buffers;
 pub mod clock;
 mod connection;
 #[cfg(feature = "datagrams")]
@@ -26,11 +27,3 @@ pub use poller::{Poller, Ready};
 pub use secret::{Secret, SecretError, random, start_handshake};
 pub use slice::ask_for_short_slices;
 pub use spin::Spin;
-
-/// The designs on trial, a bit for each.
-pub static TRIALS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-
-#[inline]
-pub fn tries(letter: char) -> bool {
-    TRIALS.load(std::sync::atomic::Ordering::Relaxed) >> (letter as u8 - b'a') & 1 != 0
-}

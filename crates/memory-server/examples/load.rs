@@ -62,12 +62,6 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
 }
 
-fn choose(letters: &str) {
-    let bits =
-        letters.bytes().filter(u8::is_ascii_lowercase).fold(0, |all, it| all | 1 << (it - b'a'));
-    hotshard_link::TRIALS.store(bits, std::sync::atomic::Ordering::Relaxed);
-}
-
 fn pin(cpu: usize) -> std::io::Result<()> {
     let mut only = CpuSet::new();
     only.set(cpu);
@@ -86,10 +80,9 @@ fn server_cpu_nanos() -> Result<u64, Box<dyn Error>> {
 }
 
 fn mix(server: &Running, cpus: &[usize], name: &str) -> Result<(), Box<dyn Error>> {
-    let [nodes, micros, times, letters] = Vec::from_iter(name.split(':'))[..] else {
+    let [nodes, micros, times] = Vec::from_iter(name.split(':'))[..] else {
         return Err("a trial is NODES:MICROS:TIMES".into());
     };
-    choose(letters);
     let period = micros.parse::<u64>()? * 1000;
     let trial = Trial { nodes: nodes.parse()?, period, times: times.parse()? };
     let (address, start) = (server.address(), boot_nanos());
@@ -97,41 +90,6 @@ fn mix(server: &Running, cpus: &[usize], name: &str) -> Result<(), Box<dyn Error
         let nodes = (nth..trial.nodes).step_by(cpus.len());
         thread::spawn(move || drive(address, cpu, nodes, trial, start))
     }));
-    if letters.contains(',') {
-        pin(cpus[0])?;
-        let variants = Vec::from_iter(letters.split(','));
-        let mut costs = vec![Vec::new(); variants.len()];
-        let mut threads = Process::myself()?.tasks()?.flatten();
-        let thread = threads.find(|it| it.stat().is_ok_and(|stat| stat.comm == "hotshard-memory"));
-        let clock = !thread.ok_or("the server has stopped")?.tid << 3 | 6;
-        unsafe extern "C" {
-            safe fn clock_gettime(clock: i32, time: &mut [u64; 2]) -> i32;
-        }
-        let cpu = || {
-            let mut time = [0; 2];
-            clock_gettime(clock, &mut time);
-            time[0] * 1_000_000_000 + time[1]
-        };
-        let totals = || [cpu(), server.counters().frames()];
-        while boot_nanos() < start + MEASURED.end {
-            let nth = fastrand::usize(..variants.len());
-            choose(variants[nth]);
-            thread::sleep(Duration::from_millis(2));
-            let before = totals();
-            thread::sleep(Duration::from_millis(2));
-            let after = totals();
-            if after[1] - before[1] > 40 {
-                costs[nth].push((after[0] - before[0]) / (after[1] - before[1]));
-            }
-        }
-        for (variant, costs) in variants.iter().zip(costs) {
-            costs
-                .iter()
-                .for_each(|cost| println!("slice {nodes}:{micros}:{times}:{variant} {cost}"));
-        }
-        drivers.into_iter().for_each(|driver| drop(driver.join()));
-        return Ok(());
-    }
     let [before, after] = [MEASURED.start, MEASURED.end].map(|at| {
         thread::sleep(Duration::from_nanos((start + at).saturating_sub(boot_nanos())));
         server_cpu_nanos().map(|cpu| [boot_nanos(), cpu, server.counters().frames()])

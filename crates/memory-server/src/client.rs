@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use hotshard_link::Connection;
+use hotshard_link::{Connection, buffers};
 
 use crate::Place;
 
@@ -16,9 +16,10 @@ pub(crate) struct Client {
     pub place: Option<Place>,
     /// When it connected or, after the handshake, when bytes last moved.
     pub last_active: u64,
+    /// It is in the list of clients to serve.
+    pub is_listed: bool,
     /// Replies that the injected network still holds, after `released` bytes that it has let go.
     pub replies: Vec<u8>,
-    pub own: Option<Vec<u8>>,
     released: usize,
     /// The departure time and the length of each run of held replies.
     held: VecDeque<(u64, usize)>,
@@ -26,8 +27,8 @@ pub(crate) struct Client {
 
 impl Client {
     pub fn new(connection: Connection, now: u64) -> Self {
-        let (replies, held) = Default::default();
-        Self { connection, place: None, last_active: now, replies, own: None, released: 0, held }
+        let (is_listed, replies, held) = Default::default();
+        Self { connection, place: None, last_active: now, is_listed, replies, released: 0, held }
     }
 
     /// Whether its requests must wait for earlier replies to leave.
@@ -57,7 +58,10 @@ impl Client {
             self.last_active = now;
         }
         self.connection.send(&self.replies[start..self.released])?;
-        if self.released >= self.replies.len() - self.released {
+        if self.released == self.replies.len() {
+            buffers::give_back(&mut self.replies);
+            self.released = 0;
+        } else if self.released >= self.replies.len() - self.released {
             self.replies.drain(..self.released);
             self.replies.shrink_to(2 * MAX_UNSENT);
             self.released = 0;

@@ -1,8 +1,7 @@
 //! The region and the verbs that act on it, with no sockets.
 
-use hotshard_link::tries;
 use hotshard_wire::frame::{self, MAX_BODY};
-use hotshard_wire::prefetch::prefetch_span;
+use hotshard_wire::prefetch::{prefetch_at, prefetch_span};
 use hotshard_wire::region::{CLOCK, FIRST_EXTENT, HEADER_BYTES, MAX_CONNECTIONS, REFUSAL_BYTES};
 use hotshard_wire::verb::{DONE, Malformed, REFUSED, Verb};
 use hotshard_wire::{Identity, Role};
@@ -174,18 +173,10 @@ impl Region {
         outcome
     }
 
-    pub(crate) fn warm(&self, mut body: &[u8]) {
-        while let Ok(verb) = Verb::decode(&mut body) {
-            hotshard_wire::prefetch::prefetch_at(
-                self.bytes.as_ptr().wrapping_add(verb.range().0 as usize),
-            );
-        }
-    }
-
-    /// Returns the length of the reply's body.
+    /// Returns the length of the reply's body. It also asks for each verb's first byte, since finding
+    /// a page takes longer than loading from it, and the processor can look for many at once.
     fn check(&self, mut body: &[u8]) -> Result<usize, Refusal> {
         let mut reply_length = 1;
-        let (early, whole) = (tries('c'), tries('u'));
         while !body.is_empty() {
             let verb = Verb::decode(&mut body)?;
             let (offset, length) = verb.range();
@@ -195,15 +186,7 @@ impl Region {
             if offset < HEADER_BYTES && !matches!(verb, Verb::Read { .. }) {
                 return Err(Refusal::ReadOnly);
             }
-            if whole {
-                prefetch_span(
-                    self.bytes[offset as usize..].as_ptr(),
-                    (length as usize).min(PREFETCHED),
-                );
-            }
-            if early {
-                hotshard_wire::prefetch::prefetch_at(self.bytes[offset as usize..].as_ptr());
-            }
+            prefetch_at(self.bytes[offset as usize..].as_ptr());
             reply_length += verb.result_length() as usize;
         }
         if reply_length > MAX_BODY { Err(Refusal::ReplyTooLong) } else { Ok(reply_length) }
@@ -214,33 +197,13 @@ impl Region {
     fn run(&mut self, mut body: &[u8], out: &mut Vec<u8>) -> Tally {
         let region = &mut self.bytes[..];
         let mut tally = Tally::default();
-        let mut ahead = if tries('v') { &[] } else { body };
-        let (once, fixed, streams) = (tries('n'), tries('s'), tries('t'));
-        let distance = if tries('a') {
-            16
-        } else if tries('b') {
-            32
-        } else {
-            AHEAD
-        };
-        (0..distance).for_each(|_| prefetch_next(region, &mut ahead, once));
+        let mut ahead = body;
+        (0..AHEAD).for_each(|_| prefetch_next(region, &mut ahead));
         while let Ok(verb) = Verb::decode(&mut body) {
-            prefetch_next(region, &mut ahead, once);
+            prefetch_next(region, &mut ahead);
             let (offset, length) = verb.range();
             let target = &mut region[offset as usize..][..length as usize];
             match verb {
-                Verb::Swap { expected, new, .. } if fixed && length == 32 => {
-                    tally.swaps += 1;
-                    let target = &mut target[..32];
-                    out.extend_from_slice(target);
-                    if *target == expected[..32] {
-                        target.copy_from_slice(&new[..32]);
-                    }
-                }
-                Verb::Write { bytes, .. } if streams && length >= 1024 => {
-                    tally.writes += 1;
-                    stream(target, bytes);
-                }
                 Verb::Read { .. } => {
                     tally.reads += 1;
                     out.extend_from_slice(target);
@@ -263,42 +226,9 @@ impl Region {
 }
 
 #[inline(always)]
-fn prefetch_next(region: &[u8], verbs: &mut &[u8], once: bool) {
+fn prefetch_next(region: &[u8], verbs: &mut &[u8]) {
     if let Ok(verb) = Verb::decode(verbs) {
         let (offset, length) = verb.range();
-        if length >= 1024 && matches!(verb, Verb::Write { .. }) && tries('t') {
-            return;
-        }
-        if once {
-            let start = region[offset as usize & !63..].as_ptr();
-            for line in (0..offset as usize % 64 + (length as usize).min(PREFETCHED)).step_by(64) {
-                // SAFETY: a prefetch cannot fault.
-                unsafe {
-                    std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_NTA }>(
-                        start.wrapping_add(line).cast(),
-                    )
-                };
-            }
-            return;
-        }
         prefetch_span(region[offset as usize..].as_ptr(), (length as usize).min(PREFETCHED));
-    }
-}
-
-fn stream(target: &mut [u8], bytes: &[u8]) {
-    use std::arch::x86_64::{_mm_loadu_si128, _mm_sfence, _mm_stream_si128};
-    let head = target.as_ptr().align_offset(64);
-    let end = head + (bytes.len() - head) / 64 * 64;
-    target[..head].copy_from_slice(&bytes[..head]);
-    target[end..].copy_from_slice(&bytes[end..]);
-    // SAFETY: both slices are as long, each piece lies within them and is aligned, and a fence follows.
-    unsafe {
-        for at in (head..end).step_by(16) {
-            _mm_stream_si128(
-                target.as_mut_ptr().add(at).cast(),
-                _mm_loadu_si128(bytes.as_ptr().add(at).cast()),
-            );
-        }
-        _mm_sfence();
     }
 }

@@ -1,7 +1,7 @@
 //! The event loop that puts a region on the network.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -11,7 +11,7 @@ use std::{io, mem};
 
 use hotshard_link::clock::boot_nanos;
 use hotshard_link::{
-    Connection, Duty, Input, LinkError, Poller, Ready, Secret, Spin, listen, random, tries,
+    Connection, Input, LinkError, Poller, Ready, Secret, Spin, buffers, listen, random,
 };
 use hotshard_wire::frame::PREFIX;
 use hotshard_wire::region::{MAX_CONNECTIONS, RACK};
@@ -41,9 +41,10 @@ const RESTS: u32 = 16;
 const REST_FOR_CONNECTION: Duration = Duration::from_micros(7);
 const FEW_CONNECTIONS: usize = 16;
 const LONGEST_REST: Duration = Duration::from_micros(250);
-/// With this few, callers are likely to wait for each reply, and the time to wake would be a good
-/// part of their wait. With more, it spins only while it is busy.
+/// With so few connections and so few verbs in a frame, callers wait for each reply, and the time to
+/// wake would be a good part of their wait. Fuller frames have gathered for far longer than that.
 const SPIN_CONNECTIONS: usize = 8;
+const SPIN_VERBS: u64 = 8;
 const JUST_NANOS: u64 = 10_000_000;
 const WARNING_GAP_NANOS: u64 = 10_000_000_000;
 
@@ -59,17 +60,14 @@ pub struct Server {
     listener: TcpListener,
     /// Keyed by token.
     clients: Slab<Client>,
-    /// Clients to serve in the next turn. This and `departures` may name ones that are gone.
-    ready: Vec<usize>,
+    /// Clients to serve, in the order in which they came. This and `departures` may name ones that are gone.
+    ready: VecDeque<usize>,
     departures: BinaryHeap<Reverse<(u64, usize)>>,
-    input: Vec<u8>,
-    outputs: Vec<Vec<u8>>,
     leaving: Leaving,
     courier: Courier,
-    /// The connections that had just sent a frame at the last sweep.
-    active: usize,
-    /// The frames served by the last sweep.
-    frames_swept: u64,
+    /// The frames and the verbs served by the last sweep.
+    swept: [u64; 2],
+    may_spin: bool,
     /// How long after one look at the sockets the next may come, once all that had come is served.
     rest: Duration,
     next_sweep: u64,
@@ -101,14 +99,12 @@ impl Server {
             poller,
             listener,
             clients: Slab::new(),
-            ready: Vec::new(),
+            ready: VecDeque::new(),
             departures: BinaryHeap::new(),
-            input: Vec::new(),
-            outputs: Vec::new(),
             leaving: Leaving::default(),
             courier: Courier::default(),
-            active: 0,
-            frames_swept: 0,
+            swept: [0; 2],
+            may_spin: true,
             rest: Duration::ZERO,
             next_sweep: 0,
             next_warning: 0,
@@ -147,7 +143,7 @@ impl Server {
     pub fn run(mut self) -> Result<(), Error> {
         let mut events = Vec::new();
         hotshard_link::ask_for_short_slices();
-        let (mut duty, mut spin, mut rested) = (Duty::default(), Spin::default(), true);
+        let (mut spin, mut rested) = (Spin::default(), true);
         let (mut sleep_until, mut looked) = (0, 0);
         loop {
             self.poller.wait(sleep_until, &mut events)?;
@@ -163,29 +159,11 @@ impl Server {
             let input = !events.is_empty() || !self.ready.is_empty();
             if input || start >= departure.min(self.next_sweep) {
                 self.turn(&events, start);
-                while tries('d')
-                    && !self.rest.is_zero()
-                    && self
-                        .departures
-                        .peek()
-                        .is_some_and(|it| it.0.0 < boot_nanos() + OVERSHOOT_NANOS)
-                {
-                    self.release_due();
-                }
-                if tries('l') && !self.rest.is_zero() && input {
-                    thread::sleep(
-                        self.rest.saturating_sub(Duration::from_nanos(boot_nanos() - start)),
-                    );
-                }
                 let end = boot_nanos();
                 self.counters.busy_nanos.add(end - start);
                 rested &= !input;
                 looked = if input { start } else { looked };
-                duty.worked(start, end);
-                if input
-                    && !tries('z')
-                    && (self.active <= SPIN_CONNECTIONS || duty.is_busy() && self.rest.is_zero())
-                {
+                if input && self.may_spin {
                     spin.worked(end);
                 }
             } else if departure - start > OVERSHOOT_NANOS && !spin.again() {
@@ -201,16 +179,14 @@ impl Server {
         for event in events {
             if let Some(client) = self.clients.get_mut(event.token.0) {
                 client.connection.note(event);
-                self.ready.push(event.token.0);
+                self.list(event.token.0);
             }
         }
         self.release_due();
-        let mut keys = mem::take(&mut self.ready);
-        if !tries('f') {
-            keys.sort_unstable();
-        }
-        keys.dedup();
-        for key in keys {
+        for _ in 0..self.ready.len() {
+            let key = self.ready.pop_front().expect("it was counted");
+            let Some(client) = self.clients.get_mut(key) else { continue };
+            client.is_listed = false;
             self.serve(key);
             self.release_due();
         }
@@ -225,20 +201,16 @@ impl Server {
         self.counters.connections.set(self.clients.len() as u64);
     }
 
+    fn list(&mut self, key: usize) {
+        if !mem::replace(&mut self.clients[key].is_listed, true) {
+            self.ready.push_back(key);
+        }
+    }
+
     fn serve(&mut self, key: usize) {
-        if !self.clients.contains(key) {
-            return;
-        }
-        let lent = tries('i') && self.clients[key].connection.trade_buffer(&mut self.input);
-        let outcome = self.exchange(key);
-        if !self.clients.contains(key) {
-            return;
-        }
-        if lent {
-            self.clients[key].connection.trade_buffer(&mut self.input);
-        }
-        match outcome {
-            Ok(()) => self.ready.extend(self.clients[key].is_ready().then_some(key)),
+        match self.exchange(key) {
+            Ok(()) if self.clients[key].is_ready() => self.list(key),
+            Ok(()) => {}
             Err(error) => {
                 if matches!(error, LinkError::Handshake(_) | LinkError::TooLong(_)) {
                     warn(&mut self.next_warning, "closed a connection", &error);
@@ -255,13 +227,6 @@ impl Server {
         if !client.is_blocked() {
             moved += client.connection.read()?;
         }
-        if tries('p')
-            && let Some(body) = client.connection.peek()
-        {
-            self.region.warm(body);
-            self.release_due();
-        }
-        let Some(client) = self.clients.get_mut(key) else { return Ok(()) };
         self.region.set_clock(boot_nanos());
         let earlier_replies = client.replies.len();
         let mut request_bytes = 0;
@@ -270,13 +235,8 @@ impl Server {
                 None => break,
                 Some(Input::Established(remote)) => return self.admit(key, remote),
                 Some(Input::Frame(body)) => {
-                    if tries('o') && client.replies.is_empty() && client.own.is_none() {
-                        client.own = Some(mem::replace(
-                            &mut client.replies,
-                            self.outputs.pop().unwrap_or_default(),
-                        ));
-                    }
                     request_bytes += PREFIX + body.len();
+                    buffers::borrow(&mut client.replies);
                     let outcome = self.region.execute(body, &mut client.replies);
                     count_frame(&self.counters, outcome, &mut self.next_warning);
                 }
@@ -318,14 +278,9 @@ impl Server {
             else {
                 continue;
             };
-            let outcome = client.release(now);
-            if client.replies.is_empty()
-                && let Some(own) = client.own.take()
-            {
-                self.outputs.push(mem::replace(&mut client.replies, own));
-            }
-            match outcome {
-                Ok(()) => self.ready.extend(client.is_ready().then_some(key)),
+            match client.release(now) {
+                Ok(()) if client.is_ready() => self.list(key),
+                Ok(()) => {}
                 Err(_) => self.close(key),
             }
         }
@@ -360,9 +315,11 @@ impl Server {
         self.next_sweep = now + SWEEP_NANOS;
         let active =
             self.clients.iter().filter(|(_, client)| client.last_active + JUST_NANOS > now);
-        self.active = active.count();
-        let frames = self.counters.frames.get();
-        self.rest = rest(self.active, frames - mem::replace(&mut self.frames_swept, frames));
+        let (active, counters) = (active.count(), &self.counters);
+        let served = [counters.frames(), counters.reads() + counters.writes() + counters.swaps()];
+        let [frames, verbs] = [0, 1].map(|nth| served[nth] - self.swept[nth]);
+        (self.swept, self.rest) = (served, rest(active, frames));
+        self.may_spin = active <= SPIN_CONNECTIONS && verbs <= SPIN_VERBS * frames;
         let silent =
             |client: &Client| client.last_active + IDLE_NANOS < now && !client.is_holding();
         let suspects = self.clients.iter().filter(|(_, client)| silent(client));
@@ -387,13 +344,10 @@ impl Server {
 
 /// The rest for this many active connections, which sent `frames` since the last sweep.
 fn rest(active: usize, frames: u64) -> Duration {
-    if active <= FEW_CONNECTIONS && !tries('e') || tries('r') {
+    if active <= FEW_CONNECTIONS {
         return Duration::ZERO;
     }
     let gap = Duration::from_nanos(SWEEP_NANOS * active as u64 / frames.max(1));
-    if tries('g') {
-        return (gap / 4).min(LONGEST_REST);
-    }
     (gap / RESTS).min(REST_FOR_CONNECTION * active as u32).min(LONGEST_REST)
 }
 
