@@ -184,3 +184,21 @@ fn a_host_that_disallows_reno_has_links_all_the_same() {
     };
     std::thread::spawn(restricted).join().unwrap();
 }
+
+#[test]
+fn a_part_of_a_frame_stays_with_its_connection_while_others_share_the_buffers() {
+    let mut pair = Pair::established();
+    for round in 0..20 {
+        let (cut, whole) = (round % 2, 1 - round % 2);
+        let [long, short] = [vec![round as u8; 5000], vec![!round as u8; 100]];
+        let stream = [framed(&short), framed(&long)].concat();
+        pair.ends[whole].connection.send(&stream[..2000]).unwrap();
+        pair.run_until(|ends| ends[cut].frames.len() == 1);
+        pair.ends[cut].connection.send(&framed(&short)).unwrap();
+        pair.run_until(|ends| ends[whole].frames.len() == 1);
+        pair.ends[whole].connection.send(&stream[2000..]).unwrap();
+        pair.run_until(|ends| ends[cut].frames.len() == 2);
+        assert!(std::mem::take(&mut pair.ends[whole].frames) == [&short[..]]);
+        assert!(std::mem::take(&mut pair.ends[cut].frames) == [short, long]);
+    }
+}
