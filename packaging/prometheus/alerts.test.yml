@@ -61,3 +61,18 @@ tests:
       - eval_time: 35m
         expr: count by (alertname, job) (ALERTS{alertstate="firing"})
         exp_samples: [{ labels: '{alertname="HotshardCannotLoseARack", job="racked"}', value: 1 }]
+
+  - name: only the ledgers that lag or have a gap are named
+    interval: 1m
+    input_series:
+      - { series: hotshard_cluster_healthy, values: 1x10 }
+      - { series: 'hotshard_ledger_lag_seconds{instance="prompt"}', values: 0.1x10 }
+      - { series: 'hotshard_ledger_lag_seconds{instance="stuck"}', values: 0+60x10 }
+      - { series: 'hotshard_ledger_gaps_total{instance="prompt"}', values: 0x3 1x6 }
+      - { series: 'hotshard_ledger_gaps_total{instance="stuck"}', values: 2x10 }
+    promql_expr_test:
+      - eval_time: 9m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="HotshardLedgerBehind", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="HotshardLedgerGap", instance="prompt"}', value: 1 }

@@ -155,3 +155,20 @@ groups:
         annotations:
           summary: "The node {{ $labels.node }} is near its limit."
           action: If all nodes are busy, add nodes.
+
+  - name: hotshard-ledger
+    rules:
+      - alert: HotshardLedgerBehind
+        expr: hotshard_ledger_lag_seconds > 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The ledger {{ $labels.instance }} is {{ $value }} s behind, so a power cut would lose that much."
+          action: Look at its disk, its CPU and its links to the memory servers, and at `hotshard status`.
+
+      - alert: HotshardLedgerGap
+        expr: increase(hotshard_ledger_gaps_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The feed of the ledger {{ $labels.instance }} has a gap."
+          action: Take that time's changes from another ledger. The values are right again once hotshard_ledger_scanning is 0.

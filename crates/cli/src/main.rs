@@ -7,6 +7,7 @@ mod serve;
 mod settings;
 mod signals;
 mod stdio;
+mod tail;
 mod top;
 mod transfer;
 mod up;
@@ -36,6 +37,10 @@ enum Command {
     Load(transfer::load::Args),
     /// Copy every key of a live cluster into a file
     Dump(transfer::dump::Args),
+    /// Print the changes that a ledger has kept, as JSON Lines
+    Tail(tail::Args),
+    /// Put a ledger's values and ids into a cluster that is new or has lost data
+    Restore(transfer::restore::Args),
     /// Take a node, a memory server or a coordinator out of service
     Drain(admin::drain::Args),
     /// Add a memory server to the pool
@@ -56,6 +61,8 @@ enum Command {
     Coordinator(serve::coordinator::Args),
     /// Run one node, with a Redis port
     Node(serve::node::Args),
+    /// Run one ledger, which keeps the changes and the values of some keys on disk
+    Ledger(serve::ledger::Args),
 }
 
 fn run() -> Result<()> {
@@ -66,6 +73,8 @@ fn run() -> Result<()> {
         Command::Top(args) => top::run(args),
         Command::Load(args) => transfer::load::run(args),
         Command::Dump(args) => transfer::dump::run(args),
+        Command::Tail(args) => tail::run(args),
+        Command::Restore(args) => transfer::restore::run(args),
         Command::Drain(args) => admin::drain::run(args),
         Command::Add(args) => args.run(),
         Command::Remove(args) => args.run(),
@@ -76,6 +85,7 @@ fn run() -> Result<()> {
         Command::MemoryServer(args) => serve::memory_server::run(args),
         Command::Coordinator(args) => serve::coordinator::run(args),
         Command::Node(args) => serve::node::run(args),
+        Command::Ledger(args) => serve::ledger::run(args),
     }
 }
 

@@ -47,6 +47,17 @@ fn read(path: &Path, command: &Command, typed: &ArgMatches) -> Result<Vec<OsStri
             continue;
         }
         match (argument.get_action().takes_values(), value) {
+            // Such a flag is given once for each item, since those may have commas.
+            (true, Value::Array(items))
+                if argument.get_value_delimiter().is_none()
+                    && matches!(argument.get_action(), clap::ArgAction::Append) =>
+            {
+                for item in items {
+                    let text =
+                        flag_text(item).with_context(|| format!("{key} has the wrong type"))?;
+                    flags.push(format!("--{long}={text}").into());
+                }
+            }
             (true, value) => {
                 let text = flag_text(value).with_context(|| format!("{key} has the wrong type"))?;
                 flags.push(format!("--{long}={text}").into());

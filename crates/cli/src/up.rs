@@ -53,6 +53,9 @@ pub struct Args {
     /// How many keys to size the first tables for. Tables grow when there are more
     #[arg(long, value_name = "N")]
     expected_keys: Option<u64>,
+    /// Start a ledger for the keys that begin with this. Its folder outlasts the cluster
+    #[arg(long, value_name = "PREFIX", num_args = 1..)]
+    ledger: Vec<String>,
     #[command(flatten)]
     prefault: Prefault,
     /// Microseconds that each memory server adds to every round trip
@@ -72,6 +75,7 @@ pub fn run(args: Args) -> Result<()> {
         port: Some(args.port),
         shards: args.shards,
         expected_keys: args.expected_keys,
+        ledger: args.ledger.clone(),
         ..Spec::new(env::current_exe()?, &args.dir)
     };
     spec.add_flags(Role::MemoryServer, args.delay_us.map(|delay| format!("--delay-us={delay}")));
@@ -129,11 +133,15 @@ fn wait_serving(cluster: &mut Cluster, patience: Duration, stop: &Stop) -> Resul
 fn announce(cluster: &Cluster, args: &Args, memory: u64) -> Result<()> {
     let Args { nodes, memory_servers, port, .. } = args;
     let (memory, dir) = (ByteSize(memory), args.dir.display());
+    let ledger = cluster.manifest().of(Role::Ledger).flat_map(|ledger| &ledger.data);
+    let ledger = String::from_iter(
+        ledger.map(|data| format!("Its changes:   hotshard tail {}\n  ", data.display())),
+    );
     say(format!(
         "Serving with {nodes} nodes and {memory_servers} memory servers of {memory}.\n  \
          Redis ports:   127.0.0.1:{port} to {last}\n  \
          Coordinators:  {coordinators}\n  \
-         Watch it:      hotshard top --dir {dir}\n\
+         {ledger}Watch it:      hotshard top --dir {dir}\n\
          Ctrl-C stops the cluster and discards its data.",
         last = usize::from(*port) + nodes - 1,
         coordinators = cluster.manifest().coordinators().join(","),

@@ -33,6 +33,12 @@ impl Store {
     /// Starts a node, and returns once it listens. It joins the cluster in the background, and
     /// again by itself if it is ever evicted.
     pub fn join(config: Config) -> Result<Self, JoinError> {
+        Self::join_with(config, None)
+    }
+
+    /// The same, for a node that may be a ledger's.
+    #[doc(hidden)]
+    pub fn join_with(config: Config, follower: Option<node::Follower>) -> Result<Self, JoinError> {
         config.check()?;
         crate::alarm::start()?;
         let listener = listen(config.listen, config.secret.as_ref())?;
@@ -47,7 +53,8 @@ impl Store {
             tuning: config.tuning,
         };
         let copies = Arc::new(Copies::default());
-        let node = Node::new(node_config, copies.clone(), u64::from_le_bytes(random()));
+        let mut node = Node::new(node_config, copies.clone(), u64::from_le_bytes(random()));
+        follower.into_iter().for_each(|follower| node.attach(follower));
         let (engine, shared) = Engine::new(node, copies, listener, config.secret, config.threads)?;
         let helm = Arc::new(Helm::new(engine));
         let own = helm.clone();

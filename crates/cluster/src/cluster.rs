@@ -19,6 +19,7 @@ use crate::spawner::{self, Spawner};
 use crate::spec::{SPARE, Spec};
 
 const POLL: Duration = Duration::from_millis(25);
+const LEDGER_LEAD: Duration = Duration::from_secs(15);
 const LOG_LINES_SHOWN: usize = 15;
 
 /// A running cluster. Dropping it kills every process, and so does the death of its holder.
@@ -45,7 +46,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Starts every process and returns at once. Follow it with [`Cluster::wait_serving`].
+    /// Starts every process, and does not wait for the cluster. Follow it with [`Cluster::wait_serving`].
     pub fn launch(mut spec: Spec) -> Result<Self, Error> {
         spec.check()?;
         spec.program = path::absolute(&spec.program).during("find the program")?;
@@ -62,7 +63,7 @@ impl Cluster {
         }
         let layout = Layout { spec, first_port };
         let mut processes = Vec::new();
-        for role in [Role::MemoryServer, Role::Coordinator, Role::Node] {
+        for role in [Role::MemoryServer, Role::Coordinator, Role::Ledger, Role::Node] {
             let indexes = 0..layout.spec.count(role);
             processes.extend(indexes.map(|index| layout.process(role, index, &manifest)));
         }
@@ -71,7 +72,11 @@ impl Cluster {
         let children = Vec::new();
         let mut cluster =
             Self { layout, manifest, children, published: false, spawner, folder, _ports };
-        processes.into_iter().try_for_each(|process| cluster.adopt(process))?;
+        for process in processes {
+            let ledger = process.metrics.filter(|_| process.role == Role::Ledger);
+            cluster.adopt(process)?;
+            ledger.into_iter().for_each(await_ledger);
+        }
         Ok(cluster)
     }
 
@@ -277,6 +282,14 @@ impl Drop for Cluster {
         // Both calls fail only for a child that is already gone.
         self.children.iter_mut().flatten().for_each(|child| drop(child.kill()));
         self.children.iter_mut().flatten().for_each(|child| drop(child.wait()));
+    }
+}
+
+/// A ledger that follows before the nodes have formed the cluster begins with no gap. If it is late, it scans.
+fn await_ledger(metrics: std::net::SocketAddr) {
+    let start = Instant::now();
+    while start.elapsed() < LEDGER_LEAD && !matches!(http_get(metrics, "/health"), Ok((200, _))) {
+        thread::sleep(POLL);
     }
 }
 

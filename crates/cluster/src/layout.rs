@@ -1,6 +1,6 @@
 //! Turns a spec into each process's addresses and command.
 //!
-//! The nodes' Redis ports come first. Then each coordinator, memory server and node has a pair of
+//! The nodes' Redis ports come first. Then each coordinator, memory server, node and ledger has a pair of
 //! ports: one for the cluster's links and one for metrics.
 
 use std::net::SocketAddr;
@@ -46,6 +46,9 @@ impl Layout {
             Role::Coordinator => 0,
             Role::MemoryServer => COORDINATORS,
             Role::Node => COORDINATORS + self.spec.room(Role::MemoryServer),
+            Role::Ledger => {
+                COORDINATORS + self.spec.room(Role::MemoryServer) + self.spec.room(Role::Node)
+            }
         };
         self.socket(role, index, self.spec.room(Role::Node) + 2 * (pairs_before + index))
     }
@@ -68,7 +71,8 @@ impl Layout {
             address,
             metrics: custom.is_none().then(|| SocketAddr::new(address.ip(), address.port() + 1)),
             redis: (role == Role::Node).then(|| self.socket(role, index, index)),
-            data: (role == Role::Coordinator).then(|| self.spec.dir.join(&name)),
+            data: matches!(role, Role::Coordinator | Role::Ledger)
+                .then(|| self.spec.dir.join(&name)),
             rack: self.spec.racks.map(|racks| format!("rack-{}", index % racks)),
             log: self.spec.dir.join(format!("{name}.log")),
         };
@@ -123,6 +127,10 @@ impl Layout {
                 .flag("--shards", spec.shards)
                 .flag("--segment-size", spec.segment_bytes)
                 .optional("--expected-keys", spec.expected_keys),
+            Role::Ledger => {
+                line.0.extend(spec.ledger.iter().map(|prefix| format!("--prefix={prefix}")));
+                line.optional("--data", process.data.as_deref().map(Path::display))
+            }
         };
         line.0
     }

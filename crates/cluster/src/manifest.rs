@@ -18,6 +18,7 @@ pub enum Role {
     Node,
     MemoryServer,
     Coordinator,
+    Ledger,
 }
 
 impl fmt::Display for Role {
@@ -27,6 +28,7 @@ impl fmt::Display for Role {
             Self::Node => "node",
             Self::MemoryServer => "memory-server",
             Self::Coordinator => "coordinator",
+            Self::Ledger => "ledger",
         })
     }
 }
@@ -48,7 +50,7 @@ pub struct Process {
     /// A node's Redis port.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub redis: Option<SocketAddr>,
-    /// A coordinator's folder.
+    /// A coordinator's or a ledger's folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data: Option<PathBuf>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -79,6 +79,8 @@ pub struct Spec {
     pub segment_bytes: u32,
     /// How many keys the first tables are sized for. They grow when there are more.
     pub expected_keys: Option<u64>,
+    /// The prefixes that a ledger follows. With none, there is no ledger.
+    pub ledger: Vec<String>,
     /// Appended to the command of every process of a role.
     pub flags: BTreeMap<Role, Vec<String>>,
     /// By role and index. It may name processes that are added later.
@@ -104,6 +106,7 @@ impl Spec {
             shards: SHARDS,
             segment_bytes: 4 << 20,
             expected_keys: None,
+            ledger: Vec::new(),
             flags: BTreeMap::new(),
             setups: BTreeMap::new(),
             node_command: None,
@@ -127,18 +130,24 @@ impl Spec {
             Role::Node => self.nodes,
             Role::MemoryServer => self.memory_servers,
             Role::Coordinator => COORDINATORS,
+            Role::Ledger => self.ledger.len().min(1),
         }
     }
 
     /// How many processes of `role` have ports set aside.
     pub(crate) fn room(&self, role: Role) -> usize {
-        self.count(role).saturating_add(if role == Role::Coordinator { 0 } else { SPARE })
+        self.count(role).saturating_add(if matches!(role, Role::Coordinator | Role::Ledger) {
+            0
+        } else {
+            SPARE
+        })
     }
 
     /// How many consecutive ports the cluster takes. An error if that is over 1,000.
     pub fn ports(&self) -> Result<u16, Error> {
         let room = |role| self.room(role).min(MAX_PORTS);
-        let ports = 3 * room(Role::Node) + 2 * (room(Role::MemoryServer) + COORDINATORS);
+        let ports = 3 * room(Role::Node)
+            + 2 * (room(Role::MemoryServer) + COORDINATORS + room(Role::Ledger));
         if ports > MAX_PORTS {
             return Err(Error::Spec(format!(
                 "{} nodes and {} memory servers do not fit in {MAX_PORTS} ports",

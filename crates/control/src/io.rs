@@ -195,7 +195,8 @@ pub enum Refusal {
     NodeEvicted,
     #[error(
         "earlier coordinators may still use memory servers that are out of reach: {}; bring each \
-         back, or if it is off for good start an empty one at its IP address and port",
+         back, or if it is off for good start an empty one at its IP address and port; if no server has \
+         kept its data, you can instead start all processes again, the coordinators with empty folders",
         .0.join(", ").escape_debug()
     )]
     MayBeInUse(Vec<String>),

@@ -18,7 +18,12 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         let counts = |kind| matches!(kind, Kind::Segment | Kind::Tables);
         state.census.count(|kind, homes| counts(kind) && wanted(homes, map))
     };
-    let node_list = nodes(view, leader);
+    let mut node_list = nodes(view, leader);
+    // A ledger serves no requests, so it does not count as a node.
+    node_list.retain(|node| {
+        map.members[&node.incarnation].applicant.index_budget > 0
+            || map.feed.ledgers.values().all(|ledger| ledger.node != node.incarnation)
+    });
     let server_list = servers(view);
     let up = || server_list.iter().filter(|server| server.up);
     let orphaned = state.holdings().filter(|(id, _)| !state.may_propose(*id));
@@ -43,6 +48,13 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
             && !state.is_forfeiting()
             && map.shards_with_lost_slots().next().is_none())
         .then(|| crate::Era::of(map)),
+        era_began: map.last_forfeit,
+        ledgers: map.feed.ledgers.len() as u32,
+        restorable_prefixes: (map.feed.ledgers.values())
+            .filter(|ledger| ledger.has_past || ledger.since < map.last_forfeit)
+            .flat_map(|ledger| &ledger.prefixes)
+            .map(|prefix| String::from_utf8_lossy(prefix).into())
+            .collect(),
         shards_stale: state.census.count(|kind, _| kind == Kind::Stale),
         segments_repaired: state.tally.segments_repaired,
         evictions: state.tally.evictions,
@@ -78,6 +90,11 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
     status.survives_rack_loss = status.rack_advice.is_empty();
     status.warnings = warnings(&status);
     status.warnings.extend(late_parts(&status, view));
+    let away = map.feed.ledgers.values().filter(|ledger| !state.may_propose(ledger.node));
+    status.warnings.extend(away.map(|ledger| {
+        let prefixes = Vec::from_iter(ledger.prefixes.iter().map(|it| String::from_utf8_lossy(it)));
+        format!("a ledger for {prefixes:?} is away, and the pool keeps its changes only while it has room")
+    }));
     status.healthy = status.problems.is_empty();
     status
 }

@@ -46,6 +46,11 @@ pub struct Status {
     /// Names the time since data was last given up, in which no key has vanished. There is none
     /// while data is lost.
     pub era: Option<Era>,
+    pub era_began: MapVersion,
+    /// The ledgers for which changes are kept, whether or not they run.
+    pub ledgers: u32,
+    /// The prefixes of those that may have values from before this era.
+    pub restorable_prefixes: Vec<String>,
     /// Shards with a table that fell behind while its server was down.
     pub shards_stale: u64,
     /// Segments that were short of a replica and have been emptied, since the cluster was created.
@@ -84,9 +89,12 @@ pub struct Era(pub u64);
 
 impl Era {
     /// It is below 2^53, so that every reader of JSON keeps it exact.
+    pub fn new(cluster: u64, began: MapVersion) -> Self {
+        Self(xxh3_64_with_seed(&began.0.to_le_bytes(), cluster) >> 11)
+    }
+
     pub(crate) fn of(map: &Map) -> Self {
-        let began = map.last_forfeit.0.to_le_bytes();
-        Self(xxh3_64_with_seed(&began, map.settings.cluster) >> 11)
+        Self::new(map.settings.cluster, map.last_forfeit)
     }
 }
 

@@ -77,6 +77,7 @@ pub enum Entry<'a> {
     /// A committed change that a stale table did not get. Its slot is placed already, and it is true
     /// whether or not this batch commits.
     Missed(Update),
+    Feed(crate::feed::Part),
 }
 
 impl Entry<'_> {

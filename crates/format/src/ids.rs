@@ -48,4 +48,6 @@ ids! {
     BatchNumber(u64);
     /// A request among those of one origin incarnation.
     RequestId(u64);
+    /// One stretch in which a ledger follows the feed without a gap. It is random.
+    LedgerId(u64);
 }

@@ -5,6 +5,7 @@ pub mod batch;
 pub mod checksum;
 pub mod cursor;
 pub mod encoding;
+pub mod feed;
 pub mod fields;
 pub mod footer;
 pub mod former;

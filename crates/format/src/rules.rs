@@ -169,6 +169,14 @@ pub enum Rule {
     SharedClock,
     /// The time that has passed for all is forgotten only when the keys that expire by it are deleted.
     ReapBeforeForgetting,
+    /// A change's notes are in an earlier batch than its record.
+    NotesFirst,
+    /// A ledger takes notes only once it knows that the batch with their record counts.
+    OnlyCountedNotes,
+    /// A ledger takes a shard's pages from its former steward before any from the next.
+    FeedInOrder,
+    /// A segment with pages stays readable until every ledger has stored them.
+    RetainFeed,
 }
 
 /// Whether `rule` is in force.

@@ -139,6 +139,10 @@ impl Seen {
         Until(self.until.get())
     }
 
+    pub fn kept_until(self, until: Until) -> Self {
+        Self { until: until.0.into(), ..self }
+    }
+
     /// The reply to a later write with this id: the first write's result, if it is of the same kind.
     pub fn reply_to(&self, used: IdUse) -> Result<Outcome, Error> {
         let (first, ending) =

@@ -6,7 +6,7 @@ use sha2::{Digest, Sha256};
 
 use crate::fields::FieldsBuf;
 use crate::record::{Content, Kind};
-use crate::seen::IdUse;
+use crate::seen::{IdUse, Seen};
 use crate::time::UnixMillis;
 use crate::{MAX_ID, MAX_LIST_BYTES, MAX_STEPS, MAX_VALUE};
 
@@ -99,6 +99,12 @@ pub enum Write {
     SpendFieldsOnce { amounts: Vec<(Vec<u8>, u64)>, id: WriteId },
     /// [`IncrementOnce`](Self::IncrementOnce), applied only if the sum is no more than `most`.
     IncrementUpTo { by: i64, most: i64, id: WriteId, expiry: Expiry },
+    /// Gives the key an id back that it once had, unless it knows that id.
+    #[doc(hidden)]
+    Remember([u8; size_of::<Seen>()]),
+    /// As the first step of a list, lets a key that has lost its ids take ids again.
+    #[doc(hidden)]
+    Regain,
 }
 
 /// What [`Write::ExpireFields`] did to one field.
@@ -187,7 +193,10 @@ impl Write {
     /// The id of a write that is safe to repeat. A list has none of its own.
     #[inline]
     pub fn id(&self) -> Option<IdDigest> {
-        self.id_and_use().map(|(id, _)| id)
+        match self {
+            Self::Remember(seen) => Some(Seen::all_in(seen)[0].id()),
+            _ => self.id_and_use().map(|(id, _)| id),
+        }
     }
 
     /// The entries that it leaves among its key's ids. Each holds one number, so a spend from several
@@ -206,6 +215,14 @@ impl Write {
             let id = u128::from_le_bytes(id.0).wrapping_sub((count - 1 - nth) as u128);
             (IdDigest(id.to_le_bytes()), if nth == 0 { used } else { IdUse::LaterField })
         })
+    }
+
+    /// The ids that its key must be searched for.
+    #[doc(hidden)]
+    #[inline]
+    pub fn sought_ids(&self) -> impl Iterator<Item = IdDigest> + use<> {
+        let restored = if let Self::Remember(_) = self { self.id() } else { None };
+        self.ids().map(|(id, _)| id).chain(restored)
     }
 
     /// Its id, and what it uses the id for.

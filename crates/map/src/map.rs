@@ -113,6 +113,7 @@ pub struct Map {
     /// counts, unless an older release wrote it.
     pub footed: BTreeSet<SegmentId>,
     pub twins: BTreeMap<SegmentId, Twin>,
+    pub feed: crate::Feed,
 }
 
 /// A wall time that has passed for every node, whatever its clock says. It lets a steward call a key
@@ -169,6 +170,7 @@ pub enum Change {
     /// It ends by itself when the segment's row has no writer any more.
     Footed(SegmentId),
     Twin(SegmentId, Option<Twin>),
+    Feed(crate::FeedChange),
 }
 
 /// The changes that make `version` from the version before it.
@@ -208,6 +210,7 @@ impl Map {
             Change::Reaped(shards) => self.reaped.extend(shards),
             Change::Footed(id) => drop(self.footed.insert(id)),
             Change::Twin(id, row) => set(&mut self.twins, id, row),
+            Change::Feed(change) => self.feed.change(change),
             Change::Rationed(since) => self.rationed = since,
             Change::Packed(since) => self.packed = since,
             Change::Ageing(ageing) => self.ageing = ageing,
@@ -270,7 +273,7 @@ impl Map {
     }
 }
 
-fn set<K: Ord, V>(rows: &mut BTreeMap<K, V>, key: K, row: Option<V>) {
+pub(crate) fn set<K: Ord, V>(rows: &mut BTreeMap<K, V>, key: K, row: Option<V>) {
     match row {
         Some(row) => rows.insert(key, row),
         None => rows.remove(&key),

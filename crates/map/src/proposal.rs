@@ -31,85 +31,176 @@ pub enum Proposal {
     /// If the member's `allocations` equals `ordinal` and there is room, opens one segment for it
     /// for each entry of `avoid`, on two servers that are up and, if possible, not that one. When
     /// room is short it opens fewer.
-    Allocate { ordinal: u64, avoid: Vec<Option<ServerId>> },
+    Allocate {
+        ordinal: u64,
+        avoid: Vec<Option<ServerId>>,
+    },
     /// Raises the trim mark and seals the listed segments, if they are open for this member and
     /// were born in the given versions.
-    Seal { trim: BatchNumber, segments: Vec<(SegmentId, MapVersion)> },
+    Seal {
+        trim: BatchNumber,
+        segments: Vec<(SegmentId, MapVersion)>,
+    },
     /// Gives the shard a draft, if the epoch matches, it has none, and there is room. If the shard is
     /// short of a replica and does not get to grow, the draft has only that replica, at the present size.
-    Draft { shard: ShardId, epoch: Epoch, buckets: u32 },
+    Draft {
+        shard: ShardId,
+        epoch: Epoch,
+        buckets: u32,
+    },
     /// Ends the epoch of a frozen and flushed shard. If the epoch matches it always rises, even if
     /// the placement or the draft (named by its birth) can no longer be had: that is what lets the
     /// steward unfreeze. A draft that is not adopted is dropped.
-    Reshape { shard: ShardId, epoch: Epoch, placement: Placement, adopt: Option<MapVersion> },
+    Reshape {
+        shard: ShardId,
+        epoch: Epoch,
+        placement: Placement,
+        adopt: Option<MapVersion>,
+    },
     /// No table of these shards points at a victim of this round, or ever will again.
-    Cleaned { round: MapVersion, shards: Vec<ShardId> },
+    Cleaned {
+        round: MapVersion,
+        shards: Vec<ShardId>,
+    },
     /// Raises the server's `swept`.
-    Swept { server: ServerId, version: MapVersion },
+    Swept {
+        server: ServerId,
+        version: MapVersion,
+    },
     /// From the recoverer, in this attempt, before a tail is decided: replaces `room` with that
     /// many fresh segments, avoiding those servers if possible. If the pool cannot spare them, the
     /// attempt rises and `room` is left empty.
-    Room { evicted: Incarnation, attempt: u32, segments: u32, avoid: Vec<ServerId> },
+    Room {
+        evicted: Incarnation,
+        attempt: u32,
+        segments: u32,
+        avoid: Vec<ServerId>,
+    },
     /// From the recoverer, in this attempt: decides the tail, unless one is decided. It lies in `room`,
     /// or else in the evicted node's open segments, which are then pinned.
-    Decide { evicted: Incarnation, attempt: u32, tail: Tail },
+    Decide {
+        evicted: Incarnation,
+        attempt: u32,
+        tail: Tail,
+    },
     /// The decided tail is in all mapped tables. Once the evicted node is
     /// [out of sight](crate::Map::is_out_of_sight), this seals its segments and deals its shards out under
     /// new epochs. If the tail or its copy is lost, the shards lose their tables instead.
-    Recovered { evicted: Incarnation },
+    Recovered {
+        evicted: Incarnation,
+    },
     /// The member wants to leave: it turns draining.
     Drain,
     /// The member has stopped using its lease for good. It is evicted at once.
     Depart,
     /// A record in this victim has no good replica and cannot be moved. The segment leaves the round.
-    Spare { round: MapVersion, segment: SegmentId },
+    Spare {
+        round: MapVersion,
+        segment: SegmentId,
+    },
     /// From the recoverer, in this attempt, before a tail is decided: a fenced replica of each of these
     /// open segments of the evicted node has no batch, so they are retired. Cleaning cannot free
     /// anything before the recovery is done, and the recovery may need the room.
-    Unused { evicted: Incarnation, attempt: u32, segments: Vec<SegmentId> },
+    Unused {
+        evicted: Incarnation,
+        attempt: u32,
+        segments: Vec<SegmentId>,
+    },
     /// The stale table on this server has every change that the steward has published, and from
     /// now on the rest wait for it. If the epoch and its `left` match, it turns current.
-    CaughtUp { shard: ShardId, epoch: Epoch, server: ServerId, left: MapVersion },
+    CaughtUp {
+        shard: ShardId,
+        epoch: Epoch,
+        server: ServerId,
+        left: MapVersion,
+    },
     /// Like [`Self::Seal`], for segments that hold no change that a stale table has missed. They are
     /// not kept from the cleaner.
-    SealPlain { trim: BatchNumber, segments: Vec<(SegmentId, MapVersion)> },
+    SealPlain {
+        trim: BatchNumber,
+        segments: Vec<(SegmentId, MapVersion)>,
+    },
     /// From the recoverer, in this attempt, before a tail is decided: these bytes of an open segment of
     /// the evicted node cannot be written to its replica on this server. The map keeps them for it.
-    Owe { evicted: Incarnation, attempt: u32, replica: (SegmentId, ServerId), part: (u32, Bytes) },
+    Owe {
+        evicted: Incarnation,
+        attempt: u32,
+        replica: (SegmentId, ServerId),
+        part: (u32, Bytes),
+    },
     /// All that the map keeps for this replica is written there. Nothing is added to that once the
     /// segment is no longer open, and only then does this count.
-    Paid { replica: (SegmentId, ServerId), born: MapVersion },
+    Paid {
+        replica: (SegmentId, ServerId),
+        born: MapVersion,
+    },
     /// From the recoverer: a batch of the decided tail is damaged in every replica, so the tail is lost.
-    TailDamaged { evicted: Incarnation },
+    TailDamaged {
+        evicted: Incarnation,
+    },
     /// A batch that the stale table on this server may need is damaged in every replica. If the
     /// epoch matches, that table is dropped.
-    LogDamaged { shard: ShardId, epoch: Epoch, server: ServerId },
+    LogDamaged {
+        shard: ShardId,
+        epoch: Epoch,
+        server: ServerId,
+    },
     /// A record in the segment has no good replica. It is marked, if it was born in that version.
-    LostRecords { segment: SegmentId, born: MapVersion },
+    LostRecords {
+        segment: SegmentId,
+        born: MapVersion,
+    },
     /// A slot has no good replica. The shard is marked, if the epoch matches.
-    LostSlots { shard: ShardId, epoch: Epoch },
+    LostSlots {
+        shard: ShardId,
+        epoch: Epoch,
+    },
     /// Every slot in all tables of these shards has its check, and with `true` none is lost. Where the
     /// epoch matches, the marks that say otherwise go.
-    Renewed { shards: Vec<(ShardId, Epoch, bool)> },
+    Renewed {
+        shards: Vec<(ShardId, Epoch, bool)>,
+    },
     /// From any member: a table of the shard has a damaged slot. The shard is marked.
-    Doubtful { shard: ShardId },
+    Doubtful {
+        shard: ShardId,
+    },
     /// Raises the time that has [passed](crate::Passed) for every node, unless the last raise is not settled.
     Passed(UnixMillis),
     /// A record or slot is damaged, and its other replica is on this server. If that is down, it is marked.
-    Needed { server: ServerId, place: Place },
+    Needed {
+        server: ServerId,
+        place: Place,
+    },
     /// These shards have no key left that expires by the time that passed in this version.
-    Reaped { raised: MapVersion, shards: Vec<ShardId> },
+    Reaped {
+        raised: MapVersion,
+        shards: Vec<ShardId>,
+    },
     /// Both replicas of these segments have a footer. They are [footed](crate::Map::is_footed), if they are
     /// open for this member and were born in the given versions. It `is_urgent` if the member has no spare.
-    Footed { segments: Vec<(SegmentId, MapVersion)>, is_urgent: bool },
+    Footed {
+        segments: Vec<(SegmentId, MapVersion)>,
+        is_urgent: bool,
+    },
     /// Like [`Self::Reshape`], from a steward that has the whole index in memory. If the shard moves, the map
     /// shows a [`Bequest`](crate::Bequest). That is a sole one unless the map and the steward both see a table.
-    Bequeath { shard: ShardId, epoch: Epoch, placement: Placement, sees_table: bool },
+    Bequeath {
+        shard: ShardId,
+        epoch: Epoch,
+        placement: Placement,
+        sees_table: bool,
+    },
     /// The member has the index with which the steward of this epoch began. If the epoch matches and the
     /// shard has no bequest, it gets a late one.
-    Offer { shard: ShardId, epoch: Epoch },
+    Offer {
+        shard: ShardId,
+        epoch: Epoch,
+    },
     /// From the steward or the giver: ends the shard's bequest, if the epoch matches.
-    Waive { shard: ShardId, epoch: Epoch },
+    Waive {
+        shard: ShardId,
+        epoch: Epoch,
+    },
     /// Says in which rack the member runs.
     Rack(crate::Rack),
     /// Floor words at or above this version [shut all circles](crate::Map::shuts_all_circles).
@@ -123,11 +214,26 @@ pub enum Proposal {
         adopt: Option<MapVersion>,
         sees_table: Option<bool>,
         start: u64,
+        /// Where the steward's feed stood once the shard was flushed.
+        fed: hotshard_format::feed::Progress,
     },
     /// The [twins](crate::Twin) that these versions began have all of their segments. Each becomes a
     /// replica, unless it has been dropped.
-    Copied { twins: Vec<(SegmentId, MapVersion)> },
+    Copied {
+        twins: Vec<(SegmentId, MapVersion)>,
+    },
     /// The twin that this version began cannot be completed. It is dropped, and its segment is
     /// [marked](crate::Mark::Flawed).
-    Flawed { segment: SegmentId, begun: MapVersion },
+    Flawed {
+        segment: SegmentId,
+        begun: MapVersion,
+    },
+    /// A [`Self::Decide`] that also tells the ledgers where the evicted node's feed ends.
+    EndLog {
+        evicted: Incarnation,
+        attempt: u32,
+        tail: Tail,
+        border: crate::Border,
+    },
+    Feed(crate::FeedProposal),
 }

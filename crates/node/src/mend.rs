@@ -14,7 +14,7 @@ impl Context {
     /// earlier write under way, and every evicted node is fenced and has lost its connections. So a
     /// read that comes back while this holds saw the segment, and a write that leaves hits it.
     pub fn replica_offset(&self, server: ServerId, at: Address) -> Option<u64> {
-        let row = self.map.segment(at.segment).filter(|row| row.born == at.born)?;
+        let row = self.map.log_segment(at.segment).filter(|row| row.born == at.born)?;
         let replica = row.replicas.iter().find(|replica| replica.server == server)?;
         (!self.pool.fenced).then_some(replica.offset + u64::from(at.offset))
     }

@@ -9,3 +9,4 @@ These decisions are about noticing a failure, taking over from it, and going on 
 | [starved-hosts](starved-hosts.md) | 2027-01-06 | Why a starved node is evicted as promptly as any other. |
 | [accepting-loss](accepting-loss.md) | 2027-01-06 | How a cluster goes on after data is lost. |
 | [share-of-lost-keys](share-of-lost-keys.md) | 2027-01-06 | How many keys the loss of two servers takes, and why. |
+| [ledger](ledger.md) | 2027-01-08 | How every change to a budget reaches a disk once and in order, with no write waiting for that. |

@@ -208,6 +208,9 @@ pub struct Shape {
     /// Shards [default: 1024, unless the workload says]
     #[arg(long)]
     pub shards: Option<u32>,
+    /// Have a ledger follow the budgets, on the cores of the coordinators
+    #[arg(long)]
+    pub ledger: bool,
     /// Size of a log segment
     #[arg(long, value_name = "SIZE", default_value = "4MiB", value_parser = units::bytes)]
     pub segment_size: u64,

@@ -4,6 +4,7 @@
 //! file says what cluster to start, what to do to it, and what limits the run's figures must meet.
 //! Every reply goes into a history, which must be linearizable whatever the scenario.
 
+mod billing;
 mod clients;
 mod discount;
 mod figures;

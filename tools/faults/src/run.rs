@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use hotshard_history::{History, Options, Report, Verdict};
 use serde::Serialize;
 
+use crate::billing::Billing;
 use crate::clients::{self, Clients, Log, Site, Workload};
 use crate::discount::{Misses, Pauses};
 use crate::figures::{Figures, Timeline};
@@ -141,12 +142,14 @@ impl Run {
 
         // After a failed step, what was recorded until then is still checked.
         let done = clients::prepare(&site, &mut script.log).and_then(|()| {
+            let billing = scenario.cluster.ledger.then(|| Billing::start(&site)).transpose()?;
             let clients = Clients::start(&site);
             let done = script.run(&scenario.steps);
             script.log.merge(clients.stop());
             done?;
             clients::audit(&site, &mut script.log)?;
-            script.stage.check_alive()
+            script.stage.check_alive()?;
+            billing.map_or(Ok(()), |billing| billing.audit(&mut script.stage, &mut script.figures))
         });
         self.failures.extend(done.err().map(|error| format!("{error:#}")));
         if let Ok(status) = script.stage.cluster.status() {

@@ -53,6 +53,9 @@ pub struct Shape {
     pub namespaces: bool,
     /// The coordinators' disks can be slowed. It takes a C compiler.
     pub slow_disks: bool,
+    /// A ledger follows budgets that more clients spend from, and the run [ends in a power cut](crate::billing).
+    /// It takes a C compiler.
+    pub ledger: bool,
     pub flags: BTreeMap<Role, Vec<String>>,
 }
 
@@ -68,6 +71,7 @@ impl Default for Shape {
             expected_keys: None,
             namespaces: false,
             slow_disks: false,
+            ledger: false,
             flags: BTreeMap::new(),
         }
     }

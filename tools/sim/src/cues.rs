@@ -62,7 +62,7 @@ fn proposal_cue(proposal: &Proposal) -> Option<Cue> {
         Proposal::Draft { .. } => Some(Cue::ProposeDraft),
         Proposal::Seal { .. } | Proposal::SealPlain { .. } => Some(Cue::ProposeSeal),
         Proposal::Cleaned { .. } => Some(Cue::ProposeCleaned),
-        Proposal::Decide { .. } => Some(Cue::ProposeDecide),
+        Proposal::EndLog { .. } => Some(Cue::ProposeDecide),
         Proposal::Recovered { .. } => Some(Cue::ProposeRecovered),
         Proposal::CaughtUp { .. } => Some(Cue::ProposeCaughtUp),
         Proposal::Copied { .. } => Some(Cue::ProposeCopied),

@@ -169,6 +169,7 @@ impl World {
                 let in_pause = self.faults.paused_until.iter().any(|until| *until > self.now());
                 let is_slow = in_pause && !open.excused && self.now() > open.call + 50 * MILLI;
                 self.tally.add("writes that took 50 ms in a pause", is_slow.into());
+                self.note_for_feed(&sent.key, &sent.write, &result);
                 let action = translate::action(&sent.write);
                 let reply = translate::reply(&action, result);
                 // Its answer may come later, but it takes effect by its deadline or never.
@@ -331,6 +332,7 @@ impl World {
             self.ledger.errors += 1;
             if let Some(sent) = open.write.take() {
                 self.tally.add("writes whose node died", 1);
+                self.note_for_feed(&sent.key, &sent.write, &Err(Error::Unknown));
                 let action = translate::action(&sent.write);
                 self.write_ended(&open, open.call + FINAL_AFTER, sent, action, Reply::Unknown);
             }

@@ -15,6 +15,7 @@ mod datagrams;
 mod dice;
 mod excuses;
 mod faults;
+mod feed;
 mod floor;
 mod host;
 mod keys;
@@ -49,7 +50,8 @@ pub use cuts::Cuts;
 pub use dice::{MICRO, MILLI, Nanos, SECOND};
 pub use host::{Host, Hosts};
 pub use plan::{
-    Cue, Datagrams, Fault, Flips, Harm, Load, Part, Plan, Scene, Setup, Start, Way, Which, Who,
+    Cue, Datagrams, Fault, Flips, Gaps, Harm, Load, Part, Plan, Scene, Setup, Start, Way, Which,
+    Who,
 };
 pub use report::{Check, Failure, Report, Tally};
 pub use run::run;

@@ -62,6 +62,15 @@ pub struct Setup {
     pub old_servers: usize,
     /// Whether a memory server may be lost while the last loss is not repaired.
     pub reckless: bool,
+    /// Makes the last node a ledger's too, for the keys with this prefix.
+    pub ledger: Option<(&'static str, Gaps)>,
+}
+
+/// Whether a ledger's feed may have gaps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gaps {
+    Allowed,
+    Forbidden,
 }
 
 /// What the paths between nodes do to datagrams at all times. None of it excuses an error.

@@ -18,6 +18,8 @@ pub enum Check {
     Exclusive,
     /// No node could read by a map that the floor has passed, or that misses a write.
     Floor,
+    /// A ledger's feed has each applied write once and in order, and no other.
+    Feed,
     /// Each job ends once, by its deadline.
     EndsOnce,
     /// Each error has a fault that explains it.

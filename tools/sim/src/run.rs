@@ -49,6 +49,7 @@ impl World {
     fn live(&mut self, plan: &Plan) -> Phase {
         self.wait_until(|world| world.map().shards.is_empty().then(|| "no shards".into()))?;
         self.wait_until(Self::unhealed)?;
+        self.await_ledger()?;
         self.choose_keys();
         self.fill()?;
         self.suffer()?;
@@ -62,6 +63,7 @@ impl World {
         }
         self.read_everything()?;
         if !self.faults.excuses.data_lost {
+            self.compare_feed()?;
             self.lose_every_node()?;
             self.repeat_old_ids();
             self.finish_jobs()?;
@@ -72,6 +74,7 @@ impl World {
             self.repeat_old_ids();
             self.finish_jobs()?;
         }
+        self.compare_feed()?;
         self.compare_coordinators()
     }
 

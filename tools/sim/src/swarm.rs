@@ -231,6 +231,7 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
         drift: dice.percent(60),
         old_servers: 0,
         reckless: theme == Theme::Reckless,
+        ledger: None,
     };
     match theme {
         Theme::Large => large(usual, dice),

@@ -20,14 +20,14 @@ use crate::up::DEFAULT_DIR;
 pub struct Target {
     /// The folder of a cluster that `hotshard up` started [default: hotshard-local]
     #[arg(long)]
-    dir: Option<PathBuf>,
+    pub dir: Option<PathBuf>,
     /// The coordinators of any cluster. --dir overrides it
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', action = ArgAction::Set)]
     #[arg(env = "HOTSHARD_COORDINATORS", hide_env_values = true)]
-    coordinators: Vec<String>,
+    pub coordinators: Vec<String>,
     /// The file with the cluster secret [default: $HOTSHARD_SECRET]
     #[arg(long, value_name = "FILE")]
-    secret_file: Option<PathBuf>,
+    pub secret_file: Option<PathBuf>,
 }
 
 /// The way into a cluster.

@@ -149,6 +149,10 @@ impl<R: Read> Reader<R> {
 }
 
 impl<R: Read> Rows for Reader<R> {
+    fn predates(&self, era: Option<Era>) -> bool {
+        self.era != era
+    }
+
     fn next_row(&mut self, _: &mut Notes) -> Result<Option<Row<'_>>> {
         if self.taken == self.block.len() && !self.next_block()? {
             return Ok(None);

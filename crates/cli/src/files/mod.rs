@@ -106,6 +106,11 @@ impl Row<'_> {
 pub trait Rows {
     /// The next row, or `None` at a proper end. An error says where the fault is.
     fn next_row(&mut self, notes: &mut Notes) -> Result<Option<Row<'_>>>;
+
+    /// Whether it is a dump that was not made in this era.
+    fn predates(&self, _: Option<hotshard_control::Era>) -> bool {
+        false
+    }
 }
 
 /// Starts reading.

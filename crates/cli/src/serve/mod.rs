@@ -1,6 +1,7 @@
-//! The three long-running processes, and what they have in common.
+//! The long-running processes, and what they have in common.
 
 pub mod coordinator;
+pub mod ledger;
 mod logs;
 pub mod memory_server;
 pub mod node;

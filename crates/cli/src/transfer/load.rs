@@ -46,6 +46,9 @@ pub struct Args {
     /// replaces a counter with a value like 1200.0
     #[arg(long, conflicts_with = "if_absent")]
     overwrite: bool,
+    /// From a dump that is older than a loss, also store the keys that a ledger can restore
+    #[arg(long)]
+    ledger_keys: bool,
     /// Only check the file and show its first rows. Needs no cluster
     #[arg(long)]
     dry_run: bool,
@@ -205,7 +208,10 @@ fn load(args: &Args, columns: Columns) -> Result<Summary> {
     }
     let guests = args.membership.join()?;
     let outset = Outset::note(&args.membership)?;
-    let spared = Spared::default();
+    // They would bring back what was spent or erased since, and the ledger would take that for news.
+    let is_old = !args.ledger_keys && source.rows.predates(outset.status.era);
+    let restorable = if is_old { &outset.status.restorable_prefixes[..] } else { &[] };
+    let (spared, mut left_out) = (Spared::default(), 0);
     let live = match args.overwrite || args.reading.as_written {
         _ if args.if_absent => Live::Keep,
         true => Live::Overwrite,
@@ -222,8 +228,12 @@ fn load(args: &Args, columns: Columns) -> Result<Summary> {
         source.bar.reset_elapsed();
         let mut dealer = Dealer { feeders, rate: args.rate, due: Instant::now() };
         let go_on = || (!stop.is_requested()).then_some(()).context("interrupted");
-        let dealt =
-            source.read(true, |number, row| go_on().and_then(|()| dealer.deal(number, row)));
+        let dealt = source.read(true, |number, row| {
+            go_on()?;
+            let is_restorable = restorable.iter().any(|it| row.key.starts_with(it.as_bytes()));
+            left_out += u64::from(is_restorable);
+            if is_restorable { Ok(()) } else { dealer.deal(number, row) }
+        });
         let flushed = dealer.flush();
         drop(dealer);
         let counts = join_all(streams).context("the file is only partly loaded")?;
@@ -239,6 +249,13 @@ fn load(args: &Args, columns: Columns) -> Result<Summary> {
         );
         Ok(counts)
     })?;
+    if left_out > 0 {
+        note(format!(
+            "{left_out} keys were left for `hotshard restore`, since a ledger has followed them; --ledger-keys loads them too"
+        ));
+        (source.progress.rows, source.skipped) =
+            (source.progress.rows - left_out, source.skipped + left_out);
+    }
     if !args.reading.skip_missing {
         spared.refuse().with_context(|| name.to_string())?;
     }

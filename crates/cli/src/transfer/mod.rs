@@ -6,6 +6,7 @@ mod census;
 pub mod dump;
 pub mod load;
 mod losses;
+pub mod restore;
 mod spared;
 mod summary;
 mod writer;
@@ -80,7 +81,7 @@ impl Drop for Guests {
 }
 
 /// The local address that routes to a coordinator. Connecting a UDP socket sends nothing.
-fn facing(coordinators: &[String]) -> Result<IpAddr> {
+pub fn facing(coordinators: &[String]) -> Result<IpAddr> {
     let mut resolved = coordinators.iter().flat_map(ToSocketAddrs::to_socket_addrs).flatten();
     let remote = resolved.next().context("no coordinator's address can be resolved")?;
     let any: IpAddr =

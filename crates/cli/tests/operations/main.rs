@@ -6,6 +6,7 @@ mod collisions;
 mod crowding;
 mod damage;
 mod last_index;
+mod ledger;
 mod library;
 mod loss;
 mod maintenance;

@@ -66,7 +66,7 @@ fn the_alert_rules_name_only_metrics_that_exist() {
     assert!(!names.is_empty());
     // Only a survey gives these, and a pool this empty needs none.
     let surveyed = ["hotshard_cluster_live_bytes", "hotshard_cluster_room_after_loss_bytes"];
-    let local = Local::start();
+    let local = Local::with(|spec| spec.ledger = vec!["budget:".into()]);
     for name in names.into_iter().filter(|name| !surveyed.contains(name)) {
         let has = |page: String| page.lines().any(|it| it.split([' ', '{']).next() == Some(name));
         eventually(name, || {

@@ -277,10 +277,15 @@ impl Probes {
     pub fn objection(&self, address: &str, view: View) -> Option<&'static str> {
         let target = self.targets.get(address)?;
         if let Some(id) = view.state.server_at(address) {
-            return self.may_be_elsewhere(id, view).then_some(
+            return self.may_be_elsewhere(id, view).then_some(if view.is_forked {
+                "the name leads to a new address, and the server that had it holds last replicas; if that \
+                 one is off for good, start an empty one at its IP address and port, or if no server has \
+                 kept its data, start all processes again, the coordinators with empty folders, and run \
+                 `hotshard restore` or `hotshard load`"
+            } else {
                 "the name may lead to the wrong host, and the server that had it holds last replicas; \
-                 if that one is gone for good, run `hotshard remove --lose-data`, then `hotshard add`",
-            );
+                 if that one is gone for good, run `hotshard remove --lose-data`, then `hotshard add`"
+            });
         }
         match target.last? {
             (_, Probed::Foreign) => Some("another cluster has claimed it"),

@@ -8,6 +8,7 @@ mod census;
 mod crowd;
 mod deal;
 mod drained;
+mod feed;
 mod floor;
 mod hand_over;
 mod in_place;
@@ -28,7 +29,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_map::{Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard};
+use hotshard_map::{
+    Border, Change, Delta, Map, Mark, MemberState, Proposal, Segment, Server, Shard,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -155,6 +158,7 @@ impl State {
         self.finish_round();
         self.drop_useless_twins();
         self.release_kept();
+        self.bound_feed();
         self.review_needed();
         self.release_tails();
         self.pool.release(&self.map);
@@ -270,10 +274,14 @@ impl State {
             Proposal::Bequeath { shard, epoch, placement, sees_table } => {
                 self.bequeath(from, (shard, epoch, 0), placement, sees_table);
             }
-            Proposal::EndEpoch { shard, epoch, placement, adopt, sees_table, start } => {
+            Proposal::EndEpoch { shard, epoch, placement, adopt, sees_table, start, fed } => {
+                let was_steward = self.stewarded(from, shard, epoch).is_some();
                 match sees_table {
                     Some(sees) => self.bequeath(from, (shard, epoch, start), placement, sees),
                     None => self.reshape(from, (shard, epoch, start), placement, adopt),
+                }
+                if was_steward {
+                    self.note_move(from, shard, fed);
                 }
             }
             Proposal::Offer { shard, epoch } => self.offer(from, shard, epoch),
@@ -287,8 +295,12 @@ impl State {
                 self.room(from, evicted, attempt, segments, &avoid);
             }
             Proposal::Decide { evicted, attempt, tail } => {
-                self.decide(from, evicted, attempt, tail)
+                self.decide(from, evicted, attempt, (tail, Border::Lost))
             }
+            Proposal::EndLog { evicted, attempt, tail, border } => {
+                self.decide(from, evicted, attempt, (tail, border))
+            }
+            Proposal::Feed(proposal) => self.feed_proposal(from, proposal),
             Proposal::Recovered { evicted } => self.recovered(evicted, hints),
             Proposal::Drain => self.set_member_state(from, MemberState::Draining),
             Proposal::Rack(rack) => self.label_member(from, rack),

@@ -2,7 +2,7 @@
 
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
-use hotshard_map::{Change, Mark, Recovery, Rules, SegmentState, Span, Tail};
+use hotshard_map::{Border, Change, Mark, Recovery, Rules, SegmentState, Span, Tail};
 
 use super::State;
 use crate::command::Hints;
@@ -88,9 +88,10 @@ impl State {
         from: Incarnation,
         evicted: Incarnation,
         attempt: u32,
-        tail: Tail,
+        (tail, border): (Tail, Border),
     ) {
         if let Some(mut row) = self.undecided(from, evicted, attempt) {
+            self.end_feed(evicted, border);
             // A copy is written with its footers.
             let named = tail.records.iter().chain(&tail.replies).map(|span| span.segment);
             named.filter(|id| row.room.contains(id)).for_each(|id| self.note_footed(id));

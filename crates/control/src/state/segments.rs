@@ -132,12 +132,18 @@ impl State {
     }
 
     pub(super) fn retire_segment(&mut self, id: SegmentId) {
+        if !self.retain(id) {
+            self.free_segment(id);
+        }
+        self.put_segment(id, None);
+    }
+
+    pub(super) fn free_segment(&mut self, id: SegmentId) {
         let version = self.barrier();
-        for replica in self.map.segment(id).expect("the segment is mapped").replicas.clone() {
+        for replica in self.map.log_segment(id).expect("the segment is mapped").replicas.clone() {
             self.retire_block(replica);
         }
         self.pool.retire_id(id, version);
-        self.put_segment(id, None);
     }
 
     pub(super) fn retire_block(&mut self, extent: Extent) {
@@ -259,7 +265,7 @@ impl State {
         }
     }
 
-    fn segment_is(&self, id: SegmentId, born: MapVersion, state: SegmentState) -> bool {
+    pub(super) fn segment_is(&self, id: SegmentId, born: MapVersion, state: SegmentState) -> bool {
         self.map.segment(id).is_some_and(|row| row.born == born && row.state == state)
     }
 

@@ -223,6 +223,7 @@ impl State {
         };
         self.drop_drafts(id);
         self.drop_tables(id);
+        self.drop_retained_on(id);
         let hit = self.map.all_segments().filter(|(_, row)| Homes::of(&row.replicas).include(id));
         let hit: Vec<(SegmentId, Segment)> = hit.map(|(each, row)| (each, row.clone())).collect();
         let mut broken_logs = BTreeSet::new();

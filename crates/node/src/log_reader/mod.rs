@@ -113,6 +113,8 @@ pub struct LogReader {
     /// Each replica is known to have been given a footer.
     is_footed: bool,
     leap: Leap,
+    /// It also reads the replicas that the map comes to have.
+    takes_new: bool,
     longest_read: u32,
     /// The one to read first comes first.
     replicas: ArrayVec<Replica, 2>,
@@ -128,7 +130,7 @@ pub struct LogReader {
 impl LogReader {
     /// Reads from `at` to the end of the log, from the server with the lowest `rank` if it can.
     pub fn new<R: Ord>(map: &Map, at: Address, rank: impl Fn(ServerId) -> R) -> Self {
-        let extents = map.segment(at.segment).into_iter().flat_map(|row| &row.replicas);
+        let extents = map.log_segment(at.segment).into_iter().flat_map(|row| &row.replicas);
         let mut replicas: ArrayVec<_, 2> = extents.map(|it| Replica::new(it.server)).collect();
         replicas.sort_by_key(|replica| rank(replica.server));
         let (unasked, corrector) = Default::default();
@@ -139,6 +141,7 @@ impl LogReader {
             had_footer: false,
             is_footed: map.is_footed(at.segment),
             leap: Leap::No,
+            takes_new: true,
             longest_read: CHUNKS.1,
             replicas,
             skipping: None,
@@ -152,8 +155,18 @@ impl LogReader {
     pub fn of_span(ctx: &Context, Span { segment, offset, length }: Span) -> Self {
         let born = ctx.map.segment(segment).map(|row| row.born).unwrap_or_default();
         let at = Address { segment, born, offset };
-        let reader = Self::new(&ctx.map, at, |server| ctx.pool.rank(server));
-        Self { known_end: Some(offset + length), ..reader }
+        Self::new(&ctx.map, at, |server| ctx.pool.rank(server)).until(offset + length)
+    }
+
+    /// Stops at this offset, up to which the replicas are known to have been given every batch.
+    pub fn until(self, end: u32) -> Self {
+        Self { known_end: Some(end), ..self }
+    }
+
+    /// Neither reads nor mends the replicas on other servers.
+    pub fn among(mut self, is_chosen: impl Fn(ServerId) -> bool) -> Self {
+        self.replicas.retain(|replica| is_chosen(replica.server));
+        Self { takes_new: false, ..self }
     }
 
     /// Leaves out the segment's first batches, as far as its footer says that they are trimmed.
@@ -199,7 +212,7 @@ impl LogReader {
         ctx: &mut Context,
         allowed: impl Fn(ServerId) -> bool,
     ) -> Option<Found> {
-        if ctx.map.segment(self.at.segment).is_none_or(|row| row.born != self.at.born) {
+        if ctx.map.log_segment(self.at.segment).is_none_or(|row| row.born != self.at.born) {
             return Some(Found::Freed);
         }
         self.follow_map(ctx);
@@ -236,7 +249,7 @@ impl LogReader {
     fn follow_map(&mut self, ctx: &Context) {
         self.replicas.retain(|replica| ctx.replica_offset(replica.server, self.at).is_some());
         for extent in ctx.map.segment(self.at.segment).into_iter().flat_map(|row| &row.replicas) {
-            let is_new = self.servers().all(|server| server != extent.server);
+            let is_new = self.takes_new && self.servers().all(|server| server != extent.server);
             if is_new && ctx.replica_offset(extent.server, self.at).is_some() {
                 self.replicas.push(Replica::new(extent.server));
             }

@@ -81,6 +81,7 @@ pub struct Node {
     pool_round_began: Moment,
     has_news: bool,
     own_frames: Vec<u8>,
+    follower: Option<Box<crate::Follower>>,
 }
 
 impl Node {
@@ -107,7 +108,13 @@ impl Node {
             pool_round_began: Moment::default(),
             has_news: true,
             own_frames: Vec::new(),
+            follower: None,
         }
+    }
+
+    /// Makes this a ledger's node.
+    pub fn attach(&mut self, follower: crate::Follower) {
+        self.follower = Some(Box::new(follower));
     }
 
     #[inline]

@@ -213,6 +213,7 @@ impl Node {
         }
         if self.ctx.is_member() {
             self.life.steward.poll(&mut self.ctx);
+            self.follower.iter_mut().for_each(|follower| follower.poll(&mut self.ctx));
             self.life.recoverer.poll(&mut self.ctx);
             self.life.copier.poll(&mut self.ctx);
             self.life.raiser.poll(&mut self.ctx, self.life.recoverer.is_busy());

@@ -137,7 +137,12 @@ impl Copying {
                 .collect()
         };
         let tail = || log.tail(spans(false), spans(true));
-        (self.unanswered == 0).then(|| Proposal::Decide { evicted, attempt, tail: tail() })
+        (self.unanswered == 0).then(|| Proposal::EndLog {
+            evicted,
+            attempt,
+            tail: tail(),
+            border: log.border(),
+        })
     }
 
     fn write(&mut self, ctx: &mut Context, evicted: Incarnation, row: &Recovery) -> Option<()> {

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use hotshard_format::batch::Entry;
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId};
-use hotshard_map::{Bytes, Proposal, SegmentState, Span, Tail};
+use hotshard_map::{Border, Bytes, Proposal, SegmentState, Span, Tail};
 
 use super::owed::{Parts, Writing};
 use super::survivors::Survivors;
@@ -24,6 +24,7 @@ const PARTS_AT_ONCE: usize = 4;
 
 pub struct Placing {
     tail: Tail,
+    border: Border,
     /// Each segment that the tail lies in, with the bytes that one of its replicas may lack.
     segments: Vec<(Address, Parts)>,
     writes: BTreeMap<(SegmentId, ServerId), Writing>,
@@ -51,7 +52,7 @@ impl Placing {
             in_segments.map(|own| (Address { offset: 0, ..own[0].at }, doubtful(log, own)));
         let (writes, proposed, repeat) = Default::default();
         let tail = log.tail(records, replies);
-        Self { tail, segments: segments.collect(), writes, proposed, repeat }
+        Self { tail, border: log.border(), segments: segments.collect(), writes, proposed, repeat }
     }
 
     /// Whether a segment has been lost since it was read, or freed by another recoverer.
@@ -98,7 +99,8 @@ impl Placing {
             ctx.proposals.extend(owing.iter().cloned());
             self.proposed.clone_from(&owing);
         }
-        let decide = || Proposal::Decide { evicted, attempt, tail: self.tail.clone() };
+        let border = self.border;
+        let decide = || Proposal::EndLog { evicted, attempt, tail: self.tail.clone(), border };
         (is_written && owing.is_empty()).then(decide)
     }
 }

@@ -3,11 +3,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hotshard_format::batch::Marks;
+use hotshard_format::batch::{Entry, Marks};
 use hotshard_format::checksum::Address;
+use hotshard_format::feed::{Part, Progress};
 use hotshard_format::footer::Footer;
 use hotshard_format::ids::{BatchNumber, SegmentId, ServerId};
-use hotshard_map::{Span, Tail};
+use hotshard_map::{Border, Span, Tail};
 use rustc_hash::FxHashSet;
 
 use crate::log_reader::Checked;
@@ -74,6 +75,8 @@ pub struct Survivors {
     pub lacks_replies: bool,
     /// The segments in which neither replica has a sign of a batch.
     pub unused: Vec<SegmentId>,
+    /// The first batch that does not count.
+    end: BatchNumber,
 }
 
 impl Survivors {
@@ -85,6 +88,21 @@ impl Survivors {
     pub fn tail(&self, records: Vec<Span>, mut replies: Vec<Span>) -> Tail {
         replies.extend(self.lacks_replies.then_some(Span::LOST));
         Tail { records, replies, lost: self.lost }
+    }
+
+    /// Where the feed ends. A page of the run may be on one server only, so ledgers must know of it.
+    pub fn border(&self) -> Border {
+        let mut entries = self.run.iter().flat_map(|batch| &batch.stored.entries).rev();
+        let last = entries.find_map(|entry| match entry {
+            Entry::Feed(Part::Page { before, version, .. }) => Some((before.pages + 1, *version)),
+            _ => None,
+        });
+        let (pages, version) = last.unwrap_or_default();
+        if self.lost {
+            Border::Lost
+        } else {
+            Border::End(Progress { pages, version, committed: self.end })
+        }
     }
 
     /// Fails with the silent servers that must be heard before something is called lost.
@@ -145,6 +163,16 @@ impl Survivors {
         let (mut run, others): (Vec<_>, _) =
             scans.into_iter().flat_map(|it| it.batches).partition(is_in_run);
         run.sort_by_key(|batch| batch.stored.number);
-        Ok(Self { run, others, repeated, read_from, marks, lost, lacks_replies, unused })
+        Ok(Self {
+            run,
+            others,
+            repeated,
+            read_from,
+            marks,
+            lost,
+            lacks_replies,
+            unused,
+            end: missing,
+        })
     }
 }

@@ -110,6 +110,8 @@ pub fn spec(
     for coordinator in 0..COORDINATORS {
         spec.setup(Role::Coordinator, coordinator).cpus = cores.spare();
     }
+    spec.ledger.extend(shape.ledger.then(|| "budgets:".to_owned()));
+    spec.setup(Role::Ledger, 0).cpus = cores.spare();
     if let Some(line) = worker {
         let generators = shape.nodes as usize;
         spec.node_command = Some(Arc::new(move |slot| {

@@ -3,6 +3,7 @@
 mod delay_line;
 mod monitor;
 mod network;
+mod power;
 mod slow_disks;
 mod targets;
 
@@ -18,6 +19,7 @@ use hotshard_cluster::{Cluster, Role, Signal, Spec};
 
 pub use self::monitor::{Footprints, Monitor};
 use self::network::Network;
+use self::power::Power;
 use self::slow_disks::SlowDisks;
 use crate::scenario::Shape;
 
@@ -43,6 +45,7 @@ pub struct Stage {
     all: Vec<Id>,
     network: Option<Network>,
     disks: Option<SlowDisks>,
+    power: Option<Power>,
     deaf: BTreeSet<usize>,
     slowed: BTreeSet<Id>,
     harmed: BTreeMap<Id, Harm>,
@@ -62,10 +65,11 @@ impl Stage {
             node_memory: shape.node_memory_mib << 20,
             shards: shape.shards,
             expected_keys: shape.expected_keys,
+            ledger: Vec::from_iter(shape.ledger.then(|| crate::billing::PREFIX.to_owned())),
             flags: shape.flags.clone(),
             ..Spec::new(program, dir)
         };
-        let all: Vec<Id> = [Role::Node, Role::MemoryServer, Role::Coordinator]
+        let all: Vec<Id> = [Role::Node, Role::MemoryServer, Role::Coordinator, Role::Ledger]
             .into_iter()
             .flat_map(|role| (0..spec.count(role)).map(move |index| (role, index)))
             .collect();
@@ -81,10 +85,26 @@ impl Stage {
             let prefix = disks.iter().flat_map(|disks| disks.prefix(index));
             spec.setup(Role::Coordinator, index).prefix.extend(prefix);
         }
+        let power = shape.ledger.then(Power::build).transpose()?;
+        for &(role, index) in
+            all.iter().filter(|id| matches!(id.0, Role::Coordinator | Role::Ledger))
+        {
+            spec.setup(role, index).prefix.extend(power.iter().flat_map(Power::prefix));
+        }
         let cluster = Cluster::start(spec)?;
         let (deaf, slowed, harmed, server_ids, restarted) = Default::default();
-        let mut stage =
-            Self { cluster, all, network, disks, deaf, slowed, harmed, server_ids, restarted };
+        let mut stage = Self {
+            cluster,
+            all,
+            network,
+            disks,
+            power,
+            deaf,
+            slowed,
+            harmed,
+            server_ids,
+            restarted,
+        };
         stage.settle(false)?;
         Ok(stage)
     }
@@ -104,6 +124,15 @@ impl Stage {
             self.cluster.kill(role, index)?;
         }
         Ok(())
+    }
+
+    /// Kills every process at once, and drops what it had not synced.
+    pub fn cut_power(&mut self) -> Result<()> {
+        // The ledger goes first, so that it gains no time.
+        self.harm(&Vec::from_iter(self.all.iter().rev().copied()), Harm::Killed)?;
+        let power = self.power.as_ref().context("that takes `ledger = true`")?;
+        let mut folders = self.cluster.manifest().processes.iter().flat_map(|it| &it.data);
+        folders.try_for_each(|data| power.cut(data))
     }
 
     /// Drops every packet from `senders` to `receivers` that has over `longest` bytes.

@@ -13,12 +13,7 @@ pub struct SlowDisks {
 
 impl SlowDisks {
     pub fn build() -> Result<Self> {
-        let folder = TempDir::new()?;
-        fs::write(folder.path().join("slow_disk.c"), include_str!("slow_disk.c"))?;
-        let mut cc = Command::new("cc");
-        cc.current_dir(&folder).args(["-shared", "-fPIC", "slow_disk.c", "-o", "slow_disk.so"]);
-        ensure!(cc.status().context("cannot run cc")?.success(), "cannot build slow_disk.so");
-        Ok(Self { folder })
+        Ok(Self { folder: compile("slow_disk", include_str!("slow_disk.c"))? })
     }
 
     /// A command that runs the rest of its arguments on that coordinator's disk.
@@ -34,4 +29,14 @@ impl SlowDisks {
             delay.as_millis().to_string(),
         )?)
     }
+}
+
+/// A folder with the library `NAME.so`.
+pub(super) fn compile(name: &str, source: &str) -> Result<TempDir> {
+    let folder = TempDir::new()?;
+    fs::write(folder.path().join("source.c"), source)?;
+    let mut cc = Command::new("cc");
+    cc.current_dir(&folder).args(["-shared", "-fPIC", "source.c", "-o", &format!("{name}.so")]);
+    ensure!(cc.status().context("cannot run cc")?.success(), "cannot build {name}.so");
+    Ok(folder)
 }

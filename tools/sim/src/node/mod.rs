@@ -135,8 +135,10 @@ impl World {
             tuning: self.setup.tuning,
         };
         let copies = Arc::new(Copies::default());
+        let mut node = Node::new(config, copies.clone(), self.dice.any());
+        self.follower_for(n).into_iter().for_each(|follower| node.attach(follower));
         self.nodes[n] = Some(Box::new(NodeProcess {
-            node: Node::new(config, copies.clone(), self.dice.any()),
+            node,
             fetcher: Fetcher::new(copies.clone()),
             fetching: FxHashMap::default(),
             copies,
@@ -202,6 +204,7 @@ impl World {
         process.node.strains().for_each(|strain| self.tally.add(strain, 1));
         self.nodes[n] = Some(process);
 
+        self.run_ledger_disk();
         self.check_exclusive(n);
         self.check_writer(n);
         self.watch_for_cues(n);

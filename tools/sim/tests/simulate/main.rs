@@ -5,6 +5,7 @@ mod clocks;
 mod cuts;
 mod damaged_logs;
 mod failover;
+mod feed;
 mod floors;
 mod frozen;
 mod ids;

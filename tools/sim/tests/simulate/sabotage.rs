@@ -25,7 +25,7 @@ use crate::watermarks::{
     late_word_of_a_catch_up, uneven_tables, uneven_tables_after_a_recovery,
     uneven_tables_after_moves,
 };
-use crate::{last_index, repair};
+use crate::{feed, last_index, repair};
 
 /// Far more than any rule needs. The search ends at the first failure.
 const SEEDS: u64 = 2000;
@@ -274,5 +274,9 @@ rules! {
     forget_lost_ids: ForgetLostIds, records_lost_while_ids_spill;
     refuse_lost_ids: RefuseLostIds, records_with_ids_lost;
     reap_before_forgetting: ReapBeforeForgetting, ahead_with_no_room;
+    notes_first: NotesFirst, feed::death_between_appends;
+    only_counted_notes: OnlyCountedNotes, feed::death_between_appends;
+    feed_in_order: FeedInOrder, feed::away_through_moves_and_deaths;
+    retain_feed: RetainFeed, feed::away_while_cleaning;
     shared_clock: SharedClock, steward_in_the_past;
 }

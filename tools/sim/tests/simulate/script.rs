@@ -36,6 +36,7 @@ pub fn plan(seed: u64) -> Plan {
         drift: false,
         old_servers: 0,
         reckless: false,
+        ledger: None,
     };
     let load = Load {
         span: 2 * SECOND,

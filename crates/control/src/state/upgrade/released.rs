@@ -95,6 +95,7 @@ fn convert(old: Snapshot, appended: Appended) -> state::State {
         reaped: appended.reaped,
         footed: appended.footed,
         twins: BTreeMap::new(),
+        feed: today::Feed::default(),
     };
     state::State {
         map,

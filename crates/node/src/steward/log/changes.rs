@@ -6,6 +6,7 @@ use hotshard_format::Fingerprint;
 use hotshard_format::slot::Slot;
 use hotshard_format::write::{Error, Outcome};
 
+use super::streams::Stream;
 use crate::owned_record::OwnedRecord;
 use crate::steward::Asker;
 
@@ -17,6 +18,17 @@ pub enum Change {
     Relocation,
     /// With the record to cache, if the key is hot and alone under its tag.
     Value(Option<OwnedRecord>),
+}
+
+impl Change {
+    #[inline]
+    pub fn stream(&self) -> Stream {
+        match self {
+            Self::Relocation => Stream::Moved,
+            Self::Value(Some(_)) => Stream::Hot,
+            Self::Value(None) => Stream::New,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

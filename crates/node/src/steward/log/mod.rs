@@ -9,6 +9,7 @@
 
 mod catch_up;
 pub mod changes;
+mod feed;
 mod first_footers;
 mod footers;
 mod growth;
@@ -123,6 +124,7 @@ pub struct Log {
     trimming: Every,
     hedging: Pace,
     growth: Growth,
+    feeder: feed::Feeder,
     /// Paces the proposals that stand in for the deletes of expired keys while it has no room.
     pub passing: Every,
     pub segments: Segments,
@@ -289,6 +291,9 @@ impl Log {
                 self.hedging.spend(ctx.last_pool_round, closed.length as u64, HEDGE_RATE);
             }
             (closed.address, closed.attempt) = (Some(address), closed.attempt + 1);
+            if closed.stream == Stream::Feed {
+                self.feeder.placed(ctx, address);
+            }
             closed.retry_at = ctx.now + retry_pause(closed.attempt);
             closed.awaited = replicas.iter().map(|replica| replica.server).collect();
             let untrimmed = (self.segments.trimmed(address), address.plus(closed.batch.length()));
@@ -363,9 +368,13 @@ impl Log {
             self.move_trim(ctx);
             self.segments.follow_trim(self.trim);
             self.come_to_rest(ctx);
+            self.tell_committed(ctx);
+            let unlisted = self.feeder.list_segments(ctx);
             let attempts = self.closed.iter().filter(|closed| !closed.committed);
             let attempts = attempts.filter_map(|closed| closed.address);
-            self.segments.seal(ctx, self.trim, |id| attempts.clone().any(|at| at.segment == id));
+            self.segments.seal(ctx, self.trim, |id| {
+                unlisted.contains(&id) || attempts.clone().any(|at| at.segment == id)
+            });
         }
         self.segments.replenish(ctx, shards > 0);
     }

@@ -309,7 +309,9 @@ impl Segments {
         let extra = self.filled.len().min(segments as usize / 16 / ctx.map.members.len());
         // In a packed pool, the room of the other spares is what lets writes go on.
         let is_lean = ctx.map.packed.is_some();
-        let wanted = if ample && !is_lean { (2 + extra).clamp(LEAST_SPARES, MOST) } else { 1 };
+        let for_feed = usize::from(!ctx.map.feed.ledgers.is_empty());
+        let wanted =
+            if ample && !is_lean { (2 + extra).clamp(LEAST_SPARES, MOST) + for_feed } else { 1 };
         // So the next is asked for before the one is full.
         let early = if ample && is_lean { ctx.map.settings.segment_bytes as usize / 4 } else { 0 };
         let spares = || {

@@ -17,6 +17,8 @@ pub enum Stream {
     Moved,
     /// The changes that stale tables miss. Their segments are not cleaned while any table is stale.
     Missed,
+    /// The notes for ledgers. Their segments are retained until those have them.
+    Feed,
 }
 
 #[derive(Default)]
@@ -29,8 +31,8 @@ pub struct OpenBatch {
 /// be closed together.
 #[derive(Default)]
 pub struct Streams {
-    batches: [OpenBatch; 4],
-    used: ArrayVec<Stream, 4>,
+    batches: [OpenBatch; 5],
+    used: ArrayVec<Stream, 5>,
 }
 
 impl Streams {
@@ -53,6 +55,11 @@ impl Streams {
             self.used.len() - 1
         });
         (&mut self.batches[stream as usize], nth as u64)
+    }
+
+    /// Whether `first` would have the lower number, if both were opened now in this order.
+    pub fn would_precede(&self, first: Stream, second: Stream) -> bool {
+        self.used.iter().find(|used| [first, second].contains(used)) != Some(&second)
     }
 
     /// Takes back one of the stream's batches once it is committed.

@@ -99,6 +99,7 @@ impl Reshaper {
                     adopt,
                     sees_table,
                     start,
+                    fed: log.fed(),
                 });
             }
             !shard.stage.is_serving()

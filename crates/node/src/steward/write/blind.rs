@@ -61,6 +61,7 @@ impl Logger<'_> {
                 State::from(Content { kind, ..Content::default() })
             }
         };
+        state.take_notes(self.ctx, &key);
         let result = state.apply(write, terms(self.ctx, &key, Until::NEVER));
         self.ctx.turn.pay(state.work + length);
         if matches!(result, Err(Error::TryAgain)) {
@@ -72,8 +73,11 @@ impl Logger<'_> {
             return asker.reply(self.ctx, result);
         }
         let is_cached = self.shard.cache.get_mut(of.tag()).map(|it| it.requested()).is_some();
+        let noted = state.noted(self.ctx, &key);
         let record = state.record(&key);
         let cached = record.filter(|_| is_cached || sketch.sees(of)).map(Into::into);
-        self.log(of.tag(), place, record, Change::Value(cached), (Some((asker, result)), dates));
+        let change = Change::Value(cached);
+        noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
+        self.log(of.tag(), place, record, change, (Some((asker, result)), dates));
     }
 }

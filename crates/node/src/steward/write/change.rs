@@ -43,11 +43,7 @@ impl Logger<'_> {
         (replies, dates): (impl IntoIterator<Item = Reply>, Dates),
     ) -> BatchNumber {
         let Self { ctx, shard, log, timers } = self;
-        let stream = match change {
-            Change::Relocation => Stream::Moved,
-            Change::Value(Some(_)) => Stream::Hot,
-            Change::Value(None) => Stream::New,
-        };
+        let stream = change.stream();
         let (of, lead) = (Fingerprint::new(shard.id, tag), log.lead());
         let (batch, OpenBatch { builder, changes }) = log.open_batch(stream, dates);
         let new = record.map_or(Slot::UNUSED, |record| builder.record(tag, record, &ctx.checksums));

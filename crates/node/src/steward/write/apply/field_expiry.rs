@@ -1,6 +1,7 @@
 //! The expiry of single fields. A field goes as a key does: by its steward's clock, and with a new record.
 
-use hotshard_format::fields::{Field, Fields};
+use hotshard_format::feed::Op;
+use hotshard_format::fields::{Field, Fields, FieldsBuf};
 use hotshard_format::record::Kind;
 use hotshard_format::time::NotAhead;
 use hotshard_format::write::{Error, Expiry, ExpiryGuard, Outcome, Retimed};
@@ -14,6 +15,11 @@ impl State<'_> {
     pub(super) fn drop_expired_fields(&mut self, wall: NotAhead) -> bool {
         let hash = self.value.as_ref().filter(|_| self.kind == Kind::Hash);
         hash.and_then(Value::earliest).is_some_and(|at| wall.has_reached(at)) && {
+            if let (Some(notes), Some(hash)) = (&mut self.notes, hash) {
+                let fields = Fields::new(hash.bytes()).entries();
+                let gone = fields.filter(|it| it.expires.is_some_and(|at| wall.has_reached(at)));
+                notes.add(Op::ExpireFields, &FieldsBuf::names(gone.map(|it| it.name)).into_bytes());
+            }
             self.work += self.value_length();
             self.table().is_ok_and(|table| table.expire(wall))
         }

@@ -13,6 +13,7 @@ mod value;
 use std::cell::OnceCell;
 
 use hotshard_format::MAX_VALUE;
+use hotshard_format::feed::{Notes, Op};
 use hotshard_format::fields::{Fields, MARK_BYTES};
 use hotshard_format::record::{Content, Kind, Record, Role};
 use hotshard_format::rules::{Rule, upheld};
@@ -44,6 +45,8 @@ pub struct State<'a> {
     expires: Option<UnixMillis>,
     pub ids: Recent,
     pub changed: bool,
+    /// What has become of the key, if a ledger follows it.
+    pub notes: Option<Notes>,
     /// What the writes have gone through beyond what they carry and return, as a [`Turn`] counts it.
     pub work: usize,
 }
@@ -184,6 +187,19 @@ impl<'a> State<'a> {
         })
     }
 
+    /// From now on, notes each change if a ledger follows the key.
+    #[inline]
+    pub fn take_notes(&mut self, ctx: &Context, key: &[u8]) {
+        self.notes = ctx.map.feed.follows(key).then(Notes::default);
+    }
+
+    /// The group for the feed, if anything was noted. With a value and an open batch it fits in a segment.
+    #[inline]
+    pub fn noted(&mut self, ctx: &Context, key: &[u8]) -> Option<Vec<u8>> {
+        let notes = self.notes.take().filter(|notes| notes.length() > 0)?;
+        Some(notes.into_group(key, self.content(), ctx.map.settings.segment_bytes as usize / 2))
+    }
+
     /// The reply to a write whose id the key has seen.
     #[inline]
     pub fn repeat(&mut self, write: &Write) -> Option<Result<Outcome, Error>> {
@@ -224,9 +240,12 @@ impl<'a> State<'a> {
         let mut outcome = Outcome { existed, kind: self.kind, ..Outcome::default() };
         // A list's steps say for themselves whether they change anything, and repeats do not.
         let is_list = matches!(write, Write::Atomic(_));
+        let note = self
+            .notes
+            .as_mut()
+            .and_then(|notes| Some((notes.begin(&write, terms.from)?, self.ids.list().len())));
         let applied = self.change(write, terms, &mut outcome);
         self.changed |= applied == Ok(true) && !is_list || ids.len() > 0;
-        self.expire(terms.wall);
         let result = applied.map(|applied| Outcome { applied, ..outcome });
         if ids.len() > 0 {
             let mut numbers = result.iter().flat_map(Outcome::numbers);
@@ -238,6 +257,10 @@ impl<'a> State<'a> {
                 self.ids.push(Seen::new(id, used, &part, terms.until));
             }
         }
+        if let (Some((note, ids)), Some(notes)) = (note, &mut self.notes) {
+            self.changed |= notes.end(note, &result, self.expires, &self.ids.list()[ids..]);
+        }
+        self.expire(terms.wall);
         result
     }
 
@@ -264,6 +287,9 @@ impl<'a> State<'a> {
         if expired || self.value.as_ref().is_none_or(|it| self.kind == Kind::Hash && it.len() == 0)
         {
             (self.value, self.float, self.kind, self.expires) = Default::default();
+        }
+        if let Some(notes) = self.notes.as_mut().filter(|_| expired) {
+            notes.add(Op::Expire, &[]);
         }
         self.changed |= expired || shrank;
         expired || shrank
@@ -345,6 +371,11 @@ impl<'a> State<'a> {
             }
             Write::Atomic(steps) => self.apply_all(steps, terms, out)?,
             Write::ReturnAtMost(_) => false,
+            Write::Remember(seen) => {
+                self.ids.restore(Seen::all_in(&seen)[0].kept_until(terms.until))
+            }
+            // The gate has taken the mark of the loss away.
+            Write::Regain => true,
             Write::Outline(outline) => self.outline(&outline, out).map(|()| false)?,
         })
     }

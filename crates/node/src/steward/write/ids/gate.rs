@@ -75,8 +75,11 @@ impl<'a> Gate<'a> {
         recent: &mut Recent,
         ids: &mut Ids,
     ) -> Passage {
-        let own = || write.steps().iter().flat_map(Write::ids).map(|(id, _)| id);
+        let own = || write.steps().iter().flat_map(Write::sought_ids);
         let (count, most) = (own().count(), most_recent(&ctx.map.settings));
+        if let [Write::Regain, ..] = write.steps() {
+            recent.regain();
+        }
         if count == 0 {
             return Passage::Apply;
         }
@@ -125,8 +128,7 @@ impl<'a> Gate<'a> {
         let mut ask = |number| ids.ask(shard, key, number, seed);
         let sought = queue
             .flat_map(Write::steps)
-            .flat_map(Write::ids)
-            .map(|(id, _)| id)
+            .flat_map(Write::sought_ids)
             .take(most_in_list(&ctx.map.settings));
         if let Some(history) = self.history.as_mut().filter(|it| it.is_loaded() && !self.is_full) {
             sought.for_each(|id| _ = history.check(id, seed, &mut ask));

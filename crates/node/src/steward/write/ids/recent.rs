@@ -50,6 +50,18 @@ impl Recent {
         }
     }
 
+    /// Undoes [`Self::lose`], since a ledger is about to give the ids back.
+    pub fn regain(&mut self) {
+        if self.chunks().are_lost() {
+            (self.bytes, self.mark) = Default::default();
+        }
+    }
+
+    /// Adds an id unless it is known, and says whether it did.
+    pub fn restore(&mut self, seen: Seen) -> bool {
+        self.find(seen.id()).is_none().then(|| self.push(seen)).is_some()
+    }
+
     /// The ids and the mark of the next record that has a value.
     #[inline]
     pub fn for_value(&self) -> (&[u8], Option<LossMark>) {

@@ -45,7 +45,7 @@ impl WriteStep<'_> {
             for step in queued.write.steps() {
                 (grown, results) = (grown + growth(step), results + 1);
                 values += usize::from(returns_value(step));
-                new_ids += step.ids().len();
+                new_ids += step.sought_ids().count();
             }
         }
         let (settings, ample) = (&self.ctx.map.settings, self.ctx.map.globals.space.has_room());
@@ -87,6 +87,7 @@ impl WriteStep<'_> {
             }
             _ => (State::default(), self.shard.vacancy(self.id.of.tag())),
         };
+        state.take_notes(self.ctx, &key);
         self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));
         let (has_place, lost) = (place.is_some(), own.is_none() && any_lost);
         let lost_ids = own.is_none().then(|| self.lost_ids(all)).flatten();
@@ -104,7 +105,7 @@ impl WriteStep<'_> {
         let mut group = Group { key: &key, state, gate, has_place, lost };
         let queued = self.queue.writes().len();
         let (replies, dates) = self.apply_queued(&mut group);
-        let Group { state, gate, .. } = group;
+        let Group { mut state, gate, .. } = group;
         self.ids.meet(state.ids.newest_until());
         let parts = (&mut self.shard.histories, &mut *self.ids);
         gate.close(self.ctx, &state.ids, self.queue.writes().is_empty(), parts);
@@ -118,6 +119,7 @@ impl WriteStep<'_> {
             }
             return Ok(());
         };
+        let noted = state.noted(self.ctx, &key);
         let record = state.record(&key);
         let hot = replies.len() > 1
             || self.shard.cache.get(self.id.of.tag()).is_some()
@@ -133,7 +135,9 @@ impl WriteStep<'_> {
             let size = record.map_or(0, |record| record.length() as u32);
             self.timers.set(at, self.id.of, size, self.ctx.config.memory_budget);
         }
-        self.log(position, old, record, Change::Value(cached.map(Into::into)), (replies, dates));
+        let change = Change::Value(cached.map(Into::into));
+        noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
+        self.log(position, old, record, change, (replies, dates));
         Ok(())
     }
 
@@ -164,6 +168,7 @@ impl WriteStep<'_> {
         // budget of their own, or else a value that takes a whole turn would take one for each write.
         let (mut share, queued) = (self.ctx.turn.fresh(), self.queue.writes().len());
         while bytes < self.most_replies()
+            && group.state.notes.as_ref().is_none_or(|notes| notes.length() < self.most_replies())
             && !share.is_spent()
             && !(self.ctx.turn.is_overrun() && self.queue.writes().len() < queued)
             && let Some(next) = self.queue.writes().front().filter(may_begin)

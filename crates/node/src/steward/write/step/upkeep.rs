@@ -110,11 +110,13 @@ impl WriteStep<'_> {
             };
             let mut state = State::of(self.ctx, record);
             self.ids.meet(state.ids.newest_until());
+            state.take_notes(self.ctx, record.key);
             state.expire(self.ctx.wall);
             if expired && state.value_length() > 0 && !self.may_store_again(slot) {
                 self.shard.lacks_timers = true;
                 continue;
             }
+            let noted = state.noted(self.ctx, record.key);
             let (left, counters) = (state.record(record.key), &mut self.ctx.counters);
             let (left, count) = match (record.role, expired) {
                 (Role::Value, true) => (left, &mut counters.expirations),
@@ -125,6 +127,7 @@ impl WriteStep<'_> {
             *count += 1;
             let change =
                 if expired || left.is_none() { Change::Value(None) } else { Change::Relocation };
+            noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
             self.log(position, slot, left, change, unasked());
             if is_alone {
                 self.queue.end_upkeep_when_published();

@@ -1,0 +1,61 @@
+//! `hotshard tail`: a ledger's changes on standard output.
+
+use std::io::{self, ErrorKind, Write};
+use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use hotshard_ledger::Tail;
+
+use crate::signals::Stop;
+use crate::stdio;
+
+const POLL: Duration = Duration::from_millis(25);
+/// The cursor is saved whenever this much is out.
+const CHUNK: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The ledger's folder. The ledger may be running or not
+    #[arg(value_name = "DATA")]
+    data: PathBuf,
+    /// Go on where this file says, and keep it up to date. It is created if need be
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+    /// Wait for more changes, until Ctrl-C
+    #[arg(long, short)]
+    follow: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let stop = Stop::on_signal()?;
+    let mut tail = Tail::open(&args.data, args.cursor.as_deref())?;
+    let mut output = stdio::as_file(io::stdout()).context("cannot write to standard output")?;
+    // A cursor must not outlive a power cut that the lines before it do not.
+    let syncs = args.cursor.is_some() && output.metadata()?.is_file();
+    let (mut lines, mut end) = (Vec::new(), tail.end()?);
+    while !stop.is_requested() {
+        let has_more = tail.next(end, &mut lines);
+        if lines.len() < CHUNK && matches!(has_more, Ok(true)) {
+            continue;
+        }
+        match output.write_all(&lines) {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
+            written => written.context("cannot write to standard output")?,
+        }
+        if syncs && !lines.is_empty() {
+            output.sync_data()?;
+        }
+        lines.clear();
+        tail.save_cursor()?;
+        if !has_more? {
+            if !args.follow {
+                break;
+            }
+            thread::sleep(POLL);
+            end = tail.end()?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,218 @@
+//! `ledger`, `tail` and `restore`.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use hotshard_client::{Write, WriteId};
+use hotshard_cluster::{PortRange, Role, Signal, http_get};
+use redis::{Connection, FromRedisValue};
+use serde_json::{Value, json};
+
+use crate::support::{Local, Running, eventually, fails, hotshard, succeeds};
+
+#[track_caller]
+fn ask<T: FromRedisValue>(redis: &mut Connection, line: &str) -> T {
+    let (name, words) = line.split_once(' ').unwrap();
+    let mut answer = None;
+    eventually(line, || {
+        match redis::cmd(name).arg(Vec::from_iter(words.split(' '))).query(redis) {
+            Err(error) if error.code() == Some("TRYAGAIN") => false,
+            result => answer.replace(result.unwrap()).is_none(),
+        }
+    });
+    answer.unwrap()
+}
+
+fn with_ledger() -> Local {
+    Local::with(|spec| spec.ledger = vec!["budget:".into(), "user:".into()])
+}
+
+/// The next `count` lines, without their times and places.
+#[track_caller]
+fn tail(local: &Local, ledger: &str, count: usize) -> Vec<Value> {
+    let mut lines = Vec::<Value>::new();
+    eventually("the ledger has the changes", || {
+        let mut command = hotshard(["tail", ledger, &format!("--cursor={ledger}.cursor")]);
+        lines.extend(
+            succeeds(command.current_dir(&local.dir))
+                .lines()
+                .map(|it| it.parse::<Value>().unwrap()),
+        );
+        lines.len() >= count
+    });
+    for name in ["time_ms", "block", "line"] {
+        lines
+            .iter_mut()
+            .for_each(|line| assert!(line.as_object_mut().unwrap().remove(name).is_some()));
+    }
+    lines
+}
+
+#[test]
+fn each_kind_of_change_is_in_the_feed_and_nothing_else_is() {
+    let local = with_ledger();
+    let redis = &mut local.redis(0);
+    let far = 4_000_000_000_000u64;
+    let steps = [
+        ("SET other 1", json!(null)),
+        ("SET budget:é 100", json!({"op": "set", "value": "100"})),
+        (
+            "HS.SPEND budget:é 70 bid-1",
+            json!({"op": "spend", "id": "bid-1", "amount": 70, "value": 30}),
+        ),
+        ("HS.SPEND budget:é 70 bid-1", json!(null)),
+        ("HS.SPEND budget:é 70 bid-2", json!(null)),
+        ("SET budget:é 5 NX", json!(null)),
+        (
+            "HS.INCRBY budget:é 5 refund",
+            json!({"op": "increment", "id": "refund", "amount": 5, "value": 35}),
+        ),
+        ("INCRBYFLOAT budget:é 0.5", json!({"op": "increment", "amount": "0.5", "value": "35.5"})),
+        ("PEXPIREAT budget:é 4000000000000", json!({"op": "ttl", "expires_at_ms": far})),
+        ("DEL budget:é", json!({"op": "delete"})),
+        ("DEL budget:é", json!(null)),
+        ("HSET budget:é a 1 b 2", json!({"op": "hset", "fields": {"a": "1", "b": "2"}})),
+        (
+            "HINCRBY budget:é a 2",
+            json!({"op": "hincrement", "field": "a", "amount": 2, "value": 3}),
+        ),
+        ("HDEL budget:é b", json!({"op": "hdel", "fields": {"b": ""}})),
+        (
+            "HS.HSPEND budget:é bid-3 a 2",
+            json!({"op": "hspend", "id": "bid-3", "spends": [{"field": "a", "amount": 2, "value": 1}]}),
+        ),
+        (
+            "HPEXPIREAT budget:é 4000000000000 FIELDS 1 a",
+            json!({"op": "httl", "fields": {"a": ""}, "fields_expire_at_ms": far}),
+        ),
+    ];
+    steps.iter().for_each(|(line, _)| ask::<()>(redis, line));
+    let mut expected =
+        Vec::from_iter(steps.map(|(_, line)| line).into_iter().filter(|it| !it.is_null()));
+    expected.iter_mut().for_each(|line| line["key"] = "budget:é".into());
+    assert_eq!(tail(&local, "ledger-0", expected.len()), expected);
+
+    ask::<()>(redis, "SET user:1 x PX 20");
+    assert_eq!(tail(&local, "ledger-0", 2)[1..], [json!({"key": "user:1", "op": "expire"})]);
+    ask::<()>(redis, "HSETEX user:2 PX 20 FIELDS 1 f x");
+    let expired = json!({"key": "user:2", "op": "hexpire", "fields": {"f": ""}});
+    assert_eq!(tail(&local, "ledger-0", 2)[1..], [expired]);
+    fails(&mut local.command("ledger --data ledger-0 --prefix x"), "another ledger is using it");
+    fails(&mut hotshard(["tail", "/nowhere"]), "give the folder of a ledger");
+}
+
+#[test]
+fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
+    let mut local = with_ledger();
+    let redis = &mut local.redis(0);
+    ask::<()>(redis, "MSET budget:1 1000 budget:2 1000 budget:busy 10000 user:1 x feature y");
+    succeeds(&mut local.command("dump old.dump"));
+    for line in [
+        "HS.SPEND budget:1 900 bid-1",
+        "HS.SPEND budget:2 1 bid-1",
+        "DEL user:1",
+        "HSET user:2 a 3 b 9",
+        "HS.HSPEND user:2 bid-1 a 2 b 2",
+    ] {
+        ask::<()>(redis, line);
+    }
+    let store = local.embed();
+    for first in (0..9000).step_by(1000) {
+        let spend =
+            |nth: u32| Write::SpendOnce { amount: 1, id: WriteId::new(nth.to_string()).unwrap() };
+        let list = Write::Atomic((first..first + 1000).map(spend).collect());
+        eventually("the spends are taken", || {
+            store.write("budget:busy", list.clone()).wait().is_ok()
+        });
+    }
+    store.leave(crate::support::PATIENCE);
+    tail(&local, "ledger-0", 9009);
+    assert_eq!(local.json("restore ledger-0")["restored"], 0);
+
+    (0..3).for_each(|server| local.cluster.kill(Role::MemoryServer, server).unwrap());
+    (0..3).for_each(|node| local.cluster.restart(Role::Node, node).unwrap());
+    (0..3).for_each(|server| local.cluster.restart(Role::MemoryServer, server).unwrap());
+    succeeds(&mut local.command("accept-loss"));
+    local.wait_serving();
+    let (data, dump) = (local.path("ledger-0"), local.path("old.dump"));
+    let check = |cluster: &Local, of_second: i64| {
+        let redis = &mut cluster.redis(1);
+        assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND budget:1 900 bid-1"), (1, 100));
+        assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND budget:1 30 bid-2"), (1, 70));
+        assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND budget:2 1 bid-1"), (1, 999));
+        assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND budget:2 0 bid-2"), (1, of_second));
+        assert_eq!(ask::<[i64; 3]>(redis, "HS.HSPEND user:2 bid-1 a 2 b 2"), [1, 1, 7]);
+        for nth in [0, 4500, 8999] {
+            assert_eq!(
+                ask::<(i64, i64)>(redis, &format!("HS.SPEND budget:busy 1 {nth}")),
+                (1, 9999 - nth)
+            );
+        }
+        let values: (i64, Option<String>, String) = ask(redis, "MGET budget:busy user:1 feature");
+        assert_eq!((values, ask(redis, "HGET user:2 a")), ((1000, None, "y".into()), 1));
+    };
+    ask::<()>(&mut local.redis(0), "SET budget:2 5000");
+    assert_eq!(local.json("load old.dump --if-absent")["skipped"], 4);
+    let summary = local.json("restore ledger-0");
+    assert_eq!(["restored", "deleted", "ids"].map(|it| summary[it].clone()), [3, 1, 9004]);
+    check(&local, 5000);
+
+    // The ledger has followed the restore, and now serves a new cluster that was loaded first.
+    tail(&local, "ledger-0", 6);
+    let Local { cluster, dir: _dir } = local;
+    drop(cluster);
+    let new = Local::start();
+    succeeds(new.command("load").arg(dump));
+    succeeds(new.command("restore --replace").arg(data));
+    check(&new, 5000);
+}
+
+/// Starts a ledger, and waits until its scan has ended.
+fn scanned(local: &Local, flags: &str) -> Running {
+    let ports = PortRange::reserve(1).unwrap();
+    let metrics = SocketAddr::from(([127, 0, 0, 1], ports.first()));
+    let line = format!("ledger --prefix key: --metrics {metrics} {flags}");
+    let ledger = Running::start(&mut local.command(&line));
+    eventually("the ledger has scanned", || {
+        matches!(http_get(metrics, "/ready"), Ok((200, _)))
+            && http_get(metrics, "/metrics")
+                .is_ok_and(|it| it.1.contains("hotshard_ledger_scanning 0"))
+    });
+    ledger
+}
+
+#[test]
+fn late_ledgers_share_keys_out_and_one_that_was_away_for_too_long_says_so() {
+    let local = Local::with(|spec| spec.memory = 128 << 20);
+    let mut content = local.fill(300);
+    let mut ledgers = ["--data a --part 1/2", "--data b --part 2/2"].map(|it| scanned(&local, it));
+    let gap = || [json!({"key": "", "op": "gap"})];
+    assert_eq!([tail(&local, "a", 1), tail(&local, "b", 1)], [gap(), gap()]);
+
+    assert!(ledgers[0].stop(Signal::TERM));
+    let redis = &mut local.redis(0);
+    for key in BTreeSet::from_iter(content.keys().step_by(7).cloned()) {
+        ask::<()>(redis, &format!("DEL {}", key.escape_ascii()));
+        content.remove(&key);
+    }
+    let large = format!("SET key:large {}", "x".repeat(200_000));
+    eventually("the pool gives the ledger up", || {
+        (0..20).for_each(|_| ask::<()>(redis, &large));
+        local.json("status")["ledgers"] == 1
+    });
+    ask::<()>(redis, "DEL key:large");
+    ledgers[0] = scanned(&local, "--data a --part 1/2");
+    assert_eq!(tail(&local, "a", 1), gap());
+    assert!(ledgers[1].stop(Signal::TERM));
+    ledgers[1] = scanned(&local, "--data b --part 2/2");
+
+    let Local { cluster, dir } = local;
+    drop((ledgers, cluster));
+    let new = Local::start();
+    for name in ["a", "b"] {
+        let restored =
+            new.json(&format!("restore {}", dir.path().join(name).display()))["restored"].as_u64();
+        assert!((80..180).contains(&restored.unwrap()));
+    }
+    new.assert_holds(0, &content);
+}

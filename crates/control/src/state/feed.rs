@@ -1,0 +1,181 @@
+//! Keeps the [feed](hotshard_map::Feed) for the ledgers, in room that nothing else needs.
+
+use hotshard_format::feed::Progress;
+use hotshard_format::ids::{Incarnation, LedgerId, SegmentId, ServerId, ShardId};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_map::{
+    Border, Change, FeedChange, FeedProposal, Item, Ledger, SegmentState, Space, Topic,
+};
+
+use super::State;
+
+/// One part in this many of the pool may be retained.
+const SHARE: u64 = 8;
+/// The same once the headroom is down to this part. That still covers a ledger which is only a moment behind.
+const SHARE_IN_NEED: u64 = 128;
+const LEAST_SEGMENTS: u64 = 2;
+/// Every member has the items in its map, so there are at most this many beside the retained ones.
+const MOST_ITEMS: usize = 1 << 17;
+
+impl State {
+    pub(super) fn feed_proposal(&mut self, from: Incarnation, proposal: FeedProposal) {
+        match proposal {
+            FeedProposal::Follow { id, former, prefixes } => {
+                self.follow(from, id, former, prefixes)
+            }
+            FeedProposal::List(topics) => {
+                for topic in topics {
+                    if topic.writer == from && self.is_open(topic) {
+                        self.list(topic, None);
+                    }
+                }
+            }
+            FeedProposal::Stored { id, number, topics } => {
+                if let Some(row) = self
+                    .map
+                    .feed
+                    .ledgers
+                    .get(&id)
+                    .filter(|row| (row.stored, row.node) < (number, from))
+                {
+                    let row = Ledger { stored: number, node: from, ..row.clone() };
+                    self.change(Change::Feed(FeedChange::Ledger(id, Some(row))));
+                }
+                topics.into_iter().for_each(|topic| self.release_item(id, topic));
+            }
+        }
+    }
+
+    fn is_open(&self, topic: Topic) -> bool {
+        let open = SegmentState::Open(topic.writer);
+        topic.segment.is_some_and(|id| self.segment_is(id, topic.version, open))
+    }
+
+    fn follow(
+        &mut self,
+        node: Incarnation,
+        id: LedgerId,
+        former: LedgerId,
+        prefixes: Vec<Vec<u8>>,
+    ) {
+        if self.map.feed.ledgers.contains_key(&id) {
+            return;
+        }
+        let has_past = former != LedgerId::default();
+        let row = Ledger { prefixes, node, since: self.barrier(), has_past, stored: 0 };
+        self.change(Change::Feed(FeedChange::Ledger(id, Some(row))));
+        let open = self.map.feed.items.iter().filter(|(topic, _)| self.is_open(**topic));
+        for (topic, mut item) in Vec::from_iter(open.map(|(topic, item)| (*topic, item.clone()))) {
+            item.readers.push(id);
+            self.change(Change::Feed(FeedChange::Item(topic, Some(item))));
+        }
+        self.drop_ledger(former);
+    }
+
+    fn list(&mut self, topic: Topic, border: Option<Border>) {
+        let readers = Vec::from_iter(self.map.feed.ledgers.keys().copied());
+        let is_news = self.map.feed.items.get(&topic).is_none_or(|item| item.border < border);
+        if is_news && !readers.is_empty() {
+            self.change(Change::Feed(FeedChange::Item(topic, Some(Item { readers, border }))));
+        }
+    }
+
+    fn draw_border(&mut self, writer: Incarnation, border: Border) {
+        self.list(Topic { version: self.next_version(), writer, segment: None }, Some(border));
+    }
+
+    pub(super) fn note_move(&mut self, giver: Incarnation, shard: ShardId, fed: Progress) {
+        if fed.pages > 0 && self.map.shards[shard.index()].placement.steward != giver {
+            self.draw_border(giver, Border::Move(fed));
+        }
+    }
+
+    /// The node may have died before it could list a segment, so all that can have a batch are listed.
+    pub(super) fn end_feed(&mut self, writer: Incarnation, border: Border) {
+        if self.map.feed.ledgers.is_empty() {
+            return;
+        }
+        let footed = self.map.footed.iter().filter_map(|&id| {
+            Some(Topic { version: self.map.segment(id)?.born, writer, segment: Some(id) })
+        });
+        for topic in Vec::from_iter(footed.filter(|topic| self.is_open(*topic))) {
+            self.list(topic, None);
+        }
+        self.draw_border(writer, border);
+    }
+
+    fn release_item(&mut self, reader: LedgerId, topic: Topic) {
+        let item = self.map.feed.items.get(&topic).filter(|item| item.readers.contains(&reader));
+        let Some(mut item) = item.cloned() else { return };
+        item.readers.retain(|id| *id != reader);
+        let item = Some(item).filter(|item| !item.readers.is_empty());
+        if let Some(id) = topic.segment.filter(|_| item.is_none())
+            && self.map.feed.retained.contains_key(&id)
+        {
+            self.free_segment(id);
+            self.change(Change::Feed(FeedChange::Retained(id, None)));
+        }
+        self.change(Change::Feed(FeedChange::Item(topic, item)));
+    }
+
+    fn drop_ledger(&mut self, id: LedgerId) {
+        if self.map.feed.ledgers.contains_key(&id) {
+            for (topic, _) in Vec::from_iter(self.map.feed.items_for(id)) {
+                self.release_item(id, topic);
+            }
+            self.change(Change::Feed(FeedChange::Ledger(id, None)));
+        }
+    }
+
+    fn item_of(&self, id: SegmentId) -> Option<&Item> {
+        let version = self.map.log_segment(id)?.born;
+        let first = Topic { version, writer: Incarnation(0), segment: None };
+        let mut born_together =
+            self.map.feed.items.range(first..Topic { version: version.next(), ..first });
+        born_together.find(|(topic, _)| topic.segment == Some(id)).map(|(_, item)| item)
+    }
+
+    /// Keeps the memory of a segment that is leaving the map if a ledger needs it, and says whether it did.
+    pub(super) fn retain(&mut self, id: SegmentId) -> bool {
+        let is_needed = self.item_of(id).is_some() && upheld(Rule::RetainFeed);
+        if let Some(mut row) = self.map.segment(id).filter(|_| is_needed).cloned() {
+            row.state = SegmentState::Sealed;
+            self.change(Change::Feed(FeedChange::Retained(id, Some(row))));
+        }
+        is_needed
+    }
+
+    pub(super) fn drop_retained_on(&mut self, server: ServerId) {
+        for (id, mut row) in self.map.feed.retained.clone() {
+            if let Some(at) = row.replicas.iter().position(|replica| replica.server == server) {
+                row.replicas.remove(at);
+                self.change(Change::Feed(FeedChange::Retained(id, Some(row))));
+            }
+        }
+    }
+
+    /// Drops the ledgers that are furthest behind, until the feed is in nobody's way.
+    pub(super) fn bound_feed(&mut self) {
+        while let Some(item) = self.item_in_the_way() {
+            item.readers.clone().into_iter().for_each(|id| self.drop_ledger(id));
+        }
+    }
+
+    fn item_in_the_way(&self) -> Option<&Item> {
+        let (items, retained) = (&self.map.feed.items, &self.map.feed.retained);
+        if items.len() > retained.len() + MOST_ITEMS {
+            // The oldest may be an idle steward's open segment, which every ledger needs.
+            return items.iter().find(|(topic, _)| !self.is_open(**topic)).map(|(_, item)| item);
+        }
+        retained.first_key_value()?;
+        let supply = self.supply();
+        let least = (supply.capacity / SHARE_IN_NEED).max(LEAST_SEGMENTS);
+        let is_ample = self.map.globals.space == Space::Ample && supply.headroom() > least;
+        if retained.len() as u64 > least.max(if is_ample { supply.capacity / SHARE } else { 0 }) {
+            return self.item_of(*retained.iter().min_by_key(|(_, row)| row.born)?.0);
+        }
+        self.pool.arenas.values().find(|arena| !arena.site.range.is_empty())?;
+        let in_site = |replica| self.pool.is_in_site(replica, &self.map);
+        self.item_of(*retained.iter().find(|(_, row)| row.replicas.iter().any(in_site))?.0)
+    }
+}

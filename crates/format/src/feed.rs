@@ -1,0 +1,310 @@
+//! The *feed*: what stewards log for the ledgers about each change to a followed key.
+//!
+//! A steward's feed is a run of numbered *pages*. A page has a [`Group`] for each record that writes have
+//! left, with a [`Note`] for each of those writes. It lies in an earlier batch than the records do, so the
+//! log has the notes of every change that counts. Ledgers keep groups on disk as they are.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use zerocopy::IntoBytes;
+
+use crate::encoding::append;
+use crate::fields::FieldsBuf;
+use crate::ids::{BatchNumber, Incarnation, LedgerId, MapVersion};
+use crate::record::{Content, Kind};
+use crate::seen::Seen;
+use crate::time::{NotBehind, UnixMillis};
+use crate::write::{Error, Expiry, Outcome, Write};
+
+/// How far a steward's feed has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    pub pages: u64,
+    /// The version of the map that the last page was written under.
+    pub version: MapVersion,
+    /// The batches before this count.
+    pub committed: BatchNumber,
+}
+
+/// One entry of the feed in a batch's trailer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// Begins a page, which ends with the next or with the batch.
+    Page { before: Progress, version: MapVersion, time: UnixMillis },
+    /// An encoded [`Group`]. It counts if that batch does, which has its record.
+    Group(BatchNumber, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// Says what the next page would, when there is none to write.
+    Lull(Progress),
+}
+
+/// What a run of writes did to one key.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Group<'a> {
+    #[serde(with = "serde_bytes")]
+    pub key: &'a [u8],
+    /// What they left.
+    #[serde(borrow)]
+    pub left: Option<Held<'a>>,
+    #[serde(with = "serde_bytes")]
+    notes: &'a [u8],
+}
+
+/// A [`Content`] as the feed has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held<'a> {
+    pub kind: Kind,
+    #[serde(with = "serde_bytes")]
+    pub value: &'a [u8],
+    pub expires: Option<UnixMillis>,
+}
+
+impl<'a> Group<'a> {
+    /// The groups in bytes that have passed a checksum, each with its own bytes.
+    pub fn all_in(bytes: &'a [u8]) -> impl Iterator<Item = (Self, &'a [u8])> {
+        all_in(bytes)
+    }
+
+    pub fn notes(&self) -> impl Iterator<Item = Note<'a>> + use<'a> {
+        all_in(self.notes).map(|(note, _)| note)
+    }
+
+    /// Whether the key is certain to hold what is [left](Self::left) because a client meant it to. A refused
+    /// spend also leaves a key absent that was only lost.
+    pub fn is_decisive(&self) -> bool {
+        self.notes().any(|note| note.is_change() || note.asked.op == Op::Delete)
+    }
+}
+
+fn all_in<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = (T, &'a [u8])> {
+    std::iter::from_fn(move || {
+        bytes.first()?;
+        let (next, rest) = postcard::take_from_bytes(bytes).expect("a checked feed can be read");
+        Some((next, bytes.split_off(..bytes.len() - rest.len())?))
+    })
+}
+
+/// The kind of a change. It is stored, so new ones go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Op {
+    /// Stands for notes that no batch had room for.
+    Gap,
+    Set,
+    SetHash,
+    Delete,
+    DeleteIf,
+    /// The key's time has come.
+    Expire,
+    SetExpiry,
+    Spend,
+    Add,
+    AddFloat,
+    SetFields,
+    AddNewFields,
+    DeleteFields,
+    AddToField,
+    AddFloatToField,
+    /// The operand is the encoded names and amounts, and the text has the numbers that are left.
+    SpendFields,
+    /// In these two the amount is the fields' expiry time, zero for none, or negative if it stays.
+    PutFields,
+    SetFieldExpiry,
+    /// The time of these fields has come.
+    ExpireFields,
+    /// A restore has given the key an id back.
+    Remember,
+}
+
+/// One write, or an expiry.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Note<'a> {
+    #[serde(borrow)]
+    pub asked: Asked<'a>,
+    #[serde(borrow)]
+    pub ended: Ended<'a>,
+}
+
+impl Note<'_> {
+    /// The others are noted only for their ids, or to say that the key is meant to be absent.
+    pub fn is_change(&self) -> bool {
+        self.ended.applied && self.asked.op != Op::Remember
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Asked<'a> {
+    pub op: Op,
+    #[serde(borrow, with = "serde_bytes")]
+    pub id: Option<&'a [u8]>,
+    pub amount: i128,
+    /// The value, the fields or the name that the write carries.
+    #[serde(with = "serde_bytes")]
+    pub operand: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Ended<'a> {
+    pub applied: bool,
+    pub number: i64,
+    /// A result that is no single integer.
+    #[serde(with = "serde_bytes")]
+    pub text: &'a [u8],
+    pub expires: Option<UnixMillis>,
+    /// The [`Seen`] ids that it added to the key.
+    #[serde(with = "serde_bytes")]
+    pub seen: &'a [u8],
+}
+
+impl<'a> Asked<'a> {
+    fn plain(op: Op) -> Self {
+        Self { op, id: None, amount: 0, operand: &[] }
+    }
+
+    /// `None` if the write changes nothing by itself. Its expiries count `from` that time.
+    pub fn of(write: &'a Write, from: NotBehind, scratch: &'a mut Vec<u8>) -> Option<Self> {
+        let with = |op, operand| Self { operand, ..Self::plain(op) };
+        let count = |op, amount, id| Self { amount, id, ..Self::plain(op) };
+        let timed = |op, fields: &'a FieldsBuf, expiry| {
+            let amount = match expiry {
+                Expiry::Keep => -1,
+                Expiry::Never => 0,
+                Expiry::AfterMillis(millis) => from.plus_millis(millis).0.into(),
+                Expiry::At(UnixMillis(time)) => time.max(1).into(),
+            };
+            Self { amount, ..with(op, fields.fields().as_bytes()) }
+        };
+        Some(match write {
+            Write::Put { value, .. } => with(Op::Set, value),
+            Write::PutHash { fields, .. } => with(Op::SetHash, fields.fields().as_bytes()),
+            Write::Delete { .. } => Self::plain(Op::Delete),
+            Write::DeleteIfEquals(_) => Self::plain(Op::DeleteIf),
+            Write::Expire { .. } | Write::GetAndExpire(_) => Self::plain(Op::SetExpiry),
+            Write::Spend(amount) => count(Op::Spend, (*amount).into(), None),
+            Write::SpendOnce { amount, id } => {
+                count(Op::Spend, (*amount).into(), Some(id.as_bytes()))
+            }
+            Write::Increment(by) => count(Op::Add, (*by).into(), None),
+            Write::IncrementOnce { by, id, .. } | Write::IncrementUpTo { by, id, .. } => {
+                count(Op::Add, (*by).into(), Some(id.as_bytes()))
+            }
+            Write::IncrementFloat(by) => with(Op::AddFloat, by),
+            Write::SetFields { fields, replace } => with(
+                if *replace { Op::SetFields } else { Op::AddNewFields },
+                fields.fields().as_bytes(),
+            ),
+            Write::DeleteFields(names) => with(Op::DeleteFields, names.fields().as_bytes()),
+            Write::IncrementField { name, by } => {
+                Self { amount: (*by).into(), ..with(Op::AddToField, name) }
+            }
+            Write::IncrementFieldFloat { name, .. } => with(Op::AddFloatToField, name),
+            Write::SpendFieldsOnce { amounts, id } => {
+                append(amounts, scratch);
+                Self { id: Some(id.as_bytes()), ..with(Op::SpendFields, scratch) }
+            }
+            Write::PutFields { fields, expiry, .. } => timed(Op::PutFields, fields, *expiry),
+            Write::ExpireFields { names, expiry, .. }
+            | Write::GetAndExpireFields { names, expiry } => {
+                timed(Op::SetFieldExpiry, names, *expiry)
+            }
+            Write::Remember(_) => Self::plain(Op::Remember),
+            Write::Inspect
+            | Write::Describe
+            | Write::GetFields(_)
+            | Write::Atomic(_)
+            | Write::ReturnAtMost(_)
+            | Write::Outline(_)
+            | Write::Regain => return None,
+        })
+    }
+}
+
+/// The notes of a group in the making.
+#[derive(Clone, Debug, Default)]
+pub struct Notes(Vec<u8>);
+
+/// A note that lacks its end.
+pub struct Begun(usize, Op);
+
+impl Notes {
+    pub fn length(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn begin(&mut self, write: &Write, from: NotBehind) -> Option<Begun> {
+        let mut scratch = Vec::new();
+        let asked = Asked::of(write, from, &mut scratch)?;
+        let begun = Begun(self.0.len(), asked.op);
+        self.0.reserve(USUAL_NOTE);
+        append(&asked, &mut self.0);
+        Some(begun)
+    }
+
+    /// Ends the note, or takes it back if no ledger needs it. Says whether it stays.
+    pub fn end(
+        &mut self,
+        Begun(start, op): Begun,
+        result: &Result<Outcome, Error>,
+        expires: Option<UnixMillis>,
+        seen: &[Seen],
+    ) -> bool {
+        let mut ended = Ended { expires, seen: seen.as_bytes(), ..Ended::default() };
+        if let Ok(outcome) = result {
+            (ended.applied, ended.number) = (outcome.applied, outcome.number);
+            let has_text = matches!(op, Op::AddFloat | Op::AddFloatToField | Op::SpendFields);
+            ended.text = outcome.old.as_deref().filter(|_| has_text).unwrap_or_default();
+        }
+        let stays = ended.applied || !seen.is_empty() || op == Op::Delete && result.is_ok();
+        if stays {
+            append(&ended, &mut self.0)
+        } else {
+            self.0.truncate(start)
+        }
+        stays
+    }
+
+    /// Notes a change that no write asked for.
+    pub fn add(&mut self, op: Op, operand: &[u8]) {
+        append(
+            &(Asked { operand, ..Asked::plain(op) }, Ended { applied: true, ..Ended::default() }),
+            &mut self.0,
+        );
+    }
+
+    /// The encoded group. Notes that are longer than `room` give way to a gap.
+    pub fn into_group(mut self, key: &[u8], left: Option<Content<'_>>, room: usize) -> Vec<u8> {
+        if self.0.len() > room {
+            self.0.clear();
+            self.add(Op::Gap, &[]);
+        }
+        let left = left.map(|Content { kind, value, expires }| Held { kind, value, expires });
+        let mut group = Vec::with_capacity(key.len() + self.0.len() + USUAL_NOTE);
+        append(&Group { key, left, notes: &self.0 }, &mut group);
+        group
+    }
+}
+
+const USUAL_NOTE: usize = 96;
+
+/// The groups of one page that count.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    pub version: MapVersion,
+    pub time: UnixMillis,
+    #[serde(with = "serde_bytes")]
+    pub groups: Vec<u8>,
+}
+
+/// How far a ledger has come. It stores this together with the pages, and goes on from it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// Rises with all that has to be stored.
+    pub number: u64,
+    pub cluster: u64,
+    pub id: LedgerId,
+    /// The id that it had before its last gap.
+    pub former: LedgerId,
+    /// It has every change that was made under this version of the map or a later one.
+    pub since: Option<MapVersion>,
+    /// The next page of each steward that has written one since then.
+    pub next: BTreeMap<Incarnation, u64>,
+}

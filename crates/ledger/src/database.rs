@@ -1,0 +1,87 @@
+//! What both databases share. SQLite makes commits atomic and lets other processes read meanwhile. It has no
+//! checksums, so all that is stored carries one.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hotshard_format::encoding::append;
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, OpenFlags};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+const FORMAT: u32 = 1;
+pub const DAMAGED: &str = "the ledger's folder is damaged";
+
+/// Opens a database for writing. A new one gets this `table`, and this `head`.
+pub fn create(path: &Path, table: &str, head: &impl Serialize) -> Result<Connection> {
+    let create = || -> Result<_> {
+        let mut database = Connection::open(path)?;
+        // A reader that may not write to the folder needs the log's files to stay.
+        database.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        database.execute_batch(
+            "PRAGMA page_size = 16384; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+             PRAGMA journal_size_limit = 33554432; PRAGMA cache_size = -32768;",
+        )?;
+        if format_of(&database)? == 0 {
+            let first = database.transaction()?;
+            first.execute_batch(&format!(
+                "CREATE TABLE {table}; CREATE TABLE head (body BLOB); PRAGMA user_version = {FORMAT};"
+            ))?;
+            first.execute("INSERT INTO head VALUES (?)", [seal(b"", head)])?;
+            first.commit()?;
+        }
+        check_format(database)
+    };
+    create().with_context(|| format!("cannot open {}", path.display()))
+}
+
+pub fn open(path: &Path) -> Result<Connection> {
+    ensure!(path.try_exists()?, "there is no {}; give the folder of a ledger", path.display());
+    let open =
+        || check_format(Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?);
+    open().with_context(|| format!("cannot open {}", path.display()))
+}
+
+fn format_of(database: &Connection) -> Result<u32> {
+    Ok(database.query_row("PRAGMA user_version", [], |row| row.get(0))?)
+}
+
+fn check_format(database: Connection) -> Result<Connection> {
+    database.busy_timeout(Duration::from_secs(30))?;
+    let format = format_of(&database)?;
+    ensure!(format != 0, "{DAMAGED}: the file has no content");
+    ensure!(format == FORMAT, "it has format {format}, and this program reads format {FORMAT}");
+    Ok(database)
+}
+
+pub fn read_head<T: DeserializeOwned>(database: &Connection) -> Result<T> {
+    let mut select = database.prepare_cached("SELECT body FROM head").context(DAMAGED)?;
+    unseal(b"", &select.query_row([], |row| row.get::<_, Vec<u8>>(0)).context(DAMAGED)?)
+}
+
+pub fn write_head(database: &Connection, head: &impl Serialize) -> Result<()> {
+    database.prepare_cached("UPDATE head SET body = ?")?.execute([seal(b"", head)])?;
+    Ok(())
+}
+
+/// A checksum that also covers `key`, and then the encoded content.
+pub fn seal(key: &[u8], content: &impl Serialize) -> Vec<u8> {
+    let mut sealed = vec![0; 8];
+    append(content, &mut sealed);
+    let checksum = xxh3_64_with_seed(&sealed[8..], xxh3_64(key));
+    sealed[..8].copy_from_slice(&checksum.to_le_bytes());
+    sealed
+}
+
+pub fn checksum_of(sealed: &[u8]) -> u64 {
+    sealed.first_chunk().copied().map_or(0, u64::from_le_bytes)
+}
+
+pub fn unseal<T: DeserializeOwned>(key: &[u8], sealed: &[u8]) -> Result<T> {
+    let is_good = |content: &&[u8]| xxh3_64_with_seed(content, xxh3_64(key)) == checksum_of(sealed);
+    let content = sealed.get(8..).filter(is_good).context("a checksum fails").context(DAMAGED)?;
+    postcard::from_bytes(content).context(DAMAGED)
+}

@@ -1,0 +1,22 @@
+//! A ledger keeps every change to the keys that it follows, and their present values, in a folder.
+//!
+//! Its node delivers the changes, and each delivery becomes one synced *block* of `feed.db`. A second thread
+//! *folds* the blocks into `values.db`, and scans the cluster after a gap. [`Tail`] and [`Saved`] read the
+//! folder, whether or not the ledger runs.
+
+mod database;
+mod feed;
+mod lines;
+mod run;
+mod saved;
+mod scan;
+mod tail;
+#[cfg(test)]
+mod tests;
+mod values;
+
+pub use feed::{Retention, Selection};
+pub use run::{Ledger, Watch};
+pub use saved::Saved;
+pub use tail::Tail;
+pub use values::{Present, Value};

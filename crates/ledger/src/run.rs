@@ -1,0 +1,318 @@
+//! The running ledger: one thread stores what the node delivers, and another keeps the values.
+
+use std::fs::{DirBuilder, File, TryLockError};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use hotshard_client::{Config, Store, Trouble};
+use hotshard_format::feed::{Group, Page};
+use hotshard_format::ids::MapVersion;
+use hotshard_format::time::Moment;
+use hotshard_link::{clock, random};
+use hotshard_metrics::{Samples, Subject};
+use hotshard_node::{Delivery, Follower, Keeper};
+use parking_lot::Mutex;
+
+use crate::feed::{Block, Reader, Retention, Selection, Writer};
+use crate::scan::{Need, Scan};
+use crate::values::{Present, Stamp, Values};
+
+const POLL: Duration = Duration::from_millis(100);
+/// A key is written to `values.db` once in this time, however often it changes.
+const FOLD_EVERY: Duration = Duration::from_secs(2);
+const PURGE_EVERY: Duration = Duration::from_secs(3600);
+const HEALTHY_LAG: Duration = Duration::from_secs(1);
+
+pub struct Ledger {
+    store: Store,
+    deliveries: Receiver<Delivery>,
+    writer: Writer,
+    reader: Reader,
+    values: Values,
+    retention: Retention,
+    watch: Watch,
+    _lock: File,
+}
+
+/// How a running ledger is doing.
+#[derive(Clone, Default)]
+pub struct Watch(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    is_storing: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct State {
+    /// Every steward takes notes for it.
+    follows: bool,
+    started: Moment,
+    complete: Moment,
+    need: Option<Need>,
+    scanned: Stamp,
+    folded: u64,
+    changes: u64,
+    gaps: u64,
+    bytes: u64,
+}
+
+impl State {
+    fn unmet_need(&self) -> Option<Need> {
+        self.need.filter(|need| !self.scanned.has_reached(need.from))
+    }
+}
+
+struct Channel(Sender<Delivery>, Watch);
+
+impl Keeper for Channel {
+    fn store(&mut self, delivery: Delivery) {
+        self.1.0.is_storing.store(true, Ordering::SeqCst);
+        // If the ledger has stopped, this one is never reported as stored.
+        let _ = self.0.send(delivery);
+    }
+
+    fn has_stored(&self) -> bool {
+        !self.1.0.is_storing.load(Ordering::SeqCst)
+    }
+}
+
+impl Ledger {
+    /// Opens or creates the folder, and joins the cluster as a node with this `config`.
+    pub fn start(
+        folder: &Path,
+        selection: Selection,
+        retention: Retention,
+        config: Config,
+    ) -> Result<Self> {
+        let _lock = lock(folder).with_context(|| format!("cannot use {}", folder.display()))?;
+        let writer = Writer::open(folder, &selection)?;
+        let reader = Reader::open(folder)?;
+        let values = Values::create(folder, &reader)?;
+        let (watch, (sender, deliveries)) = (Watch::default(), mpsc::channel());
+        let (started, gaps, bytes) = (clock::now().moment, writer.head.gaps, writer.head.bytes);
+        *watch.0.state.lock() = State { started, gaps, bytes, ..State::default() };
+        let (position, keeper) =
+            (writer.head.position.clone(), Box::new(Channel(sender, watch.clone())));
+        let follower =
+            Follower::new(selection.prefixes, position, keeper, u64::from_le_bytes(random()));
+        let store = Store::join_with(config, Some(follower))?;
+        Ok(Self { store, deliveries, writer, reader, values, retention, watch, _lock })
+    }
+
+    pub fn watch(&self) -> Watch {
+        self.watch.clone()
+    }
+
+    /// Runs until `stop` is set, which it also does itself if it fails. `present` asks the leading coordinator.
+    pub fn run(
+        self,
+        stop: &AtomicBool,
+        present: impl Fn() -> Option<Present> + Send,
+    ) -> Result<()> {
+        let Self { store, deliveries, mut writer, reader, values, retention, watch, _lock } = self;
+        let selection = writer.head.selection.clone();
+        let parts =
+            Parts { store: &store, selection: &selection, retention, shared: &watch.0, stop };
+        let result = thread::scope(|scope| {
+            let keeping = scope.spawn(move || parts.keep_values(&reader, values, present));
+            let stored = parts.store_all(&deliveries, &mut writer, || keeping.is_finished());
+            stop.store(true, Ordering::Relaxed);
+            stored.and(keeping.join().ok().context("the thread that keeps the values panicked")?)
+        });
+        store.leave(Duration::from_secs(1));
+        result
+    }
+}
+
+fn lock(folder: &Path) -> Result<File> {
+    DirBuilder::new().recursive(true).mode(0o750).create(folder)?;
+    // A new folder must outlive a power cut too. A parent that cannot be read was not made here.
+    File::open(folder.join("..")).map_or(Ok(()), |parent| parent.sync_all())?;
+    let lock = File::open(folder)?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("another ledger is using it"),
+        locked => Ok(locked.map(|()| lock)?),
+    }
+}
+
+/// What both threads work with.
+#[derive(Clone, Copy)]
+struct Parts<'a> {
+    store: &'a Store,
+    selection: &'a Selection,
+    retention: Retention,
+    shared: &'a Shared,
+    stop: &'a AtomicBool,
+}
+
+impl Parts<'_> {
+    fn store_all(
+        self,
+        deliveries: &Receiver<Delivery>,
+        writer: &mut Writer,
+        has_ended: impl Fn() -> bool,
+    ) -> Result<()> {
+        // What was acknowledged before the request to stop is still stored, if that takes only a moment.
+        let mut stopped = Moment::NEVER;
+        loop {
+            let now = clock::now().moment;
+            if self.stop.load(Ordering::Relaxed) || has_ended() {
+                stopped = stopped.min(now);
+                if self.shared.state.lock().complete >= stopped || now > stopped + HEALTHY_LAG {
+                    return Ok(());
+                }
+            }
+            ensure!(!self.store.has_failed(), "the ledger's node stopped on an internal error");
+            ensure!(
+                self.store.status().trouble != Some(Trouble::OtherCluster),
+                "the coordinators now run another cluster; start the ledger again to follow it"
+            );
+            if let Ok(delivery) = deliveries.recv_timeout(POLL) {
+                self.store_one(delivery, writer).context("cannot store the feed")?;
+                self.shared.is_storing.store(false, Ordering::SeqCst);
+            }
+        }
+    }
+
+    fn store_one(self, delivery: Delivery, writer: &mut Writer) -> Result<()> {
+        let Delivery { position, begins, mut pages, complete, settled, last_forfeit } = delivery;
+        let (cluster, since) = (position.cluster, position.since);
+        let changes: u64 = pages.iter_mut().map(|page| self.sift(page)).sum();
+        pages.retain(|page| !page.groups.is_empty());
+        let follows_gap = begins.is_some_and(|is_whole| !is_whole || writer.head.blocks.end > 0);
+        if follows_gap && position.former != Default::default() {
+            writer.head.gaps += 1;
+            tracing::warn!("the feed has a gap: some changes could not be kept for this ledger");
+        }
+        writer.head.position = position;
+        writer.head.is_whole = begins.unwrap_or(writer.head.is_whole);
+        let folded = self.shared.state.lock().folded;
+        writer.commit(
+            Block { cluster, time: clock::now().wall, follows_gap, pages },
+            self.retention,
+            folded,
+        )?;
+
+        let (state, is_whole) = (&mut *self.shared.state.lock(), writer.head.is_whole);
+        let since = since.filter(|since| is_whole || *since <= settled);
+        state.need = since.and_then(|since| {
+            let from = if is_whole { last_forfeit } else { since.max(last_forfeit) };
+            let [since, from] = [since, from].map(|version| Stamp { cluster, version });
+            (from.version > MapVersion(0)).then_some(Need { since, from })
+        });
+        (state.follows, state.complete) = (since.is_some(), state.complete.max(complete));
+        (state.changes, state.gaps) = (state.changes + changes, writer.head.gaps);
+        state.bytes = writer.head.bytes;
+        Ok(())
+    }
+
+    /// Takes out what is there only for other ledgers, and counts the changes that are left.
+    fn sift(self, page: &mut Page) -> u64 {
+        let (mut own, mut changes) = (Vec::with_capacity(page.groups.len()), 0);
+        for (group, bytes) in Group::all_in(&page.groups).filter(|it| self.selection.has(it.0.key))
+        {
+            own.extend_from_slice(bytes);
+            changes += group.notes().filter(|note| note.is_change()).count() as u64;
+        }
+        page.groups = own;
+        changes
+    }
+
+    fn keep_values(
+        self,
+        feed: &Reader,
+        mut values: Values,
+        present: impl Fn() -> Option<Present>,
+    ) -> Result<()> {
+        let (mut scan, mut next_fold, mut next_purge) =
+            (None::<Scan>, Instant::now(), Instant::now());
+        while !self.stop.load(Ordering::Relaxed) {
+            let need = {
+                let state = &mut *self.shared.state.lock();
+                (state.folded, state.scanned) = (values.head.folded, values.head.scanned);
+                state.unmet_need()
+            };
+            let shards = self.store.status().shards;
+            if scan.as_ref().map(|scan| scan.need) != need && shards > 0 {
+                // No block from before the gap may be folded over what the scan finds.
+                (scan, next_fold) = (need.map(|need| Scan::new(need, shards)), Instant::now());
+            }
+            if Instant::now() >= next_fold {
+                values.fold(feed)?;
+                next_fold = Instant::now() + FOLD_EVERY;
+            }
+            if Instant::now() >= next_purge {
+                self.purge(&mut values)?;
+                next_purge = Instant::now() + PURGE_EVERY.min(self.retention.age).max(FOLD_EVERY);
+            }
+            if let Some(scan) = &mut scan {
+                if !scan.step(self.store, self.selection, &mut values)? {
+                    continue;
+                }
+                if let Some(present) = present().filter(|present| present.has(scan.need.from)) {
+                    scan.need.meet(present, self.selection, &mut values)?;
+                    tracing::info!("the scan has ended");
+                }
+            }
+            thread::sleep(POLL);
+        }
+        Ok(())
+    }
+
+    /// Forgets the keys that have been deleted for longer than the retention. It checks all rows too.
+    fn purge(self, values: &mut Values) -> Result<()> {
+        let (mut old, now) = (Vec::new(), clock::now().wall);
+        values.each(|key, row| {
+            let is_old = row.value.is_none() && self.retention.is_over(row.time, now);
+            old.extend(is_old.then(|| (key.to_vec(), ())));
+            Ok(())
+        })?;
+        values.edit(old, |_, ()| None)
+    }
+}
+
+impl Subject for Watch {
+    fn health(&self) -> Result<(), String> {
+        let state = *self.0.state.lock();
+        match clock::now().moment - state.complete {
+            _ if !state.follows => Err("not following the cluster yet".to_owned()),
+            _ if state.complete < state.started => Err("catching up".to_owned()),
+            lag if lag > HEALTHY_LAG => Err(format!("{lag:.1?} behind the cluster")),
+            _ => Ok(()),
+        }
+    }
+
+    fn measure(&self, samples: &mut Samples) {
+        let state = *self.0.state.lock();
+        let lag = (clock::now().moment - state.complete.max(state.started)).as_secs_f64();
+        samples.gauge(
+            "ledger_lag_seconds",
+            "All changes that are older than this are on disk",
+            lag,
+        );
+        samples.gauge(
+            "ledger_scanning",
+            "Whether the values await the end of a scan",
+            state.unmet_need().is_some(),
+        );
+        samples.gauge(
+            "ledger_feed_bytes",
+            "The size of the changes that are kept",
+            state.bytes as f64,
+        );
+        samples.counter("ledger_changes", "Changes stored", state.changes);
+        samples.counter(
+            "ledger_gaps",
+            "Gaps in the feed, apart from that of a new ledger",
+            state.gaps,
+        );
+    }
+}

@@ -1,0 +1,218 @@
+use std::collections::BTreeMap;
+use std::fs;
+use std::num::NonZeroU32;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use hotshard_client::{Content, Entry, Kind, Outcome, UnixMillis, Write, WriteId};
+use hotshard_control::{Era, Status};
+use hotshard_format::feed::{Notes, Page};
+use hotshard_format::ids::MapVersion;
+use hotshard_format::seen::{IdUse, Seen, Until};
+use serde_json::{Value as Json, json};
+use tempfile::TempDir;
+
+use crate::feed::{Block, Reader, Writer};
+use crate::scan::Need;
+use crate::values::{Stamp, Values};
+use crate::{Present, Retention, Saved, Selection, Tail};
+
+const CLUSTER: u64 = 7;
+const ALL: Retention = Retention { age: Duration::MAX, bytes: u64::MAX };
+
+fn selection() -> Selection {
+    Selection { prefixes: vec![Vec::new()], part: (NonZeroU32::MIN, NonZeroU32::MIN) }
+}
+
+fn stamp(version: u64) -> Stamp {
+    Stamp { cluster: CLUSTER, version: MapVersion(version) }
+}
+
+fn present(cluster: u64, began: u64) -> Present {
+    let era_began = MapVersion(began);
+    let era = Some(Era::new(cluster, era_began));
+    Present::of(&Status { era, era_began, leading: true, ..Status::default() }).unwrap()
+}
+
+/// One spend, in this second and version. With nothing `left`, it is refused by an absent key.
+fn spend(second: u64, key: &[u8], left: Option<i64>) -> Block {
+    let (id, mut notes) = (WriteId::new(format!("bid-{second}")).unwrap(), Notes::default());
+    let result =
+        Ok(Outcome { applied: left.is_some(), number: left.unwrap_or(0), ..Outcome::default() });
+    let note = notes.begin(&Write::SpendOnce { amount: 1, id }, Default::default()).unwrap();
+    notes.end(note, &result, None, &[Seen::new(id.digest(), IdUse::Spend, &result, Until::NEVER)]);
+    let value = left.map(|left| left.to_string());
+    let left =
+        value.as_ref().map(|value| Content { value: value.as_bytes(), ..Content::default() });
+    let (time, groups) = (UnixMillis(1000 * second), notes.into_group(key, left, usize::MAX));
+    let pages = vec![Page { version: MapVersion(second), time, groups }];
+    Block { cluster: CLUSTER, time, follows_gap: false, pages }
+}
+
+struct Folder {
+    writer: Writer,
+    reader: Reader,
+    values: Values,
+    dir: TempDir,
+}
+
+impl Folder {
+    fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        let writer = Writer::open(dir.path(), &selection()).unwrap();
+        let reader = Reader::open(dir.path()).unwrap();
+        Self { values: Values::create(dir.path(), &reader).unwrap(), writer, reader, dir }
+    }
+
+    fn add(&mut self, block: Block, retention: Retention) {
+        self.writer.commit(block, retention, self.values.head.folded).unwrap();
+    }
+
+    fn fold(&mut self) {
+        self.values.fold(&self.reader).unwrap();
+    }
+}
+
+fn lines(folder: &Path, cursor: Option<&Path>) -> Result<Vec<Json>> {
+    let (mut tail, mut out) = (Tail::open(folder, cursor)?, Vec::new());
+    while tail.next(tail.end()?, &mut out)? {}
+    tail.save_cursor()?;
+    Ok(str::from_utf8(&out)?.lines().map(|line| line.parse().unwrap()).collect())
+}
+
+/// Each key's value, which is empty if it is deleted, and the number of its ids.
+fn saved(folder: &Path, present: Present) -> Result<BTreeMap<String, (Option<String>, usize)>> {
+    let (mut all, text) = (BTreeMap::new(), |bytes: &[u8]| bytes.escape_ascii().to_string());
+    Saved::open(folder)?.each(present, Duration::from_secs(60), |key, value, ids| {
+        let value = value.map(|value| value.map(|it| text(&it.bytes)).unwrap_or_default());
+        all.insert(text(key), (value, Seen::all_in(&ids).len()));
+        Ok(())
+    })?;
+    Ok(all)
+}
+
+fn expected<const N: usize>(
+    rows: [(&str, Option<&str>, usize); N],
+) -> BTreeMap<String, (Option<String>, usize)> {
+    rows.map(|(key, value, ids)| (key.into(), (value.map(Into::into), ids))).into()
+}
+
+#[test]
+fn a_cursor_goes_on_where_it_stopped_and_shows_what_the_retention_took() {
+    let mut folder = Folder::new();
+    let (path, cursor) = (folder.dir.path().to_owned(), folder.dir.path().join("cursor"));
+    folder.add(spend(1, b"\xFF", Some(9)), ALL);
+    let first = json!({
+        "key": "\u{FFFD}", "key_base64": "/w==", "op": "spend", "id": "bid-1", "amount": 1, "value": 9,
+        "time_ms": 1000, "block": 0, "line": 1
+    });
+    assert_eq!(lines(&path, Some(&cursor)).unwrap(), [first]);
+    assert!(lines(&path, Some(&cursor)).unwrap().is_empty());
+
+    let brief = Retention { age: Duration::from_secs(10), ..ALL };
+    folder.add(spend(2, b"a", Some(8)), brief);
+    folder.add(spend(20, b"b", Some(7)), brief);
+    assert_eq!(folder.writer.head.blocks, 0..3, "what is not folded stays");
+    folder.fold();
+    folder.add(spend(21, b"b", Some(6)), brief);
+    let ops =
+        Vec::from_iter(lines(&path, Some(&cursor)).unwrap().into_iter().map(|it| it["op"].clone()));
+    assert_eq!(ops, ["gap", "spend", "spend"]);
+    folder.add(spend(22, b"b", Some(5)), Retention { bytes: 0, ..ALL });
+    assert_eq!(folder.writer.head.blocks, 3..5);
+    assert_eq!(saved(&path, present(8, 0)).unwrap()["a"], (Some("8".into()), 0));
+
+    let error = lines(Folder::new().dir.path(), Some(&cursor)).unwrap_err();
+    assert!(format!("{error:#}").contains("another ledger"));
+}
+
+#[test]
+fn only_what_the_cluster_may_have_lost_is_restored_with_its_last_ids() {
+    let mut folder = Folder::new();
+    for (second, key, left) in [(1, b"a", Some(9)), (100, b"a", Some(8)), (110, b"b", Some(5))] {
+        folder.add(spend(second, key, left), ALL);
+    }
+    folder.fold();
+    // After the loss, one key refuses a spend since it is absent, and the other is written anew.
+    folder.add(spend(900, b"a", None), ALL);
+    folder.add(spend(901, b"b", Some(70)), ALL);
+    let after_loss = saved(folder.dir.path(), present(CLUSTER, 500)).unwrap();
+    assert_eq!(after_loss, expected([("a", Some("8"), 1), ("b", None, 1)]));
+    assert_eq!(saved(folder.dir.path(), present(CLUSTER, 0)).unwrap(), expected([]));
+}
+
+#[test]
+fn a_scan_yields_to_the_feed_and_deletes_no_key_that_may_have_been_lost() {
+    let mut folder = Folder::new();
+    for (second, key) in [(1, "lost"), (20, "deleted"), (21, "changed"), (40, "fed")] {
+        folder.add(spend(second, key.as_bytes(), Some(1)), ALL);
+    }
+    folder.fold();
+    let found = ["changed", "fed", "new"].map(|key| Entry {
+        key: key.into(),
+        kind: Kind::String,
+        value: b"2".into(),
+        expires: None,
+    });
+    let need = Need { since: stamp(30), from: stamp(30) };
+    folder.values.merge(found.into(), need.since, (need.from, UnixMillis(0))).unwrap();
+    need.meet(present(CLUSTER, 10), &selection(), &mut folder.values).unwrap();
+    let rows = [
+        ("lost", "1", 1),
+        ("deleted", "", 1),
+        ("changed", "2", 1),
+        ("fed", "1", 1),
+        ("new", "2", 0),
+    ];
+    let rows = expected(rows.map(|(key, value, ids)| (key, Some(value), ids)));
+    assert_eq!(saved(folder.dir.path(), present(8, 0)).unwrap(), rows);
+}
+
+#[test]
+fn a_full_disk_is_an_error_and_loses_nothing_that_was_stored() {
+    let mut folder = Folder::new();
+    folder.add(spend(1, b"a", Some(9)), ALL);
+    folder.writer.fill_disk();
+    let error = folder.writer.commit(spend(2, &[0; 100_000], Some(8)), ALL, 0).unwrap_err();
+    assert!(error.to_string().contains("disk is full"), "{error}");
+    assert_eq!(saved(folder.dir.path(), present(8, 0)).unwrap(), expected([("a", Some("9"), 1)]));
+}
+
+#[test]
+fn a_damaged_or_shortened_file_gives_an_error_or_the_truth() {
+    let mut folder = Folder::new();
+    for second in 0..12 {
+        folder.add(spend(second, &[b'a' + second as u8 % 8; 3000], Some(second as i64)), ALL);
+        if second == 8 {
+            folder.fold();
+            for name in ["feed.db", "values.db"] {
+                let database = rusqlite::Connection::open(folder.dir.path().join(name)).unwrap();
+                database.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+            }
+        }
+    }
+    let read = |path: &Path| (saved(path, present(8, 0)).ok(), lines(path, None).ok());
+    let truth = read(folder.dir.path());
+    let names = ["feed.db", "feed.db-wal", "values.db", "synced"];
+    let files = names.map(|name| fs::read(folder.dir.path().join(name)).unwrap());
+    let mut errors = 0;
+    for (victim, nth) in (0..files.len()).flat_map(|victim| (0..60).map(move |nth| (victim, nth))) {
+        let (mut files, copy) = (files.clone(), TempDir::new().unwrap());
+        let at = files[victim].len() * nth / 60;
+        match nth % 3 {
+            0 => files[victim].truncate(at),
+            1 => files[victim][at] ^= 4,
+            _ => files[victim][at..].iter_mut().take(4096).for_each(|byte| *byte = 0),
+        }
+        names
+            .iter()
+            .zip(files)
+            .for_each(|(name, file)| fs::write(copy.path().join(name), file).unwrap());
+        let (values, lines) = read(copy.path());
+        errors += usize::from(values.is_none());
+        assert!(values.is_none() || values == truth.0, "{} at {at}", names[victim]);
+        assert!(lines.is_none() || lines == truth.1, "{} at {at}", names[victim]);
+    }
+    assert!(truth.0.is_some() && truth.1.is_some() && errors > 60, "{errors}");
+}

@@ -1,0 +1,209 @@
+//! `values.db`: what each key held once the blocks up to some number were folded in.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use hotshard_client::{Entry, Kind, UnixMillis};
+use hotshard_control::{Era, Status};
+use hotshard_format::feed::{Group, Held};
+use hotshard_format::ids::MapVersion;
+use rusqlite::{Connection, OptionalExtension};
+use serde::{Deserialize, Serialize};
+
+use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
+use crate::feed::Reader;
+
+const FILE: &str = "values.db";
+const TABLE: &str = "rows (key BLOB PRIMARY KEY, body BLOB) WITHOUT ROWID";
+/// About the most memory that one fold takes.
+const FOLD_BYTES: usize = 256 << 20;
+
+/// When a key was last known to hold what its row says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub cluster: u64,
+    pub version: MapVersion,
+}
+
+impl Stamp {
+    pub fn has_reached(self, other: Self) -> bool {
+        self.cluster == other.cluster && self.version >= other.version
+    }
+}
+
+/// The era that a cluster is in. A key that is absent there was deleted if its row is of this era.
+/// Otherwise it may have been lost.
+#[derive(Clone, Copy, Debug)]
+pub struct Present(Era, MapVersion);
+
+impl Present {
+    /// There is none while data is lost.
+    pub fn of(status: &Status) -> Option<Self> {
+        status.era.filter(|_| status.leading).map(|era| Self(era, status.era_began))
+    }
+
+    pub(crate) fn has(self, stamp: Stamp) -> bool {
+        stamp.version >= self.1 && Era::new(stamp.cluster, self.1) == self.0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Value {
+    pub kind: Kind,
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+    pub expires: Option<UnixMillis>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Row {
+    pub stamp: Stamp,
+    pub time: UnixMillis,
+    /// `None` if the key was deleted.
+    pub value: Option<Value>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Head {
+    identity: u64,
+    /// The first block that is not folded.
+    pub folded: u64,
+    /// When the last scan that came to its end began.
+    pub scanned: Stamp,
+    /// The sum of the rows' checksums, by which a missing or an old row is noticed.
+    sum: u64,
+}
+
+pub struct Values {
+    database: Connection,
+    pub head: Head,
+}
+
+impl Values {
+    pub fn create(folder: &Path, feed: &Reader) -> Result<Self> {
+        let feed = feed.head()?;
+        let first = Head { identity: feed.identity, ..Head::default() };
+        let mut values =
+            Self::of(database::create(&folder.join(FILE), TABLE, &first)?, feed.identity)?;
+        // An operator may have given up the last blocks, whose numbers will be used again.
+        values.head.folded = values.head.folded.min(feed.blocks.end);
+        values.edit([], |_, _: ()| None)?;
+        Ok(values)
+    }
+
+    /// Opens the values as they are now, whatever the ledger does later.
+    pub fn snapshot(folder: &Path, feed: &Reader) -> Result<Self> {
+        let database = database::open(&folder.join(FILE))?;
+        database.execute_batch("BEGIN")?;
+        Self::of(database, feed.head()?.identity)
+    }
+
+    fn of(database: Connection, identity: u64) -> Result<Self> {
+        let head: Head = read_head(&database)?;
+        ensure!(head.identity == identity, "{DAMAGED}: {FILE} does not belong to its feed");
+        Ok(Self { database, head })
+    }
+
+    /// The rows that the unfolded blocks give, until they take `most` bytes, and the block after those.
+    pub fn unfolded(&self, feed: &Reader, most: usize) -> Result<(HashMap<Vec<u8>, Row>, u64)> {
+        let (mut rows, mut bytes, mut next) = (HashMap::<Vec<u8>, Row>::new(), 0, self.head.folded);
+        let end = feed.head()?.blocks.end;
+        while next < end && bytes < most {
+            let lacking = || format!("{FILE} needs block {next}, which is not kept any more");
+            let (block, _) = feed.block(next)?.with_context(lacking)?;
+            for page in &block.pages {
+                let stamp = Stamp { cluster: block.cluster, version: page.version };
+                for (group, _) in Group::all_in(&page.groups).filter(|(it, _)| it.is_decisive()) {
+                    let value = group.left.map(|Held { kind, value, expires }| Value {
+                        kind,
+                        bytes: value.into(),
+                        expires,
+                    });
+                    let row = Row { stamp, time: page.time, value };
+                    let size = |row: &Row| {
+                        2 * size_of::<Row>()
+                            + group.key.len()
+                            + row.value.as_ref().map_or(0, |it| it.bytes.len())
+                    };
+                    bytes += size(&row);
+                    match rows.get_mut(group.key) {
+                        Some(old) => bytes -= size(&std::mem::replace(old, row)),
+                        None => drop(rows.insert(group.key.into(), row)),
+                    }
+                }
+            }
+            next += 1;
+        }
+        Ok((rows, next))
+    }
+
+    /// Folds in all blocks that there are now.
+    pub fn fold(&mut self, feed: &Reader) -> Result<()> {
+        let end = feed.head()?.blocks.end;
+        while self.head.folded < end {
+            let rows;
+            (rows, self.head.folded) = self.unfolded(feed, FOLD_BYTES)?;
+            self.edit(rows, |_, row| Some(row))?;
+        }
+        Ok(())
+    }
+
+    /// Takes in what a scan has found. The feed has the last word on a key that it has named `since` its gap.
+    pub fn merge(
+        &mut self,
+        found: Vec<Entry>,
+        since: Stamp,
+        (stamp, time): (Stamp, UnixMillis),
+    ) -> Result<()> {
+        let found = found.into_iter().map(|Entry { key, kind, value, expires }| {
+            (key, Value { kind, bytes: value, expires })
+        });
+        self.edit(found, |old, value| match old.filter(|old| old.stamp.has_reached(since)) {
+            Some(old) if old.stamp.has_reached(stamp) => Some(old),
+            Some(old) => Some(Row { stamp, ..old }),
+            None => Some(Row { stamp, time, value: Some(value) }),
+        })
+    }
+
+    /// Replaces or removes the rows of some keys, and stores the head, in one step.
+    pub fn edit<T>(
+        &mut self,
+        keys: impl IntoIterator<Item = (Vec<u8>, T)>,
+        change: impl Fn(Option<Row>, T) -> Option<Row>,
+    ) -> Result<()> {
+        let mut keys = Vec::from_iter(keys);
+        keys.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        let edit = || -> Result<()> {
+            let step = self.database.unchecked_transaction()?;
+            let mut select = self.database.prepare_cached("SELECT body FROM rows WHERE key = ?")?;
+            let mut replace = self.database.prepare_cached("REPLACE INTO rows VALUES (?, ?)")?;
+            let mut delete = self.database.prepare_cached("DELETE FROM rows WHERE key = ?")?;
+            for (key, given) in keys {
+                let old: Option<Vec<u8>> = select.query_row([&key], |row| row.get(0)).optional()?;
+                let new = change(old.as_ref().map(|old| unseal(&key, old)).transpose()?, given);
+                let new = new.map(|row| seal(&key, &row));
+                let [less, more] = [&old, &new].map(|it| it.as_deref().map_or(0, checksum_of));
+                self.head.sum = self.head.sum.wrapping_sub(less).wrapping_add(more);
+                new.map_or_else(|| delete.execute([&key]), |new| replace.execute([&key, &new]))?;
+            }
+            write_head(&step, &self.head)?;
+            Ok(step.commit()?)
+        };
+        edit().with_context(|| format!("cannot write {FILE}"))
+    }
+
+    /// Shows every row. Only at the end is it known that they were all there.
+    pub fn each(&self, mut visit: impl FnMut(&[u8], Row) -> Result<()>) -> Result<()> {
+        let mut select = self.database.prepare("SELECT key, body FROM rows").context(DAMAGED)?;
+        let (mut rows, mut sum) = (select.query([])?, 0u64);
+        while let Some(row) = rows.next().context(DAMAGED)? {
+            let blob = |column| row.get_ref(column)?.as_blob().context(DAMAGED);
+            let (key, sealed) = (blob(0)?, blob(1)?);
+            sum = sum.wrapping_add(checksum_of(sealed));
+            visit(key, unseal(key, sealed)?)?;
+        }
+        ensure!(sum == self.head.sum, "{DAMAGED}: {FILE} lacks some rows");
+        Ok(())
+    }
+}

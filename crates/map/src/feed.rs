@@ -1,0 +1,114 @@
+//! The ledgers, and what each has yet to read of the stewards' [feeds](hotshard_format::feed).
+
+use std::collections::BTreeMap;
+
+use hotshard_format::checksum::Address;
+use hotshard_format::feed::Progress;
+use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId};
+use serde::{Deserialize, Serialize};
+
+use crate::map::set;
+use crate::{Map, Segment};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feed {
+    /// One whose items cannot be kept any longer is taken out. That is how it learns of its gap.
+    pub ledgers: BTreeMap<LedgerId, Ledger>,
+    pub items: BTreeMap<Topic, Item>,
+    /// The cleaned segments that are still items. No slot points at them, so nothing waits for them
+    /// or repairs them.
+    pub retained: BTreeMap<SegmentId, Segment>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub prefixes: Vec<Vec<u8>>,
+    /// The member that it was last heard from.
+    pub node: Incarnation,
+    /// The version that added it.
+    pub since: MapVersion,
+    /// Its folder is older than that.
+    pub has_past: bool,
+    /// The number of the last position that it is known to have stored. A disk with less is an old one.
+    pub stored: u64,
+}
+
+/// Names an item: a segment with pages of this steward's by its birth, or a border by the version that drew it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Topic {
+    pub version: MapVersion,
+    pub writer: Incarnation,
+    pub segment: Option<SegmentId>,
+}
+
+impl Topic {
+    pub fn of_segment(writer: Incarnation, at: Address) -> Self {
+        Self { version: at.born, writer, segment: Some(at.segment) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    /// The ledgers that still need it. There is at least one.
+    pub readers: Vec<LedgerId>,
+    pub border: Option<Border>,
+}
+
+/// Shards have left a steward. Its pages up to here come before all that are written from this version on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Border {
+    Move(Progress),
+    /// Its log has ended, and no later batch counts. The feed has at least that many pages.
+    End(Progress),
+    /// Nobody knows where its log ended.
+    Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedChange {
+    Ledger(LedgerId, Option<Ledger>),
+    Item(Topic, Option<Item>),
+    Retained(SegmentId, Option<Segment>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedProposal {
+    /// Adds a ledger in place of its `former` self, unless it is there.
+    Follow { id: LedgerId, former: LedgerId, prefixes: Vec<Vec<u8>> },
+    /// These segments have pages. Each becomes an item, if it is open for this member.
+    List(Vec<Topic>),
+    /// The ledger has stored a position that needs these items no more.
+    Stored { id: LedgerId, number: u64, topics: Vec<Topic> },
+}
+
+impl Feed {
+    #[inline]
+    pub fn follows(&self, key: &[u8]) -> bool {
+        !self.ledgers.is_empty() && self.prefixes().any(|prefix| key.starts_with(prefix))
+    }
+
+    pub fn prefixes(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.ledgers.values().flat_map(|ledger| &ledger.prefixes)
+    }
+
+    /// What a ledger has yet to read, the oldest first.
+    pub fn items_for(&self, id: LedgerId) -> impl Iterator<Item = (Topic, Option<Border>)> {
+        let own = self.items.iter().filter(move |(_, item)| item.readers.contains(&id));
+        own.map(|(topic, item)| (*topic, item.border))
+    }
+
+    pub(crate) fn change(&mut self, change: FeedChange) {
+        match change {
+            FeedChange::Ledger(id, row) => set(&mut self.ledgers, id, row),
+            FeedChange::Item(topic, row) => set(&mut self.items, topic, row),
+            FeedChange::Retained(id, row) => set(&mut self.retained, id, row),
+        }
+    }
+}
+
+impl Map {
+    /// A segment whose batches can be read, even if only ledgers still need it.
+    pub fn log_segment(&self, id: SegmentId) -> Option<&Segment> {
+        self.segment(id).or_else(|| self.feed.retained.get(&id))
+    }
+}

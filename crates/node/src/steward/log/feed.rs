@@ -1,0 +1,106 @@
+//! Writes the steward's [feed](hotshard_format::feed), and has the map list the segments that it lies in.
+
+use std::time::Duration;
+
+use hotshard_format::batch::{Entry, MOST_FRAMING};
+use hotshard_format::checksum::Address;
+use hotshard_format::feed::{Part, Progress};
+use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::Moment;
+use hotshard_map::{FeedProposal, Proposal, SegmentState, Topic};
+
+use super::Log;
+use super::streams::Stream;
+use crate::context::Context;
+use crate::pace::Every;
+
+/// After this long with no page, a batch is written just to say that the last ones count.
+const LULL: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Feeder {
+    pages: u64,
+    /// The batch and the version of the last page.
+    last: Option<(BatchNumber, MapVersion)>,
+    /// The groups' batches are all before this.
+    noted: BatchNumber,
+    /// What the feed last said to be committed, and when.
+    told: (BatchNumber, Moment),
+    /// The open segments that have a part of it.
+    segments: Vec<Topic>,
+    listing: Every,
+}
+
+impl Feeder {
+    pub fn placed(&mut self, ctx: &Context, at: Address) {
+        let topic = Topic::of_segment(ctx.me, at);
+        if !self.segments.contains(&topic) {
+            self.segments.push(topic);
+            self.listing.reset();
+        }
+    }
+
+    fn unlisted(&self, ctx: &Context) -> impl Iterator<Item = Topic> {
+        let feed = &ctx.map.feed;
+        let is_unlisted =
+            |topic: &Topic| !feed.ledgers.is_empty() && !feed.items.contains_key(topic);
+        self.segments.iter().copied().filter(is_unlisted)
+    }
+
+    /// Returns the segments that must not be sealed, since the cleaner would not know to retain them.
+    pub fn list_segments(&mut self, ctx: &mut Context) -> Vec<SegmentId> {
+        self.segments.retain(|topic| {
+            let row = topic.segment.and_then(|id| ctx.map.segment(id));
+            row.is_some_and(|row| {
+                (row.born, row.state) == (topic.version, SegmentState::Open(ctx.me))
+            })
+        });
+        let unlisted = Vec::from_iter(self.unlisted(ctx));
+        let segments = unlisted.iter().filter_map(|topic| topic.segment).collect();
+        if !unlisted.is_empty() && self.listing.proposal_due(ctx.now) {
+            ctx.proposals.push(Proposal::Feed(FeedProposal::List(unlisted)));
+        }
+        segments
+    }
+}
+
+impl Log {
+    pub fn fed(&self) -> Progress {
+        let version = self.feeder.last.unwrap_or_default().1;
+        Progress { pages: self.feeder.pages, version, committed: self.committed }
+    }
+
+    /// Logs the group of a change, which the caller then adds to this stream's open batch.
+    pub fn feed(&mut self, ctx: &Context, stream: Stream, group: Vec<u8>) {
+        if !upheld(Rule::NotesFirst) {
+            self.open.open(stream);
+        } else if !self.open.would_precede(Stream::Feed, stream) {
+            self.close(ctx);
+        }
+        let (first, before) = (self.open_number().0, self.fed());
+        let [own, of_record] =
+            [Stream::Feed, stream].map(|it| BatchNumber(first + self.open.open(it).1));
+        let (builder, feeder) = (&mut self.open.open(Stream::Feed).0.builder, &mut self.feeder);
+        let (version, time) = (ctx.map.version, ctx.wall.0);
+        if feeder.last.replace((own, version)) != Some((own, version)) {
+            builder.entry(&Entry::Feed(Part::Page { before, version, time }));
+            (feeder.pages, feeder.told) = (feeder.pages + 1, (self.committed, ctx.now));
+        }
+        builder.entry(&Entry::Feed(Part::Group(of_record, group)));
+        feeder.noted = feeder.noted.max(of_record.next());
+    }
+
+    pub(super) fn tell_committed(&mut self, ctx: &mut Context) {
+        let ((told, at), committed) = (self.feeder.told, self.committed);
+        if told < self.feeder.noted.min(committed)
+            && ctx.now >= at + LULL
+            && self
+                .add_entry(ctx, (Stream::Feed, MOST_FRAMING), &Entry::Feed(Part::Lull(self.fed())))
+                .is_some()
+        {
+            self.feeder.told = (committed, ctx.now);
+            ctx.wake_at(ctx.now);
+        }
+    }
+}

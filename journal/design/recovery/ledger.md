@@ -1,0 +1,75 @@
+# The ledger: notes ahead of the records, read from the pool
+
+Date: 2027-01-08
+
+## The problem
+
+The pool is RAM. In a trial of a site's power cut, a restore from the last dump brought a spent budget back to 1,000 and an erased user back to life, and then spends were refused for 76 s, since any id could have been a lost one.
+A dump of the budgets reads every record, so it cannot be frequent. And nothing told billing which auctions had been charged.
+
+So each applied change to some keys must reach a disk once, and in order for its key. Four things made that hard.
+
+1. The log does not have the changes. A record has what a whole group of spends left, a reply has no amount, and an id was hashed before it left the caller.
+2. A batch in the pool may never count, or may be there twice.
+3. A steward can die between acknowledging a write and telling anyone else.
+4. No write may wait for the ledger, which may be away for hours.
+
+## How changes travel
+
+Only the last of these was built. The others were dropped on paper, for the reasons given, so they have no measurements.
+
+| Option | Why not |
+|---|---|
+| Stewards keep changes in memory and send them to the ledger. | A steward's death loses them, unless the trim mark waits for the ledger. Then an absent ledger lengthens every failover, and stops writes at 80 unsealed segments. |
+| Origins tell the ledger what they were answered. | An origin can die too, and expiries have none. |
+| The ledger reads all logs as they are. | At the target that is over 1 GB a second, and it still lacks amounts and ids. |
+| Each change is a hidden record with a slot. | Moves, recovery and repair would come free. But each costs two more swaps and a later delete, and counts as live data, so an absent ledger fills the pool. |
+| Notes in the trailer of the record's own batch | It needs no further append. But a hot key's record carries kilobytes of ids, so the ledger would read, and the pool keep, many times what it needs. A 1 MiB value and its note also do not fit one batch. |
+| The same, and logged again once committed, as for stale tables | Notes would be true by themselves. But they are written twice, the trim mark waits, and both kinds of recovery must carry them. |
+| **Notes in a batch of their own, numbered before the record's** | Chosen |
+
+Batches count only in order, in a live log and in a recovery. So putting the notes *first* makes them durable whenever the record is, and neither publishing, trimming nor the copy of a tail had to change.
+The price is one more append in each round that has a followed write, and that the ledger must learn which batches count.
+
+## Order through moves
+
+The first idea was to sort by the version of the map, with each steward sending a heartbeat. A dead or idle steward would then hold up all others, and one with no shards has no segment to beat in.
+So the proposal that ends an epoch, and the one that decides a tail, carry the steward's count of pages. The map keeps that as a border. It adds no step to a move or a failover.
+
+## Keeping without stopping
+
+Segments that are *kept* for stale tables were the obvious model. They are not cleaned or repaired, though, and streams share segments when spares are short. An absent ledger would have held up drains and left budgets on one server.
+So the cleaner knows nothing of ledgers, and only the freeing of an emptied segment is put off. That memory can be had back in one step, with nothing to move.
+
+Serial numbers for a ledger to find its own gaps by were planned, and turned out to be needless. The map drops the whole ledger with its first segment, which also retires ledgers that never return.
+
+## The disk
+
+Each library stored 4 s of 500,000 spends a second, of 96 bytes each, in 160 synced commits. These are single runs on three cores of a machine with a load of over 100, so only the CPU time means much.
+
+| Library | A row for each spend and budget: µs of CPU, bytes written | One block for each commit: µs, bytes | Other processes can read meanwhile |
+|---|---|---|---|
+| SQLite | 7.1, 3,836 | 0.25, 193 | Yes |
+| LMDB | 3.8, 1,978 | 0.12, 96 | Yes |
+| redb | 7.2, 1,700 | 0.24, 169 | No |
+| fjall | 4.7, 523 | 0.31, 256 | No |
+
+The budget is 2 µs. The layout decides, and the library hardly matters, so changes go in blocks and another thread folds them into the values every 2 s.
+`tail` must read beside a running ledger, which leaves two. LMDB maps its file, so a damaged one can crash its reader. SQLite gives an error, and was chosen.
+
+SQLite has no checksums, and takes a flipped bit in the middle of its write-ahead log for that log's end. That would be an old balance with no error. Hence the checksums, their sum, and the file `synced`.
+
+## Restoring
+
+A ledger that follows a cluster through a loss sees every key vanish. If its scan believed that, it would erase the last copy. So each value has the version of the map at which it was true, and absence counts only within an era.
+For the same reason a refused spend changes no value in the ledger, while a delete of an absent key is logged just for it.
+
+The 76 s came from the mark that a key's ids may be lost. A restore's first step takes that mark off the key, and the next ones give the ids back, through the same gate and chunks as new ids.
+
+Nothing tells a value from an old dump from a newer live one. A flag on loaded records was considered, but a dump can also be newer than a stopped ledger. So `load` leaves a ledger's keys out of a dump from an earlier era, and `restore --replace` is for the case where it could not know.
+
+## What went wrong
+
+- The design said that a ledger must have the map of a page's version before it takes the page. The code forgot it. Seed 88 of the random plans took an heir's spend ahead of its giver's, since the border had not arrived.
+- Following a live segment with the recovery's reader would have read 256 KiB from each replica whenever an append had reached only one. The ledger asks both footers and reads up to the lower end instead.
+- An absence in which two servers were lost, one after the other, gave a gap in 3 of 40 runs, because retained segments are not repaired. That limit stays, and the manual states it.

@@ -1,0 +1,102 @@
+//! A ledger's feed, against what the clients were told.
+
+use hotshard_sim::*;
+
+use crate::script::{SEGMENT, assert_passes, at, crash, cut, on, plan, server};
+
+const LEDGER: Who = Who::Host(Host::Node(3));
+
+fn followed(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.nodes, plan.setup.guest, plan.setup.shards) = (4, true, 4);
+    plan.setup.ledger = Some(("k", Gaps::Forbidden));
+    (plan.load.delete_percent, plan.load.expiring_percent) = (5, 20);
+    plan
+}
+
+/// Some of a steward's appends are held up, and it dies before it hedges.
+pub fn death_between_appends(seed: u64) -> Plan {
+    let mut plan = followed(seed);
+    plan.setup.servers = 5;
+    let pair = [0, 1].map(|nth| {
+        Hosts::only(Host::Server((seed as usize + nth * (1 + seed as usize / 5 % 2)) % 5))
+    });
+    let acts = [
+        (0, Who::Subject, cut(pair[0].and(pair[1]), Way::Out, 2000)),
+        (MILLI, Who::Subject, crash(2000)),
+    ];
+    plan.scenes = vec![on(300, Cue::Write, &acts)];
+    (plan.load.rate, plan.load.span) = (1500, 500 * MILLI);
+    plan
+}
+
+pub fn away_through_moves_and_deaths(seed: u64) -> Plan {
+    let mut plan = followed(seed);
+    let moved = [(0, Who::Subject, Fault::Reshape { moved: Some(true), owned: None })];
+    plan.scenes = (0..10).map(|nth| at(100 + 150 * nth, Who::Owner, &moved)).collect();
+    let absence = if seed.is_multiple_of(2) { crash(1800) } else { Fault::Pause(1800 * MILLI) };
+    plan.scenes.extend([
+        at(200 + seed % 7 * 5, LEDGER, &[(0, LEDGER, absence)]),
+        at(400, Who::Owner, &[(0, Who::Subject, Fault::Burst { span: 20 * MILLI })]),
+        on(
+            600,
+            Cue::Swap,
+            &[(0, Who::Subject, crash(300)), (0, server(seed as usize % 3), crash(100))],
+        ),
+    ]);
+    plan
+}
+
+/// The ledger reads an heir's pages before it hears of the move.
+fn late_map(seed: u64) -> Plan {
+    let mut plan = followed(seed);
+    let deaf = Fault::Hold { others: Hosts::COORDINATORS, way: Way::In, span: 200 * MILLI };
+    let others = Hosts::only(Host::Server(seed as usize % 3));
+    let slow = Fault::Hold { others, way: Way::In, span: 150 * MILLI };
+    let moved = Fault::Reshape { moved: Some(true), owned: None };
+    let acts = [(0, LEDGER, deaf), (0, LEDGER, slow), (30 * MILLI, Who::Subject, moved)];
+    plan.scenes = (0..4).map(|nth| at(100 + 300 * nth, Who::Owner, &acts)).collect();
+    (plan.load.keys, plan.load.rate, plan.load.span) = (8, 1000, 1300 * MILLI);
+    plan
+}
+
+/// The pool is cleaned while the ledger is away. It follows one key of many.
+pub fn away_while_cleaning(seed: u64) -> Plan {
+    let mut plan = followed(seed);
+    plan.setup.ledger = Some(("k199", Gaps::Forbidden));
+    plan.load = Load {
+        keys: 200,
+        most_value_bytes: SEGMENT / 4,
+        rate: 2500,
+        write_percent: 100,
+        ..plan.load
+    };
+    plan.setup.region_bytes = 160 * SEGMENT;
+    plan.scenes = vec![at(100, LEDGER, &[(0, LEDGER, crash(1900))])];
+    plan
+}
+
+#[test]
+fn the_feed_has_no_gap_through_moves_deaths_and_the_ledgers_absence() {
+    for script in
+        [death_between_appends, away_through_moves_and_deaths, late_map, away_while_cleaning]
+    {
+        let counts = assert_passes(12, script).counts;
+        assert!(counts["changes fed"] > 100, "{counts:#?}");
+    }
+}
+
+/// `FEED_SEEDS` asks for more than CI has time for.
+#[test]
+fn the_feed_is_right_under_random_faults() {
+    let seeds = std::env::var("FEED_SEEDS").map_or(51, |seeds| seeds.parse().unwrap());
+    let tally = assert_passes(seeds, |seed| {
+        let mut plan = Plan::random(seed);
+        plan.setup.ledger = Some((["", "k1", "k"][seed as usize % 3], Gaps::Allowed));
+        // The check of cuts goes by the status, which leaves out a node that is only a ledger.
+        plan.setup.guest &= plan.cuts.is_empty();
+        if seed.is_multiple_of(4) { plan.with_campaigns() } else { plan }
+    });
+    println!("{:#?}", Vec::from_iter(tally.counts.iter().filter(|it| it.0.contains(" fe"))));
+    assert!(tally.counts["changes fed together"] > 0);
+}
