@@ -22,6 +22,7 @@
 //! The [`scheduler`] alone says when anything leaves, and no promise depends on it. In turn the driver
 //! owes the channel what [`io::Io`] says: ordered streams, and datagrams that are genuine.
 
+mod agenda;
 mod datagram_path;
 pub mod dial;
 mod frame_cost;

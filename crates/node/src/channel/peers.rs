@@ -7,18 +7,22 @@ use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::lease::Lease;
 use hotshard_format::peer::Message;
 use hotshard_format::time::{ASK_EVERY, Moment};
-use hotshard_map::{Counters, Map, PING};
+use hotshard_map::{Counters, Map, PING, SUSPECT};
 use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
 
+use crate::channel::agenda::{Agenda, Times};
 use crate::channel::dial::Links;
 use crate::channel::session::{CONFIRM, Peer, Session, Terms, Way};
+use crate::pace::Every;
 use crate::{Io, LinkId};
 
 /// A peer that is silent for this long is reported, and gets no more requests.
 const SILENT: Duration = Duration::from_millis(200);
 /// A link that is silent for this long is dialled again.
 const BROKEN: Duration = Duration::from_millis(1000);
+/// All sessions are looked at this often. Nothing else takes time for each member.
+const MAINTAIN: Duration = Duration::from_millis(5);
 
 /// A frame whose confirmation something waits for, but not beyond `until`.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +39,12 @@ pub struct Peers {
     is_guest: bool,
     by_seat: Vec<Option<Session>>,
     seats: FxHashMap<Incarnation, Seat>,
+    /// Has all open links, and may have closed ones.
+    by_link: FxHashMap<LinkId, Peer>,
+    /// It is up to date but for the `touched` sessions, which have been lent out since the last frames left.
+    agenda: Agenda,
+    touched: Vec<Seat>,
+    maintaining: Every,
     /// The leases for tables of evicted stewards, which serve until their shards are dealt out.
     departed: FxHashMap<Incarnation, Lease>,
     /// Of any member that may be a steward, when `watch` last looked.
@@ -61,7 +71,14 @@ impl Peers {
 
     #[inline]
     pub fn session(&mut self, peer: Peer) -> Option<&mut Session> {
-        self.by_seat.get_mut(peer.seat.index())?.as_mut().filter(|session| session.peer == peer)
+        self.in_seat(peer.seat).filter(|session| session.peer == peer)
+    }
+
+    #[inline]
+    fn in_seat(&mut self, seat: Seat) -> Option<&mut Session> {
+        let session = self.by_seat.get_mut(seat.index())?.as_mut()?;
+        touch(session, &mut self.touched);
+        Some(session)
     }
 
     #[inline]
@@ -74,16 +91,11 @@ impl Peers {
         self.get(self.named(member)?)
     }
 
-    #[inline]
-    pub fn with_mut(&mut self, member: Incarnation) -> Option<&mut Session> {
-        self.session(self.named(member)?)
-    }
-
     /// The session with a member, if a request sent now is likely to be answered.
     #[inline]
     pub fn responsive(&mut self, incarnation: Incarnation, now: Moment) -> Option<&mut Session> {
         let own = incarnation == self.me.incarnation;
-        let session = self.with_mut(incarnation)?;
+        let session = self.session(self.named(incarnation)?)?;
         (own || session.dial.open().is_some() && session.silence(now) < SILENT).then_some(session)
     }
 
@@ -129,8 +141,28 @@ impl Peers {
         }
     }
 
+    /// The other members that have no link, or have not been heard for [`SUSPECT`].
+    pub fn suspects(&self, now: Moment) -> Vec<Incarnation> {
+        let is_heard = |it: &Session| it.dial.open().is_some() && now - it.last_heard < SUSPECT;
+        let suspects = self.all().filter(|it| it.peer != self.me && !is_heard(it));
+        let mut suspects = Vec::from_iter(suspects.map(|it| it.peer.incarnation));
+        suspects.sort_unstable();
+        suspects
+    }
+
+    #[inline]
     pub fn find(&self, link: LinkId) -> Option<Peer> {
-        self.all().find(|session| session.dial.is(link)).map(|session| session.peer)
+        let known = self.by_link.get(&link).and_then(|&peer| self.get(peer));
+        known.into_iter().chain(self.all()).find(|it| it.dial.is(link)).map(|it| it.peer)
+    }
+
+    /// Takes `link` as the one to `peer`, in place of any other.
+    pub fn linked(&mut self, peer: Peer, link: LinkId, now: Moment, links: &mut Links) {
+        let Some(session) = self.session(peer) else { return };
+        session.dial.opened(link, links);
+        session.reconnected(now);
+        self.by_link.retain(|_, other| other.seat != peer.seat);
+        self.by_link.insert(link, peer);
     }
 
     /// Sends a request or a reply. One to a peer that has been evicted is dropped.
@@ -152,17 +184,17 @@ impl Peers {
     /// Queues an invalidation for the next frame to whoever sits in `seat`. Nothing need wait for it,
     /// since the sharer uses no copy before it has had a later message.
     pub fn invalidate(&mut self, seat: Seat, of: Fingerprint, alone: bool) {
-        let Some(Some(session)) = self.by_seat.get_mut(seat.index()) else { return };
+        let Some(session) = self.in_seat(seat) else { return };
         session.send_patiently(&Message::Invalidate(of));
         if alone {
             session.send_alone();
         }
     }
 
-    /// Receipts for everything sent so far.
+    /// Receipts for all that has been sent and not confirmed.
     pub fn receipts(&self, until: Moment) -> Vec<Receipt> {
         let receipt = |one: &Session| Receipt { peer: one.peer, number: one.last_number(), until };
-        self.all().map(receipt).collect()
+        self.all().filter(|one| one.confirmed < one.last_number()).map(receipt).collect()
     }
 
     /// Whether an origin may still need a reply up to this receipt's frame.
@@ -178,6 +210,7 @@ impl Peers {
             let evicted = |one: &mut Session| !map.members.contains_key(&one.peer.incarnation);
             if let Some(mut session) = seat.take_if(evicted) {
                 session.dial.close(now, links);
+                touch(&mut session, &mut self.touched);
                 self.departed.insert(session.peer.incarnation, session.leases.held.tables);
                 self.seats.remove(&session.peer.incarnation);
                 gone.push(session.peer);
@@ -190,6 +223,7 @@ impl Peers {
                 let mut session = Session::new(Peer { seat, incarnation }, now);
                 session.may_steward = member.applicant.index_budget > 0;
                 self.by_seat[seat.index()] = Some(session);
+                self.maintaining.reset();
             }
         }
         gone
@@ -198,6 +232,7 @@ impl Peers {
     /// Closes every link, and returns the members.
     pub fn close_all(&mut self, now: Moment, links: &mut Links) -> Vec<Incarnation> {
         self.by_seat.iter_mut().flatten().for_each(|session| session.dial.close(now, links));
+        self.agenda = Agenda::default();
         self.seats.keys().copied().collect()
     }
 
@@ -219,6 +254,9 @@ impl Peers {
         links: &mut Links,
         io: &mut impl Io,
     ) {
+        if !self.maintaining.due(now, MAINTAIN) {
+            return;
+        }
         for session in self.by_seat.iter_mut().flatten() {
             // The younger of two members dials, since it has the older one in its map.
             let dials = session.peer.incarnation < self.me.incarnation;
@@ -234,48 +272,69 @@ impl Peers {
                 }
             } else if session.silence(now) >= BROKEN {
                 session.dial.close(now, links);
+                touch(session, &mut self.touched);
             } else if dials
                 && (now - session.last_ping >= PING || now - session.last_sent >= ASK_EVERY)
             {
                 session.ping(now);
+                touch(session, &mut self.touched);
             }
         }
     }
 
     pub fn audit(&self) {
         self.all().for_each(Session::audit);
+        for session in self.all().filter(|session| !session.is_touched) {
+            let times = self.agenda.get(session.peer.seat.index());
+            assert_eq!(times, times_on_link(session), "the agenda has each session's times");
+        }
     }
 
     /// Sends every frame that is due to another member.
     pub fn send_due(&mut self, terms: Terms, counters: &mut Counters, io: &mut impl Io) -> Outlook {
-        let mut outlook = Outlook { due: Moment::NEVER, asked_at: Moment::NEVER };
-        // Members begin at different seats, so that their rounds do not all reach one first.
-        let (before, after) = self.by_seat.split_at_mut(self.me.seat.index());
-        for session in after.iter_mut().chain(before).flatten() {
-            let Some(link) = session.dial.open() else { continue };
-            if session.due(terms.patience) <= terms.now {
-                let for_copies = session.is_for_copies();
-                session.flush(terms, |way, bytes| {
-                    counters.peer_frames += 1;
-                    counters.coherence_frames += u64::from(for_copies);
-                    counters.peer_datagrams += u64::from(way == Way::Datagram);
-                    match way {
-                        Way::Stream => io.send(link, bytes),
-                        Way::Datagram => io.send_datagram(link, bytes),
-                    }
-                });
-            }
-            outlook.due = outlook.due.min(session.due(terms.patience));
-            outlook.asked_at = outlook.asked_at.min(session.awaits_answers_since());
+        for seat in self.touched.drain(..) {
+            let session = self.by_seat[seat.index()].as_mut();
+            self.agenda.set(seat.index(), session.as_deref().map_or(Times::NONE, times_on_link));
+            session.into_iter().for_each(|session| session.is_touched = false);
         }
-        io.flush_datagrams();
-        outlook
+        let (first, frames) = (self.me.seat.index(), counters.peer_frames);
+        while let Some(seat) = self.agenda.next_due(first, terms.patience, terms.now) {
+            let session = self.by_seat[seat].as_mut().expect("only sessions are on the agenda");
+            let link = session.dial.open().expect("only open links are on the agenda");
+            let for_copies = session.is_for_copies();
+            session.flush(terms, |way, bytes| {
+                counters.peer_frames += 1;
+                counters.coherence_frames += u64::from(for_copies);
+                counters.peer_datagrams += u64::from(way == Way::Datagram);
+                match way {
+                    Way::Stream => io.send(link, bytes),
+                    Way::Datagram => io.send_datagram(link, bytes),
+                }
+            });
+            self.agenda.set(seat, session.times());
+        }
+        if counters.peer_frames > frames {
+            io.flush_datagrams();
+        }
+        let earliest = self.agenda.earliest();
+        Outlook { due: earliest.due(terms.patience), asked_at: earliest.asked_at }
     }
 
     /// Whether this node has messages for itself.
     pub fn has_own_messages(&self) -> bool {
         self.get(self.me).is_some_and(|own| own.due(Duration::ZERO) <= own.last_sent)
     }
+}
+
+#[inline]
+fn touch(session: &mut Session, touched: &mut Vec<Seat>) {
+    if !std::mem::replace(&mut session.is_touched, true) {
+        touched.push(session.peer.seat);
+    }
+}
+
+fn times_on_link(session: &Session) -> Times {
+    session.dial.open().map_or(Times::NONE, |_| session.times())
 }
 
 /// What the sessions wait for.

@@ -185,11 +185,8 @@ impl Node {
     }
 
     fn peer_linked(&mut self, peer: Peer, link: LinkId) {
-        if let Some(session) = self.ctx.peers.session(peer) {
-            session.dial.opened(link, &mut self.links);
-            session.reconnected(self.ctx.now);
-            self.origin.nudge();
-        }
+        self.ctx.peers.linked(peer, link, self.ctx.now, &mut self.links);
+        self.origin.nudge();
     }
 
     /// Takes one frame's body. Leases are only safe if `now` was read after the frame arrived.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hotshard_format::lateness::most_within;
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Applicant, Reach, Renewal, Report, SUSPECT, ShardLoad, Survey, ToCoordinator};
+use hotshard_map::{Applicant, Reach, Renewal, Report, ShardLoad, Survey, ToCoordinator};
 
 use super::Node;
 use crate::context::Context;
@@ -115,16 +115,10 @@ impl Node {
         renewal
     }
 
-    fn reach(&mut self) -> Reach {
-        let ctx = &mut self.ctx;
-        let others = ctx.map.members.keys().copied().filter(|id| *id != ctx.me);
-        let silent_peers = others.filter(|id| {
-            let session = ctx.peers.with_mut(*id);
-            session
-                .is_none_or(|one| one.dial.open().is_none() || ctx.now - one.last_heard >= SUSPECT)
-        });
+    fn reach(&self) -> Reach {
+        let ctx = &self.ctx;
         Reach {
-            silent_peers: silent_peers.collect(),
+            silent_peers: ctx.peers.suspects(ctx.now),
             silent_servers: ctx.pool.silent(ctx.now),
             links: ctx.pool.links(ctx.now),
             usual_stall: self.reporter.usual_stall(),

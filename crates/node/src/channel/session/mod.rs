@@ -18,6 +18,7 @@ use hotshard_format::time::{Moment, NotAhead, UnixMillis};
 use hotshard_wire::frame;
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::channel::agenda::Times;
 use crate::channel::datagram_path::{BURST, DatagramPath, WINDOW};
 use crate::channel::dial::Dial;
 use crate::channel::read_leases::{Grantable, ReadLeases};
@@ -78,6 +79,8 @@ pub struct Session {
     pub peer: Peer,
     pub may_steward: bool,
     pub dial: Dial,
+    /// Its [times](Self::times) may have changed since the agenda was told them.
+    pub(super) is_touched: bool,
     pub leases: ReadLeases,
     /// The frame being filled; empty if it has no message. Past `full` bytes, it is ended.
     open: Vec<u8>,
@@ -158,7 +161,7 @@ impl Session {
 
     /// When the oldest lookups that have no answers yet left.
     #[inline]
-    pub fn awaits_answers_since(&self) -> Moment {
+    fn awaits_answers_since(&self) -> Moment {
         let asks = self.kept.iter().take(self.asked.saturating_sub(self.confirmed) as usize);
         asks.filter(|kept| kept.asks).map(|kept| kept.at).next().unwrap_or(Moment::NEVER)
     }
@@ -190,8 +193,16 @@ impl Session {
     /// When the next frame must leave.
     #[inline]
     pub fn due(&self, patience: Duration) -> Moment {
-        let due = self.due.min(self.lost_at);
-        if self.next.patient { due.min(self.last_sent + patience) } else { due }
+        self.times().due(patience)
+    }
+
+    #[inline]
+    pub(super) fn times(&self) -> Times {
+        Times {
+            due: self.due.min(self.lost_at),
+            quiet_since: if self.next.patient { self.last_sent } else { Moment::NEVER },
+            asked_at: self.awaits_answers_since(),
+        }
     }
 
     /// Whether the next frame is only for the sake of copies.

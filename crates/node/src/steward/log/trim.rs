@@ -47,7 +47,7 @@ impl Log {
     pub(super) fn move_trim(&mut self, ctx: &mut Context) {
         let mark = if upheld(Rule::TrimAfterWriteBack) { self.finished } else { self.committed };
         if let Some(mut next) = self.next_trim.take() {
-            next.receipts.retain(|receipt| ctx.peers.awaits_origin(receipt, ctx.now));
+            while next.receipts.pop_if(|last| !ctx.peers.awaits_origin(last, ctx.now)).is_some() {}
             if next.receipts.is_empty()
                 || !upheld(Rule::TrimAfterReplies)
                 || self.carry(ctx, &mut next, mark)
