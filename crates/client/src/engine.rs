@@ -163,7 +163,9 @@ impl Engine {
         self.outputs.links.serve(&self.events, &mut self.node, (start, ends));
         let now = clock::now();
         let prompt = self.node.starts_writes_promptly(now.moment);
-        while let Some((ticket, job, deadline)) = self.outputs.jobs.start_next(now.moment, prompt) {
+        let writes = std::iter::from_fn(|| self.outputs.jobs.start_write(now.moment, prompt));
+        self.node.submit_writes(writes, now);
+        while let Some((ticket, job, deadline)) = self.outputs.jobs.start_next() {
             self.node.submit(ticket, job, deadline, now);
         }
         self.node_due = self.node.poll(clock::now(), &mut self.outputs);

@@ -2,7 +2,6 @@
 //!
 //! `cargo test -p hotshard-client --features loom --lib interleavings`
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Wake, Waker};
@@ -14,7 +13,7 @@ use loom::thread::spawn;
 
 use crate::jobs::Request;
 use crate::mailbox::Mailbox;
-use crate::queue::Sleep;
+use crate::queue::{Parcel, Sleep};
 use crate::shared::Shared;
 use crate::sync::AtomicBool;
 
@@ -49,12 +48,12 @@ fn assert_woken_if_left(sleep: Sleep, enough: usize) {
     model_with_queue(move || {
         let ((shared, poll), mailbox) = (start(), Arc::default());
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
-        let mut taken = VecDeque::new();
+        let mut taken = Parcel::default();
         shared.take(&mut taken);
         let sleeps = shared.queue.doze(sleep);
         callers.into_iter().for_each(|caller| caller.join().unwrap());
 
-        let mut left = VecDeque::new();
+        let mut left = Parcel::default();
         shared.take(&mut left);
         assert_eq!(taken.len() + left.len(), 2);
         // A request that was taken before its caller had counted it can wake the engine too.
@@ -76,7 +75,7 @@ fn requests_that_have_all_been_taken_keep_nobody_awake() {
         let ((shared, poll), mailbox) = (start(), Arc::default());
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
         callers.into_iter().for_each(|caller| caller.join().unwrap());
-        shared.take(&mut VecDeque::new());
+        shared.take(&mut Parcel::default());
         assert!(shared.queue.doze(Sleep { requests: 1, until: Moment(0) }) && !was_woken(poll));
     });
 }
@@ -91,12 +90,12 @@ fn a_request_that_meets_the_engines_end_is_either_taken_or_refused() {
     model_with_queue(|| {
         let ((shared, _poll), mailbox) = (start(), Arc::default());
         let callers = [0, 1].map(|token| call(&shared, &mailbox, token));
-        let (mut taken, mut refused) = (VecDeque::new(), Vec::new());
+        let (mut taken, mut refused) = (Parcel::default(), Vec::new());
         shared.close(&mut taken);
         callers.into_iter().for_each(|caller| caller.join().unwrap());
 
         refused.extend(mailbox.take());
-        let mut tokens = Vec::from_iter(taken.iter().map(|request| request.token));
+        let mut tokens = Vec::from_iter(taken.others.iter().map(|request| request.token));
         tokens.extend(refused.iter().map(|(token, _)| token));
         tokens.sort_unstable();
         assert_eq!(tokens, [0, 1]);

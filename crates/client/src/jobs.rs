@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use hotshard_format::packed::PackedWrite;
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
 use hotshard_link::clock::boot_nanos;
@@ -15,6 +16,7 @@ use slab::Slab;
 
 use crate::mailbox::Mailbox;
 use crate::metrics::Latencies;
+use crate::queue::Parcel;
 
 const LARGE: usize = Job::LARGE_WRITE;
 /// The most bytes of large writes that the node has, and that wait for their turn.
@@ -24,20 +26,28 @@ const MOST_HELD: usize = 1 << 30;
 const LEFT: Duration = Duration::from_millis(800);
 
 /// A job on its way to the engine.
-pub(crate) struct Request {
-    pub job: Job,
+pub(crate) struct Request<J = Job> {
+    pub job: J,
     pub began: Moment,
     pub deadline: Deadline,
     pub token: u64,
     pub mailbox: Arc<Mailbox>,
 }
 
-impl Request {
-    /// The bytes of its values if it is a large write, or else zero.
+impl<J> Request<J> {
+    /// Ends a request that the node never saw.
+    pub fn end(self, result: impl FnOnce(J) -> Done) {
+        self.mailbox.deliver([(self.token, result(self.job))]);
+    }
+}
+
+pub(crate) type WriteRequest = Request<PackedWrite>;
+
+impl WriteRequest {
+    /// Its bytes if it is large, or else zero.
     #[inline]
     fn large_bytes(&self) -> usize {
-        let (Job::Write { write, .. } | Job::BulkWrite { write, .. }) = &self.job else { return 0 };
-        Some(write.payload()).filter(|&bytes| bytes >= LARGE).unwrap_or(0)
+        Some(self.job.length()).filter(|&bytes| bytes >= LARGE).unwrap_or(0)
     }
 
     /// When its wait for a turn ends.
@@ -45,9 +55,8 @@ impl Request {
         self.deadline.at.before(LEFT)
     }
 
-    /// Ends a request that the node never saw.
-    pub fn refuse(self, write_error: Error) {
-        self.mailbox.deliver([(self.token, refuse(self.job, write_error))]);
+    pub fn refuse(self, error: Error) {
+        self.end(|_| Done::Write(Err(error)));
     }
 }
 
@@ -110,9 +119,9 @@ impl Running {
 #[derive(Default)]
 pub(crate) struct Jobs {
     /// Taken from the callers and not yet given to the node.
-    pub arrived: VecDeque<Request>,
+    pub arrived: Parcel,
     /// Large writes that wait for their turn, each with the end of its wait.
-    held: VecDeque<(Request, Moment)>,
+    held: VecDeque<(WriteRequest, Moment)>,
     held_bytes: usize,
     /// None of those waits ends before this.
     held_until: Moment,
@@ -124,29 +133,41 @@ pub(crate) struct Jobs {
 }
 
 impl Jobs {
-    /// Gives the next job that may start its ticket. `is_prompt` says that the node starts writes soon.
+    /// Gives the next job that is no write its ticket.
+    pub fn start_next(&mut self) -> Option<(Ticket, Job, Deadline)> {
+        let request = self.arrived.others.pop_front()?;
+        Some(self.start(Kind::of(&request.job), 0, request))
+    }
+
+    /// Gives the next write that may start its ticket. `is_prompt` says that the node starts writes soon.
     /// It refuses them otherwise, and each refusal would give the next its turn to be refused.
-    pub fn start_next(&mut self, now: Moment, is_prompt: bool) -> Option<(Ticket, Job, Deadline)> {
+    #[inline]
+    pub fn start_write(
+        &mut self,
+        now: Moment,
+        is_prompt: bool,
+    ) -> Option<(Ticket, PackedWrite, Deadline)> {
         let has_room = is_prompt && self.running_bytes < MOST_RUNNING;
         let request = self.next_held(now, has_room).or_else(|| self.next_arrived(has_room))?;
-        let large_bytes = request.large_bytes();
+        Some(self.start(Kind::Write, request.large_bytes(), request))
+    }
+
+    #[inline]
+    fn start<J>(
+        &mut self,
+        kind: Kind,
+        large_bytes: usize,
+        request: Request<J>,
+    ) -> (Ticket, J, Deadline) {
         let Request { job, began, deadline, token, mailbox } = request;
-        let draft_due = self.plan_draft(&job, began, deadline.at);
-        let running = Running {
-            kind: Kind::of(&job),
-            large_bytes,
-            began,
-            deadline,
-            draft_due,
-            token,
-            mailbox,
-        };
-        Some((self.adopt(running), job, deadline))
+        let draft_due = self.plan_draft(kind, began, deadline.at);
+        let running = Running { kind, large_bytes, began, deadline, draft_due, token, mailbox };
+        (self.adopt(running), job, deadline)
     }
 
     /// Also refuses the writes that have waited in vain.
     #[inline]
-    fn next_held(&mut self, now: Moment, has_room: bool) -> Option<Request> {
+    fn next_held(&mut self, now: Moment, has_room: bool) -> Option<WriteRequest> {
         if now >= self.held_until {
             let (late, held) = self.held.drain(..).partition(|(_, until)| *until <= now);
             self.held = held;
@@ -163,9 +184,9 @@ impl Jobs {
     }
 
     #[inline]
-    fn next_arrived(&mut self, has_room: bool) -> Option<Request> {
+    fn next_arrived(&mut self, has_room: bool) -> Option<WriteRequest> {
         loop {
-            let request = self.arrived.pop_front()?;
+            let request = self.arrived.writes.pop_front()?;
             let bytes = if has_room { 0 } else { request.large_bytes() };
             if bytes == 0 {
                 return Some(request);
@@ -254,8 +275,8 @@ impl Jobs {
     /// Ends every job, because the node is gone. A write that the node had may still be logged, so
     /// it ends only at its deadline.
     pub fn abandon(&mut self) {
-        let held = self.held.drain(..).map(|(request, _)| request);
-        held.chain(self.arrived.drain(..)).for_each(|request| request.refuse(Error::Unknown));
+        self.held.drain(..).for_each(|(request, _)| request.refuse(Error::Unknown));
+        self.arrived.refuse(Error::Unknown);
         let mut writes = Vec::new();
         for job in self.running.drain() {
             match job.kind {
@@ -285,7 +306,7 @@ mod tests {
         let put = |bytes, within| {
             let (value, condition, expiry) = (vec![0; bytes], Condition::Always, Expiry::Never);
             let write = Write::Put { value, condition, expiry, return_old: false };
-            let job = Job::Write { key: Vec::new(), write };
+            let job = PackedWrite::new(&[], &write, Duration::ZERO).unwrap();
             Request {
                 job,
                 began: start,
@@ -295,21 +316,21 @@ mod tests {
             }
         };
         let started = |jobs: &mut Jobs, now| {
-            iter::from_fn(|| jobs.start_next(now, true))
+            iter::from_fn(|| jobs.start_write(now, true))
                 .map(|(ticket, ..)| ticket)
                 .collect::<Vec<_>>()
         };
         let [short, medium, long] = [200, 500, 1000].map(|it| LEFT + Duration::from_millis(it));
-        jobs.arrived.extend((0..70).map(|_| put(1 << 20, long)));
+        jobs.arrived.writes.extend((0..70).map(|_| put(1 << 20, long)));
         let first = started(&mut jobs, start);
         assert_eq!(first.len(), 64);
         jobs.finish(first[0], Done::Write(Ok(Outcome::default())));
         assert_eq!(started(&mut jobs, start).len(), 1);
 
-        jobs.arrived.extend([put(LARGE - 1, long), put(LARGE, medium), put(LARGE, short)]);
+        jobs.arrived.writes.extend([put(LARGE - 8, long), put(LARGE, medium), put(LARGE, short)]);
         assert_eq!(started(&mut jobs, start).len(), 1);
         jobs.finish(first[1], Done::Write(Ok(Outcome::default())));
-        assert!(jobs.start_next(start, false).is_none());
+        assert!(jobs.start_write(start, false).is_none());
         assert_eq!(started(&mut jobs, start).len(), 1);
 
         for (millis, refused) in [(199, 0), (200, 1), (499, 0), (500, 1), (999, 0), (1000, 4)] {

@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use hotshard_format::time::Moment;
+use hotshard_format::write::Error;
+use hotshard_node::Done;
 
-use crate::jobs::Request;
+use crate::jobs::{Request, WriteRequest, refuse};
 use crate::pile::Pile;
 use crate::sync::{AtomicU64, AtomicUsize, fence};
 
@@ -13,6 +15,61 @@ use crate::sync::{AtomicU64, AtomicUsize, fence};
 const MAX_QUEUED: usize = 1 << 16;
 /// In place of the number of requests that would wake the engine.
 const AWAKE: usize = usize::MAX;
+
+/// Requests that change threads together.
+#[derive(Default)]
+pub(crate) struct Parcel {
+    pub writes: VecDeque<WriteRequest>,
+    pub others: VecDeque<Request>,
+}
+
+impl Parcel {
+    /// Ends the writes that are past a limit.
+    #[inline]
+    pub fn pack(mut requests: impl Iterator<Item = Request>) -> Self {
+        let mut parcel = Self::default();
+        while let Some(request) = requests.next() {
+            let left = 1 + requests.size_hint().0;
+            match request.job.packed() {
+                Some(Ok(job)) => {
+                    let Request { began, deadline, token, mailbox, .. } = request;
+                    parcel.writes.reserve_exact(left);
+                    parcel.writes.push_back(Request { job, began, deadline, token, mailbox });
+                }
+                Some(Err(error)) => request.end(|_| Done::Write(Err(error))),
+                None => {
+                    parcel.others.reserve_exact(left);
+                    parcel.others.push_back(request);
+                }
+            }
+        }
+        parcel
+    }
+
+    pub fn len(&self) -> usize {
+        self.writes.len() + self.others.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn first_deadline(&self) -> Option<Moment> {
+        let writes = self.writes.iter().map(|it| it.deadline.at);
+        writes.chain(self.others.iter().map(|it| it.deadline.at)).min()
+    }
+
+    fn append(&mut self, mut later: Self) {
+        self.writes.append(&mut later.writes);
+        self.others.append(&mut later.others);
+    }
+
+    /// Ends all its requests.
+    pub fn refuse(&mut self, write_error: Error) {
+        self.writes.drain(..).for_each(|it| it.refuse(write_error));
+        self.others.drain(..).for_each(|it| it.end(|job| refuse(job, write_error)));
+    }
+}
 
 /// What is worth waking the engine for.
 #[derive(Clone, Copy)]
@@ -25,7 +82,7 @@ pub(crate) struct Sleep {
 /// It is kept off the cache lines that every lookup reads.
 #[repr(align(128))]
 pub(crate) struct Queue {
-    requests: Pile<Vec<Request>>,
+    requests: Pile<Parcel>,
     /// Their number, and the latest time at which all of them may be started. Callers add to these
     /// after the pile and the engine clears them before it, so they err only towards waking it.
     count: AtomicUsize,
@@ -51,7 +108,7 @@ impl Queue {
     }
 
     /// Returns whether the caller must wake the engine.
-    pub fn add(&self, requests: Vec<Request>, start_by: Moment) -> bool {
+    pub fn add(&self, requests: Parcel, start_by: Moment) -> bool {
         let count = requests.len();
         self.requests.add(requests);
         self.count.fetch_add(count, SeqCst);
@@ -66,11 +123,11 @@ impl Queue {
         self.count.load(SeqCst) >= sleep.requests || self.start_by.load(SeqCst) < sleep.until.0
     }
 
-    pub fn take(&self, out: &mut VecDeque<Request>) {
+    pub fn take(&self, out: &mut Parcel) {
         self.wakes_for.swap(AWAKE, SeqCst);
         self.count.swap(0, SeqCst);
         self.start_by.swap(Moment::NEVER.0, SeqCst);
-        self.requests.take().for_each(|requests| out.extend(requests));
+        self.requests.take().for_each(|requests| out.append(requests));
     }
 
     /// For the engine: asks to be woken, or returns false if there is reason to stay awake.

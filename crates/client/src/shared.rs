@@ -1,6 +1,5 @@
 //! What callers' threads and the engine share. The engine never waits for a caller here.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
@@ -14,10 +13,10 @@ use hotshard_map::Placement;
 use hotshard_node::{Copies, Lookups, Phase, Status, start_by};
 use parking_lot::{Condvar, Mutex};
 
-use crate::jobs::Request;
+use crate::jobs::{Request, refuse};
 use crate::metrics::Latencies;
 use crate::pile::Pile;
-use crate::queue::Queue;
+use crate::queue::{Parcel, Queue};
 use crate::sync::{AtomicBool, fence};
 
 /// A change of phase is announced without a lock, so a waiter can miss it, and looks again this often.
@@ -84,21 +83,22 @@ impl Shared {
 
     /// Hands requests to the engine. It is not woken for those that its next round will take.
     pub fn submit(&self, mut requests: impl Iterator<Item = Request>) {
-        let taken = Vec::from_iter(requests.by_ref().take(self.queue.room()));
-        if let Some(deadline) = taken.iter().map(|request| request.deadline.at).min()
+        let taken = Parcel::pack(requests.by_ref().take(self.queue.room()));
+        if let Some(deadline) = taken.first_deadline()
             && self.queue.add(taken, start_by(Moment(boot_nanos()), deadline))
         {
             self.wake();
         }
         // The queue's fence is behind us, so either the engine took the requests or its end shows.
-        let mut untaken = VecDeque::new();
+        let mut untaken = Parcel::default();
         let stopped = self.is_stopped();
         if stopped {
             self.queue.take(&mut untaken);
         }
         // Clients retry `TryAgain` by themselves, and a stopped node would have them do so for ever.
         let write_error = if stopped { Error::Unknown } else { Error::TryAgain };
-        untaken.into_iter().chain(requests).for_each(|request| request.refuse(write_error));
+        untaken.refuse(write_error);
+        requests.for_each(|request| request.end(|job| refuse(job, write_error)));
     }
 
     pub fn order(&self, change: impl FnOnce(&mut Orders)) {
@@ -113,7 +113,7 @@ impl Shared {
     }
 
     /// For the engine: moves the requests to `out`, and takes the orders.
-    pub fn take(&self, out: &mut VecDeque<Request>) -> Orders {
+    pub fn take(&self, out: &mut Parcel) -> Orders {
         self.queue.take(out);
         self.orders.take().fold(Orders::default(), |all, one| Orders {
             leave: all.leave || one.leave,
@@ -123,7 +123,7 @@ impl Shared {
     }
 
     /// For the engine, as it ends: refuses all later requests and moves the queued ones to `out`.
-    pub fn close(&self, out: &mut VecDeque<Request>) {
+    pub fn close(&self, out: &mut Parcel) {
         self.stopped.store(true, Ordering::Relaxed);
         fence(Ordering::SeqCst);
         self.queue.take(out);

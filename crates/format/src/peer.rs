@@ -125,10 +125,14 @@ pub enum Message<'a> {
     Supply(ShardId, Epoch, u32, Vec<Slot>),
 }
 
-/// Nine messages in ten are these two, so they have fixed layouts, under codes that postcard's
+/// Nine messages in ten are these, so they have fixed layouts, under codes that postcard's
 /// encoding of the others never starts with.
 const LOOKUP: u8 = 0x80;
 const FOUND: u8 = 0x81;
+const WRITE: u8 = 0x82;
+/// With no old value. The low three bits hold `applied`, `existed` and whether the key was a hash.
+const WRITTEN: u8 = 0x88;
+const LAST_WRITTEN: u8 = WRITTEN | 7;
 
 impl<'a> Message<'a> {
     /// The request that it answers, if it is a reply.
@@ -158,6 +162,20 @@ impl<'a> Message<'a> {
             Self::Found(request, slot) => {
                 out.extend_from_slice(Fixed::new(FOUND, request, slot.to_bytes()).as_bytes())
             }
+            Self::Write { request, deadline, patience, key, ref write } => {
+                begin_write(request, deadline, patience, key.len(), out);
+                out.extend_from_slice(key);
+                crate::encoding::append(write, out);
+            }
+            Self::Written(request, ref outcome) if outcome.old.is_none() => {
+                let Outcome { applied, existed, kind, number, old: _ } = **outcome;
+                let is_hash = match kind {
+                    Kind::String => 0,
+                    Kind::Hash => 4,
+                };
+                let code = WRITTEN | u8::from(applied) | u8::from(existed) << 1 | is_hash;
+                out.extend_from_slice(Fixed::new(code, request, number.to_le_bytes()).as_bytes())
+            }
             _ => crate::encoding::append(self, out),
         }
     }
@@ -170,9 +188,52 @@ impl<'a> Message<'a> {
                 Fixed::take(bytes, |id, of| Self::Lookup(id, Fingerprint(u64::from_le_bytes(of))))
             }
             FOUND => Fixed::take(bytes, |id, slot| Self::Found(id, Slot::from_bytes(slot))),
-            _ => postcard::take_from_bytes(bytes).ok(),
+            WRITE => {
+                let (head, rest) = WriteHead::ref_from_prefix(bytes).ok()?;
+                let (key, rest) = rest.split_at_checked(head.key_length.get().into())?;
+                let (write, rest) = postcard::take_from_bytes(rest).ok()?;
+                let (request, deadline) =
+                    (RequestId(head.request.get()), Moment(head.deadline.get()));
+                let (patience, write) = (head.patience.get(), Cow::Owned(write));
+                Some((Self::Write { request, deadline, patience, key, write }, rest))
+            }
+            code @ WRITTEN..=LAST_WRITTEN => Fixed::take(bytes, |id, number| {
+                let [applied, existed, is_hash] = [1, 2, 4].map(|bit| code & bit != 0);
+                let kind = if is_hash { Kind::Hash } else { Kind::String };
+                let number = i64::from_le_bytes(number);
+                Self::Written(id, Cow::Owned(Outcome { applied, existed, kind, number, old: None }))
+            }),
+            _ => postcard::take_from_bytes(bytes)
+                .ok()
+                .filter(|(it, _)| !matches!(it, Self::Write { .. })),
         }
     }
+}
+
+/// The key follows it, and then the write in postcard's encoding.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct WriteHead {
+    code: u8,
+    request: U64,
+    deadline: U64,
+    patience: U16,
+    key_length: U16,
+}
+
+#[inline]
+pub(crate) fn begin_write(
+    request: RequestId,
+    deadline: Moment,
+    patience: u16,
+    key_length: usize,
+    out: &mut Vec<u8>,
+) {
+    let key_length = u16::try_from(key_length).expect("a key is short").into();
+    let (request, deadline, patience) = (request.0.into(), deadline.0.into(), patience.into());
+    out.extend_from_slice(
+        WriteHead { code: WRITE, request, deadline, patience, key_length }.as_bytes(),
+    );
 }
 
 #[derive(FromBytes, IntoBytes, Immutable)]
@@ -204,7 +265,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn whatever_parses_survives_a_round_trip(kind in prop_oneof![0u8..20, LOOKUP..=FOUND], noise: Vec<u8>) {
+        fn whatever_parses_survives_a_round_trip(kind in prop_oneof![0u8..20, LOOKUP..=LAST_WRITTEN], noise: Vec<u8>) {
             let bytes = [&[kind], &noise[..]].concat();
             if let Some((message, _)) = Message::decode(&bytes) {
                 let mut again = Vec::new();

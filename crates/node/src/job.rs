@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hotshard_format::ids::ShardId;
+use hotshard_format::packed::PackedWrite;
 use hotshard_format::peer::Cursor;
 use hotshard_format::record::Kind;
 use hotshard_format::time::{Moment, UnixMillis};
@@ -79,10 +80,16 @@ impl Job {
         }
     }
 
-    /// For how long it may be held back for the sake of other jobs.
+    /// A write as it travels, or the limit that it is past. `None` for any other job.
+    #[doc(hidden)]
     #[inline]
-    pub(crate) fn patience(&self) -> Duration {
-        if let Self::BulkWrite { patience, .. } = self { *patience } else { Duration::ZERO }
+    pub fn packed(&self) -> Option<Result<PackedWrite, Error>> {
+        let (Self::Write { key, write } | Self::BulkWrite { key, write, .. }) = self else {
+            return None;
+        };
+        let patience =
+            if let Self::BulkWrite { patience, .. } = self { *patience } else { Duration::ZERO };
+        Some(PackedWrite::new(key, write, patience))
     }
 }
 

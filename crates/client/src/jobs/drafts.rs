@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_node::{Job, Lookups, Ticket};
+use hotshard_node::{Lookups, Ticket};
 
-use super::Jobs;
+use super::{Jobs, Kind};
 
 /// It outlasts a few busy turns.
 const LONGEST_LEAD: Duration = Duration::from_millis(30);
@@ -23,8 +23,8 @@ fn lead(began: Moment, deadline: Moment) -> Duration {
 
 impl Jobs {
     #[inline]
-    pub(super) fn plan_draft(&mut self, job: &Job, began: Moment, deadline: Moment) -> Moment {
-        let Job::Lookups(_) = job else { return Moment::NEVER };
+    pub(super) fn plan_draft(&mut self, kind: Kind, began: Moment, deadline: Moment) -> Moment {
+        let Kind::Lookups = kind else { return Moment::NEVER };
         let due = deadline.before(lead(began, deadline));
         self.drafts_due = self.drafts_due.min(due);
         due

@@ -90,6 +90,9 @@ impl Node {
             Message::Found(request, slot) if !self.origin.is_shared(request) => {
                 self.origin.found(ctx, request, slot)
             }
+            Message::Written(request, outcome) => {
+                self.origin.written(ctx, request, Ok(outcome.into_owned()))
+            }
             Message::Write { request, deadline, patience, key, write } => {
                 let (asker, write) = (Asker { peer, request }, write.into_owned());
                 if !upheld(Rule::ProofForWrites) {
@@ -129,7 +132,6 @@ impl Node {
             | Message::Found(request, _)
             | Message::Several(request, _)
             | Message::Value { request, .. }
-            | Message::Written(request, _)
             | Message::Page { request, .. }
             | Message::Refused(request)
             | Message::Failed(request, _) => self.origin.replied(ctx, request, message),

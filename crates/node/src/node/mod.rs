@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_format::ids::{Epoch, Incarnation, MapVersion, ShardId};
+use hotshard_format::packed::PackedWrite;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, Now};
 use hotshard_map::Map;
@@ -144,6 +145,21 @@ impl Node {
         self.input_at(now);
         let Some(job) = self.offer_to_reader(ticket, job, deadline.at) else { return };
         self.origin.submit(&mut self.ctx, ticket, job, deadline, self.departure.takes_jobs());
+    }
+
+    /// As [`submit`](Self::submit), for writes that their callers have [packed](Job::packed).
+    pub fn submit_writes(
+        &mut self,
+        writes: impl Iterator<Item = (Ticket, PackedWrite, Deadline)>,
+        now: Now,
+    ) {
+        self.set_time(now);
+        let open = self.departure.takes_jobs();
+        for (ticket, write, deadline) in writes {
+            self.has_news = true;
+            self.copies.written(write.key(), self.ctx.counters.writes);
+            self.origin.submit_write(&mut self.ctx, ticket, write, deadline, open);
+        }
     }
 
     /// What to show in a handshake.

@@ -115,7 +115,7 @@ impl Node {
         renewal
     }
 
-    fn reach(&self) -> Reach {
+    fn reach(&mut self) -> Reach {
         let ctx = &self.ctx;
         Reach {
             silent_peers: ctx.peers.suspects(ctx.now),

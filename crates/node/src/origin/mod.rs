@@ -21,7 +21,6 @@ mod write;
 use std::ops::Range;
 use std::time::Duration;
 
-use hotshard_format::MAX_KEY;
 use hotshard_format::ids::{Incarnation, RequestId, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::record::{Content, Record};
@@ -160,9 +159,8 @@ impl Origin {
         deadline: impl Into<Deadline>,
         open: bool,
     ) {
-        let Deadline { at, in_doubt } = deadline.into();
-        let [deadline, in_doubt] = [at, in_doubt.max(at)].map(|it| it.min(ctx.now + REQUEST_LIMIT));
-        let (mut oversized, patience) = (None, job.patience());
+        let given = deadline.into();
+        let deadline = given.at.min(ctx.now + REQUEST_LIMIT);
         let (weight, work) = match job {
             Job::Lookups(lookups) if lookups.unanswered() == 0 => {
                 return self.done.push((ticket, Done::Lookups(lookups)));
@@ -181,25 +179,30 @@ impl Origin {
                 lookups.prefetch_shards(&ctx.map);
                 (lookups.unanswered(), Work::Lookups(lookups))
             }
-            Job::Write { key, write } | Job::BulkWrite { key, write, .. } => {
-                ctx.counters.writes += 1;
-                oversized = (key.len() > MAX_KEY).then_some(Error::KeyTooLong);
-                oversized = oversized.or(write.check().err());
-                // Deletes must not wait with the puts for the space that they would free.
-                let may_yield = write.stores() || ctx.map.globals.space != Space::Tight;
-                let weight = 4 + (key.len() + write.payload()) / 512;
-                let patience = patience * u32::from(may_yield);
-                (weight, Work::Write(Writing::new(key, write, patience, in_doubt)))
+            Job::Write { .. } | Job::BulkWrite { .. } => {
+                return match job.packed().expect("it is a write") {
+                    Ok(write) => self.submit_write(ctx, ticket, write, given, open),
+                    Err(error) => self.done.push((ticket, Done::Write(Err(error)))),
+                };
             }
             Job::Scan { cursor, count } => (256, Work::Scan(Scanning::page(cursor, count))),
             Job::Count => (256, Work::Scan(Scanning::count())),
         };
-        let open = open
-            && (work.class() != STORES
-                || self.shedding.takes_write(self.admissions[STORES].weight()));
+        self.admit(ctx, ticket, (weight, work), deadline, open);
+    }
+
+    #[inline(always)]
+    fn admit(
+        &mut self,
+        ctx: &mut Context,
+        ticket: Ticket,
+        (weight, work): (usize, Work),
+        deadline: Moment,
+        open: bool,
+    ) {
         let id = self.jobs.next_id();
         let admit = || self.admissions[work.class()].admit(id, weight, ctx.now, deadline);
-        match (open && oversized.is_none()).then(admit).flatten() {
+        match open.then(admit).flatten() {
             Some(pass) => {
                 self.batches += usize::from(work.is_batch());
                 let running = Running {
@@ -214,9 +217,7 @@ impl Origin {
                 self.next_deadline = self.next_deadline.min(deadline);
                 ctx.scheduler.job_arrived(self.jobs.len(), ctx.now, deadline);
             }
-            None => {
-                self.done.push((ticket, failed(ctx, work, oversized.unwrap_or(Error::TryAgain))))
-            }
+            None => self.done.push((ticket, failed(ctx, work, Error::TryAgain))),
         }
     }
 
@@ -508,8 +509,8 @@ impl Origin {
 impl Work {
     fn class(&self) -> usize {
         match self {
-            Self::Write(writing) if writing.patience > 0 => 2,
-            Self::Write(writing) => usize::from(writing.write.stores()),
+            Self::Write(writing) if writing.write.patience > 0 => 2,
+            Self::Write(writing) => usize::from(writing.write.stores),
             Self::Lookups(lookups) if lookups.depth() > SHALLOW => DEEP,
             Self::Lookups(_) | Self::Scan(_) => 0,
         }

@@ -60,8 +60,10 @@ impl Origin {
                 } else {
                     refused.push(id);
                 }
-                if let Work::Lookups(lookups) = &mut running.work {
-                    lookups.refund();
+                match &mut running.work {
+                    Work::Lookups(lookups) => lookups.refund(),
+                    Work::Write(writing) => writing.write.isolate(),
+                    Work::Scan(_) => {}
                 }
             }
         }

@@ -3,42 +3,34 @@
 //! A write that ends at its deadline with no reply must be final by then. So it carries that deadline, and its
 //! steward finds it [overdue](crate::cutoff) early enough.
 
-use std::borrow::Cow;
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{Incarnation, RequestId};
-use hotshard_format::peer::Message;
-use hotshard_format::time::{ASK_EVERY, FINAL_AFTER, LONG_LAG, Moment};
-use hotshard_format::write::{Error, Outcome, Write};
-use hotshard_map::Settings;
+use hotshard_format::packed::PackedWrite;
+use hotshard_format::time::{ASK_EVERY, FINAL_AFTER, LONG_LAG, Moment, REQUEST_LIMIT};
+use hotshard_format::write::{Error, Outcome};
+use hotshard_map::{Settings, Space};
 
 use super::{DEEP, Origin, STORES, Work, failed, split};
 use crate::context::Context;
-use crate::{Done, Job};
+use crate::{Deadline, Done, Job, Ticket};
 
 /// A write with less time left would be overdue at any steward.
 const LEAST_LEFT: Duration = FINAL_AFTER.saturating_sub(LONG_LAG).saturating_add(ASK_EVERY);
 
 pub struct Writing {
-    key: Vec<u8>,
-    pub write: Write,
+    pub write: PackedWrite,
     /// The steward that has the request. While there is one, the write may have been applied.
     pub steward: Option<Incarnation>,
-    /// In milliseconds. It is zero unless this is a bulk write.
-    pub patience: u16,
     /// See [`Deadline::in_doubt`](crate::Deadline::in_doubt).
     pub in_doubt: Moment,
 }
 
 impl Writing {
-    pub fn new(key: Vec<u8>, write: Write, patience: Duration, in_doubt: Moment) -> Self {
-        let patience = patience.as_millis().try_into().unwrap_or(u16::MAX);
-        Self { key, write, steward: None, patience, in_doubt }
-    }
-
+    #[inline]
     pub fn fingerprint(&self, settings: &Settings) -> Fingerprint {
-        Fingerprint::of(&self.key, settings.seed, settings.shards)
+        Fingerprint::of(self.write.key(), settings.seed, settings.shards)
     }
 
     /// Returns false if the steward is out of reach. If the steward is swamped, or it is too late to
@@ -63,28 +55,50 @@ impl Writing {
             return Err(Error::TryAgain);
         }
         if session.is_swamped(ctx.now) {
-            return if self.write.payload() >= Job::LARGE_WRITE {
+            return if self.write.length() >= Job::LARGE_WRITE {
                 Ok(false)
             } else {
                 Err(Error::TryAgain)
             };
         }
         let deadline = ctx.missed.shown_deadline(deadline);
-        let (patience, write) = (self.patience, Cow::Borrowed(&self.write));
-        session.send(&Message::Write { request, deadline, patience, key: &self.key, write });
+        session.send_encoded(|frame| self.write.encode(request, deadline, frame));
         self.steward = Some(steward);
         Ok(true)
     }
 }
 
 impl Origin {
+    /// Accepts a write, or ends it at once if `open` is false or the node is overloaded.
+    #[inline]
+    pub fn submit_write(
+        &mut self,
+        ctx: &mut Context,
+        ticket: Ticket,
+        mut write: PackedWrite,
+        Deadline { at, in_doubt }: Deadline,
+        open: bool,
+    ) {
+        let [deadline, in_doubt] = [at, in_doubt.max(at)].map(|it| it.min(ctx.now + REQUEST_LIMIT));
+        ctx.counters.writes += 1;
+        // Deletes must not wait with the puts for the space that they would free.
+        write.patience *= u16::from(write.stores || ctx.map.globals.space != Space::Tight);
+        let weight = 4 + write.length() / 512;
+        let work = Work::Write(Writing { write, steward: None, in_doubt });
+        let open = open
+            && (work.class() != STORES
+                || self.shedding.takes_write(self.admissions[STORES].weight()));
+        self.admit(ctx, ticket, (weight, work), deadline, open);
+    }
+
     pub fn starts_writes_promptly(&self, now: Moment) -> bool {
         let writes = &self.admissions[STORES..DEEP];
         writes.iter().all(|it| !it.has_queue() || it.is_busy_and_prompt(now))
     }
 
     /// Ends a request with its steward's result.
-    pub(super) fn written(
+    #[inline]
+    pub fn written(
         &mut self,
         ctx: &mut Context,
         request: RequestId,

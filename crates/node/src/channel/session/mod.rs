@@ -148,8 +148,14 @@ impl Session {
     /// Adds a request or a reply that is to leave at once.
     #[inline(always)]
     pub fn send(&mut self, message: &Message<'_>) {
+        self.send_encoded(|frame| message.encode(frame));
+    }
+
+    /// The same, for the one message that `encode` appends.
+    #[inline(always)]
+    pub fn send_encoded(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         (self.next.has_traffic, self.due) = (true, Moment::default());
-        self.push(message);
+        self.push(encode);
     }
 
     /// Sends a request that the peer answers as it confirms the frame.
@@ -173,7 +179,7 @@ impl Session {
         let is_for_copies = matches!(message, Message::Invalidate(_) | Message::Used(..));
         self.next.for_copies |= is_for_copies;
         self.next.has_traffic |= !is_for_copies;
-        self.push(message);
+        self.push(|frame| message.encode(frame));
     }
 
     /// Ends the open frame, and sends it at once.
@@ -211,10 +217,10 @@ impl Session {
     }
 
     #[inline(always)]
-    fn push(&mut self, message: &Message<'_>) {
+    fn push(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
         self.begin();
         let start = self.open.len();
-        message.encode(&mut self.open);
+        encode(&mut self.open);
         if self.open.len() > self.full {
             self.overflow(start);
         }

@@ -1,0 +1,107 @@
+//! A write as it travels, made on its caller's thread.
+//!
+//! The key and the value are so freed where they were allocated, and a node reads the writes of one
+//! caller from one run of memory. All that it does with them is to copy them into frames.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+
+use crate::MAX_KEY;
+use crate::ids::RequestId;
+use crate::peer::begin_write;
+use crate::time::Moment;
+use crate::write::{Error, Write};
+
+/// Writes share chunks of this size, each of which is freed with the last of them.
+const CHUNK: usize = 16 << 10;
+/// What most writes take besides their key and payload. One that takes more makes its chunk grow.
+const FRAMING: usize = 128;
+
+thread_local!(static ROOM: Cell<BytesMut> = Cell::default());
+
+/// A [`Message::Write`](crate::peer::Message::Write) that lacks only its request id and deadline.
+#[derive(Debug)]
+pub struct PackedWrite {
+    /// The key and then the write.
+    bytes: Bytes,
+    key_length: u16,
+    /// In milliseconds. It is zero unless this is a bulk write.
+    pub patience: u16,
+    /// See [`Write::stores`].
+    pub stores: bool,
+}
+
+impl PackedWrite {
+    /// Fails if the write is past a limit on requests.
+    #[inline]
+    pub fn new(key: &[u8], write: &Write, patience: Duration) -> Result<Self, Error> {
+        if key.len() > MAX_KEY {
+            return Err(Error::KeyTooLong);
+        }
+        write.check()?;
+        // A thread that is ending may write from a destructor, when it has no room any more.
+        let mut room = ROOM.try_with(Cell::take).unwrap_or_default();
+        let wanted = key.len() + write.payload() + FRAMING;
+        if room.capacity() < wanted {
+            room = BytesMut::with_capacity(wanted.max(CHUNK));
+        }
+        room.extend_from_slice(key);
+        crate::encoding::append(write, &mut room);
+        let bytes = room.split().freeze();
+        if bytes.len() < CHUNK {
+            let _ = ROOM.try_with(|kept| kept.set(room));
+        }
+        let patience = patience.as_millis().try_into().unwrap_or(u16::MAX);
+        Ok(Self { bytes, key_length: key.len() as u16, patience, stores: write.stores() })
+    }
+
+    #[inline]
+    pub fn key(&self) -> &[u8] {
+        &self.bytes[..self.key_length.into()]
+    }
+
+    /// Of the key and the write.
+    #[inline]
+    pub fn length(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Moves it out of its chunk, for a write that may outlive the others there by far.
+    pub fn isolate(&mut self) {
+        if self.length() < CHUNK {
+            self.bytes = Bytes::copy_from_slice(&self.bytes);
+        }
+    }
+
+    /// Appends its message to a frame.
+    #[inline]
+    pub fn encode(&self, request: RequestId, deadline: Moment, out: &mut Vec<u8>) {
+        begin_write(request, deadline, self.patience, self.key_length.into(), out);
+        out.extend_from_slice(&self.bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::borrow::Cow;
+
+    use super::*;
+    use crate::peer::Message;
+
+    #[test]
+    fn writes_of_any_length_come_out_as_they_went_in() {
+        let write = |length| Write::Atomic(vec![Write::DeleteIfEquals(vec![7; length]); 90]);
+        let lengths = (0..400).map(|nth| nth * nth % 401);
+        let key = &[1; MAX_KEY][..];
+        let pack = |length| PackedWrite::new(&key[..length], &write(length), Duration::MAX);
+        for (length, packed) in Vec::from_iter(lengths.map(|it| (it, pack(it).unwrap()))) {
+            let (request, deadline, mut frame) = (RequestId(u64::MAX), Moment(5), Vec::new());
+            packed.encode(request, deadline, &mut frame);
+            let (key, write) = (&key[..length], Cow::Owned(write(length)));
+            let message = Message::Write { request, deadline, patience: u16::MAX, key, write };
+            assert_eq!(Message::decode(&frame), Some((message, &[][..])));
+        }
+    }
+}
