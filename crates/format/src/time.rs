@@ -102,7 +102,7 @@ pub const LEAST_WRITE_TIME: Duration = Duration::from_millis(1100);
 /// How long a [read lease](crate::lease) lasts from the asking.
 pub const READ_LEASE: Duration = less_drift(FINAL_AFTER);
 
-/// Two members exchange a frame at least this often, which renews their stamps and read leases.
+/// A steward and each member exchange a frame at least this often, which renews their stamps and read leases.
 pub const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// How far a steward's cutoff trails its clock as a rule, and at most. A write that is not in the log by

@@ -26,6 +26,7 @@ mod agenda;
 mod datagram_path;
 pub mod dial;
 mod frame_cost;
+mod heartbeat;
 pub mod io;
 pub mod missed_time;
 pub mod peers;

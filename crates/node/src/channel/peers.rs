@@ -7,12 +7,13 @@ use hotshard_format::ids::{Incarnation, Seat};
 use hotshard_format::lease::Lease;
 use hotshard_format::peer::Message;
 use hotshard_format::time::{ASK_EVERY, Moment};
-use hotshard_map::{Counters, Map, PING, SUSPECT};
+use hotshard_map::{Counters, Map};
 use hotshard_wire::Identity;
 use rustc_hash::FxHashMap;
 
 use crate::channel::agenda::{Agenda, Times};
 use crate::channel::dial::Links;
+use crate::channel::heartbeat::Watch;
 use crate::channel::session::{CONFIRM, Peer, Session, Terms, Way};
 use crate::pace::Every;
 use crate::{Io, LinkId};
@@ -141,9 +142,9 @@ impl Peers {
         }
     }
 
-    /// The other members that have no link, or have not been heard for [`SUSPECT`].
+    /// The other members that have no link, or are not heard on it.
     pub fn suspects(&self, now: Moment) -> Vec<Incarnation> {
-        let is_heard = |it: &Session| it.dial.open().is_some() && now - it.last_heard < SUSPECT;
+        let is_heard = |it: &Session| it.dial.open().is_some() && !it.is_suspect(now);
         let suspects = self.all().filter(|it| it.peer != self.me && !is_heard(it));
         let mut suspects = Vec::from_iter(suspects.map(|it| it.peer.incarnation));
         suspects.sort_unstable();
@@ -229,6 +230,15 @@ impl Peers {
         gone
     }
 
+    /// Takes note that a member has a shard.
+    pub fn note_steward(&mut self, member: Incarnation) {
+        if let Some(session) = self.named(member).and_then(|peer| self.session(peer))
+            && !std::mem::replace(&mut session.is_steward, true)
+        {
+            self.maintaining.reset();
+        }
+    }
+
     /// Closes every link, and returns the members.
     pub fn close_all(&mut self, now: Moment, links: &mut Links) -> Vec<Incarnation> {
         self.by_seat.iter_mut().flatten().for_each(|session| session.dial.close(now, links));
@@ -257,7 +267,11 @@ impl Peers {
         if !self.maintaining.due(now, MAINTAIN) {
             return;
         }
+        let is_alert =
+            self.all().any(|it| it.is_steward && (it.peer == self.me || it.is_missed(now)));
+        let members = self.len();
         for session in self.by_seat.iter_mut().flatten() {
+            let is_idle = !is_alert && !session.is_steward;
             // The younger of two members dials, since it has the older one in its map.
             let dials = session.peer.incarnation < self.me.incarnation;
             if session.peer == self.me {
@@ -273,9 +287,7 @@ impl Peers {
             } else if session.silence(now) >= BROKEN {
                 session.dial.close(now, links);
                 touch(session, &mut self.touched);
-            } else if dials
-                && (now - session.last_ping >= PING || now - session.last_sent >= ASK_EVERY)
-            {
+            } else if session.beat(Watch { dials, is_idle, members }, now) {
                 session.ping(now);
                 touch(session, &mut self.touched);
             }

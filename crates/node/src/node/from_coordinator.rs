@@ -114,7 +114,10 @@ impl Node {
             ctx.shards_changed = ctx.map.version;
             self.origin.nudge();
         }
-        touched.shards.into_iter().for_each(|id| steward.follow_shard(ctx, id));
+        for id in touched.shards {
+            ctx.peers.note_steward(ctx.shard(id).placement.steward);
+            steward.follow_shard(ctx, id);
+        }
         touched.segments.into_iter().for_each(|id| steward.follow_segment(ctx, id));
         self.fail_broken();
         self.life.steward.follow_map(&mut self.ctx);

@@ -21,6 +21,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::channel::agenda::Times;
 use crate::channel::datagram_path::{BURST, DatagramPath, WINDOW};
 use crate::channel::dial::Dial;
+use crate::channel::heartbeat::Heartbeat;
 use crate::channel::read_leases::{Grantable, ReadLeases};
 
 /// How long an ordinary confirmation may wait for a frame to ride on.
@@ -78,6 +79,8 @@ pub struct Terms {
 pub struct Session {
     pub peer: Peer,
     pub may_steward: bool,
+    /// It has had a shard.
+    pub is_steward: bool,
     pub dial: Dial,
     /// Its [times](Self::times) may have changed since the agenda was told them.
     pub(super) is_touched: bool,
@@ -109,7 +112,7 @@ pub struct Session {
     lost_at: Moment,
     next: Next,
     pub last_sent: Moment,
-    pub last_ping: Moment,
+    pub(super) heartbeat: Heartbeat,
     pub last_heard: Moment,
 }
 
@@ -192,7 +195,7 @@ impl Session {
 
     /// Sends a frame on the stream that the peer must confirm, which shows whether the link works.
     pub fn ping(&mut self, now: Moment) {
-        (self.last_ping, self.due, self.next.on_stream) = (now, now, true);
+        (self.due, self.next.on_stream) = (now, true);
         self.begin();
     }
 
