@@ -53,7 +53,8 @@ impl PackedWrite {
         if bytes.len() < CHUNK {
             let _ = ROOM.try_with(|kept| kept.set(room));
         }
-        let patience = patience.as_millis().try_into().unwrap_or(u16::MAX);
+        let least = u16::from(!patience.is_zero());
+        let patience = patience.as_millis().try_into().unwrap_or(u16::MAX).max(least);
         Ok(Self { bytes, key_length: key.len() as u16, patience, stores: write.stores() })
     }
 
@@ -89,6 +90,13 @@ mod tests {
 
     use super::*;
     use crate::peer::Message;
+
+    #[test]
+    fn a_bulk_write_is_one_however_little_patience_it_has() {
+        let pack =
+            |micros| PackedWrite::new(b"", &Write::Increment(1), Duration::from_micros(micros));
+        assert_eq!([0, 250, 2500].map(|micros| pack(micros).unwrap().patience), [0, 1, 2]);
+    }
 
     #[test]
     fn writes_of_any_length_come_out_as_they_went_in() {

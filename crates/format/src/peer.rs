@@ -49,6 +49,8 @@ impl Head {
     pub const GOT_DATAGRAM: u8 = 2;
     /// The sender may have missed a datagram, and wants what it has not confirmed on the stream.
     pub const MISSED: u8 = 4;
+    /// The sender's callers are looking keys up, so bulk work must leave the pool and the processors time.
+    pub const LOOKS_UP: u8 = 8;
 
     #[inline]
     pub fn has(&self, flag: u8) -> bool {

@@ -32,6 +32,9 @@ impl Node {
             self.wall_clocks.heard(peer.incarnation, UnixMillis(wall), between);
         }
         self.leases_heard(peer, head);
+        if head.has(Head::LOOKS_UP) {
+            self.life.steward.spare.hear_of_lookups(self.ctx.now);
+        }
         let periods = [head.period, head.needed_period].map(|micros| micros.get().into());
         self.ctx.scheduler.heard(periods.map(Duration::from_micros), self.ctx.now);
         let mut stride = ArrayVec::new();

@@ -141,6 +141,8 @@ impl Node {
     pub fn submit(&mut self, ticket: Ticket, job: Job, deadline: Deadline, now: Now) {
         if let Job::Write { key, .. } | Job::BulkWrite { key, .. } = &job {
             self.copies.written(key, self.ctx.counters.writes);
+        } else if let Job::Lookups(lookups) = &job {
+            self.life.steward.spare.look_up(lookups.len(), now.moment);
         }
         self.input_at(now);
         let Some(job) = self.offer_to_reader(ticket, job, deadline.at) else { return };
@@ -306,6 +308,7 @@ impl Node {
             period: self.ctx.scheduler.own_period(self.ctx.now),
             needed_period: self.ctx.scheduler.needed_period(),
             patience: self.ctx.scheduler.patience(self.ctx.now),
+            looks_up: self.life.steward.spare.looks_up(self.ctx.now),
         }
     }
 

@@ -71,7 +71,7 @@ pub struct Steward {
     reaper: Reaper,
     clearance: Clearance,
     budget: Budget,
-    spare: Spare,
+    pub spare: Spare,
     /// The writes that it was sent, less the bulk ones.
     live_writes: u64,
     review: Every,
@@ -276,7 +276,6 @@ impl Steward {
         self.spare.follow(Reading {
             now: ctx.now,
             busy_micros: ctx.counters.busy_micros,
-            lookups: ctx.counters.lookups_served,
             live_writes: self.live_writes,
             queueing: ctx.pool.queueing(),
         });

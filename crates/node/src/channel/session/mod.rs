@@ -73,6 +73,7 @@ pub struct Terms {
     pub period: Duration,
     pub needed_period: Duration,
     pub patience: Duration,
+    pub looks_up: bool,
 }
 
 #[derive(Debug, Default)]
@@ -319,6 +320,9 @@ impl Session {
         let given = self.leases.give(terms.grantable);
         if std::mem::take(&mut self.path.got_one) {
             flags |= Head::GOT_DATAGRAM;
+        }
+        if terms.looks_up {
+            flags |= Head::LOOKS_UP;
         }
         Head {
             number: 0.into(),
