@@ -52,9 +52,15 @@ impl GiveUp {
     pub fn of(job: &Job, began: Moment, deadline: Moment) -> Self {
         let (batch, grace) = match job {
             Job::Lookups(lookups) => (Some(Box::new(lookups.clone())), hand_back(deadline - began)),
+            _ if job.is_write() => return Self::of_write(deadline),
             _ => (None, GRACE),
         };
-        Self { at: deadline + grace, kind: Kind::of(job), batch, may_wait_again: job.is_write() }
+        Self { at: deadline + grace, kind: Kind::of(job), batch, may_wait_again: false }
+    }
+
+    #[inline]
+    pub fn of_write(deadline: Moment) -> Self {
+        Self { at: deadline + GRACE, kind: Kind::Write, batch: None, may_wait_again: true }
     }
 
     pub fn keep(&mut self, draft: Box<Lookups>) {

@@ -40,7 +40,7 @@ fn call(shared: &Arc<Shared>, mailbox: &Arc<Mailbox>, token: u64) -> loom::threa
     let (shared, mailbox) = (shared.clone(), mailbox.clone());
     let (began, deadline) = (Moment(0), Moment::NEVER.into());
     let request = Request { job: Job::Count, began, deadline, token, mailbox };
-    spawn(move || shared.submit([request].into_iter()))
+    spawn(move || shared.submit(Parcel { others: [request].into(), ..Parcel::default() }))
 }
 
 /// Two callers submit while the engine takes what has come and goes to sleep.

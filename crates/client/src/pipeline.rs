@@ -14,6 +14,7 @@ use crate::alarm::Alarm;
 use crate::give_up::{Flights, GiveUp};
 use crate::jobs::Request;
 use crate::mailbox::Mailbox;
+use crate::queue::Parcel;
 use crate::{Flow, Store};
 
 /// Lets one thread keep many requests in flight, with one hand-off to the node for each
@@ -48,7 +49,7 @@ pub struct Pipeline {
     store: Store,
     mailbox: Arc<Mailbox>,
     waker: Waker,
-    unsent: Vec<Request>,
+    unsent: Parcel,
     flights: Flights,
     /// [`arm`](Self::arm) has returned true, and no result has been drained since.
     is_armed: bool,
@@ -74,7 +75,7 @@ impl Pipeline {
             store,
             mailbox: Arc::default(),
             waker,
-            unsent: Vec::new(),
+            unsent: Parcel::default(),
             flights: Flights::default(),
             is_armed: false,
             alarm: None,
@@ -164,23 +165,23 @@ impl Pipeline {
         } else {
             after(within, Duration::ZERO).into()
         };
-        self.unsent.push(Request {
-            job,
-            began: now,
-            deadline,
-            token,
-            mailbox: self.mailbox.clone(),
-        });
+        let request = Request { job, began: now, deadline, token, mailbox: self.mailbox.clone() };
+        if let Err(error) = self.unsent.push(request) {
+            self.answered.push((token, Done::Write(Err(error))));
+        }
     }
 
     /// Hands the queued jobs to the node. Jobs that are never flushed never run.
     pub fn flush(&mut self) {
         let has_jobs = !self.unsent.is_empty();
         if has_jobs {
-            for Request { job, began, deadline, token, .. } in &mut self.unsent {
+            for Request { job, began, deadline, token, .. } in &mut self.unsent.others {
                 *token = self.flights.begin(*token, GiveUp::of(job, *began, deadline.in_doubt));
             }
-            self.store.shared().submit(self.unsent.drain(..));
+            for Request { deadline, token, .. } in &mut self.unsent.writes {
+                *token = self.flights.begin(*token, GiveUp::of_write(deadline.in_doubt));
+            }
+            self.store.shared().submit(self.unsent.take());
         }
         if self.is_armed && (has_jobs || !self.answered.is_empty()) {
             self.set_alarm();

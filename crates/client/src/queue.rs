@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
-use hotshard_node::Done;
+use hotshard_wire::prefetch::claim;
 
 use crate::jobs::{Request, WriteRequest, refuse};
 use crate::pile::Pile;
@@ -13,6 +13,8 @@ use crate::sync::{AtomicU64, AtomicUsize, fence};
 
 /// Past this many requests waiting for the engine, more are refused as retryable.
 const MAX_QUEUED: usize = 1 << 16;
+/// About as long as a write.
+const CLAIMED: usize = 512;
 /// In place of the number of requests that would wake the engine.
 const AWAKE: usize = usize::MAX;
 
@@ -24,26 +26,30 @@ pub(crate) struct Parcel {
 }
 
 impl Parcel {
-    /// Ends the writes that are past a limit.
+    /// Fails if it is a write that is past a limit.
     #[inline]
-    pub fn pack(mut requests: impl Iterator<Item = Request>) -> Self {
-        let mut parcel = Self::default();
-        while let Some(request) = requests.next() {
-            let left = 1 + requests.size_hint().0;
-            match request.job.packed() {
-                Some(Ok(job)) => {
-                    let Request { began, deadline, token, mailbox, .. } = request;
-                    parcel.writes.reserve_exact(left);
-                    parcel.writes.push_back(Request { job, began, deadline, token, mailbox });
-                }
-                Some(Err(error)) => request.end(|_| Done::Write(Err(error))),
-                None => {
-                    parcel.others.reserve_exact(left);
-                    parcel.others.push_back(request);
-                }
-            }
-        }
-        parcel
+    pub fn push(&mut self, request: Request) -> Result<(), Error> {
+        let Some(job) = request.job.packed().transpose()? else {
+            self.others.push_back(request);
+            return Ok(());
+        };
+        // The next write goes there, and the node's core was the last to read it.
+        claim(job.as_bytes().as_ptr_range().end, CLAIMED);
+        let Request { began, deadline, token, mailbox, .. } = request;
+        self.writes.push_back(Request { job, began, deadline, token, mailbox });
+        Ok(())
+    }
+
+    /// Takes the requests, and keeps the room.
+    pub fn take(&mut self) -> Self {
+        Self { writes: self.writes.drain(..).collect(), others: self.others.drain(..).collect() }
+    }
+
+    /// Takes what is beyond `room`.
+    pub fn excess(&mut self, room: usize) -> Self {
+        let others = self.others.split_off(room.min(self.others.len()));
+        let writes = self.writes.split_off((room - self.others.len()).min(self.writes.len()));
+        Self { writes, others }
     }
 
     pub fn len(&self) -> usize {

@@ -1,6 +1,5 @@
 //! The requests that a [`Store`] takes one at a time.
 
-use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +10,7 @@ use crate::give_up::{GiveUp, less_hand_back};
 use crate::jobs::Request;
 use crate::mailbox::Mailbox;
 use crate::pending::Convert;
+use crate::queue::Parcel;
 use crate::{
     Condition, Done, Error, Expiry, Job, Lookups, Outcome, Page, Pending, REQUEST_LIMIT, Store,
     Write, WriteId,
@@ -239,7 +239,11 @@ impl Store {
         let mailbox = Arc::<Mailbox>::default();
         let request =
             Request { job, began, deadline: deadline.into(), token: 0, mailbox: mailbox.clone() };
-        self.shared().submit(iter::once(request));
+        let mut parcel = Parcel::default();
+        match parcel.push(request) {
+            Ok(()) => self.shared().submit(parcel),
+            Err(error) => _ = mailbox.deliver([(0, Done::Write(Err(error)))]),
+        }
         mailbox
     }
 }

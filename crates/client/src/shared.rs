@@ -13,7 +13,6 @@ use hotshard_map::Placement;
 use hotshard_node::{Copies, Lookups, Phase, Status, start_by};
 use parking_lot::{Condvar, Mutex};
 
-use crate::jobs::{Request, refuse};
 use crate::metrics::Latencies;
 use crate::pile::Pile;
 use crate::queue::{Parcel, Queue};
@@ -82,15 +81,14 @@ impl Shared {
     }
 
     /// Hands requests to the engine. It is not woken for those that its next round will take.
-    pub fn submit(&self, mut requests: impl Iterator<Item = Request>) {
-        let taken = Parcel::pack(requests.by_ref().take(self.queue.room()));
+    pub fn submit(&self, mut taken: Parcel) {
+        let mut untaken = taken.excess(self.queue.room());
         if let Some(deadline) = taken.first_deadline()
             && self.queue.add(taken, start_by(Moment(boot_nanos()), deadline))
         {
             self.wake();
         }
         // The queue's fence is behind us, so either the engine took the requests or its end shows.
-        let mut untaken = Parcel::default();
         let stopped = self.is_stopped();
         if stopped {
             self.queue.take(&mut untaken);
@@ -98,7 +96,6 @@ impl Shared {
         // Clients retry `TryAgain` by themselves, and a stopped node would have them do so for ever.
         let write_error = if stopped { Error::Unknown } else { Error::TryAgain };
         untaken.refuse(write_error);
-        requests.for_each(|request| request.end(|job| refuse(job, write_error)));
     }
 
     pub fn order(&self, change: impl FnOnce(&mut Orders)) {

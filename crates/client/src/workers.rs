@@ -130,7 +130,10 @@ impl Worker {
             self.batches.fetch_sub(self.outputs.jobs.finished(), Relaxed);
             let unfinished = self.outputs.jobs.take_unfinished(now.moment);
             if !unfinished.is_empty() {
-                self.shared.submit(unfinished.into_iter());
+                self.shared.submit(crate::queue::Parcel {
+                    others: unfinished.into(),
+                    ..Default::default()
+                });
             }
             self.outputs.jobs.time_finished(&self.shared.latencies);
             self.outputs.jobs.hand_back();

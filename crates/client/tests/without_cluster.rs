@@ -103,7 +103,7 @@ fn stop_thread(store: &Store) -> mpsc::Sender<()> {
         let _ = released.lock().unwrap().recv_timeout(2 * LONG);
     });
     assert!(pipeline.arm());
-    pipeline.submit(0, Job::Write { key: vec![0; MAX_KEY + 1], write: Write::Inspect }, LONG);
+    pipeline.submit(0, Job::Count, Duration::ZERO);
     pipeline.flush();
     is_inside.recv_timeout(LONG).unwrap();
     release

@@ -63,6 +63,12 @@ impl PackedWrite {
         &self.bytes[..self.key_length.into()]
     }
 
+    /// For prefetching.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// Of the key and the write.
     #[inline]
     pub fn length(&self) -> usize {

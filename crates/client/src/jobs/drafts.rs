@@ -75,17 +75,18 @@ mod tests {
         let at = |millis| Moment(0) + Duration::from_millis(millis);
         let mut batch = Lookups::new();
         (0..4).for_each(|key| batch.push(&[key]).unwrap());
-        let (job, began, deadline) = (Job::Lookups(batch.clone()), at(0), at(12).into());
+        let (job, began, deadline) =
+            (hotshard_node::Job::Lookups(batch.clone()), at(0), at(12).into());
         let give_up = GiveUp::of(&job, began, at(12));
         assert_eq!(give_up.at, at(13));
-        jobs.arrived.push_back(Request {
+        jobs.arrived.others.push_back(Request {
             job,
             began,
             deadline,
             token: 0,
             mailbox: mailbox.clone(),
         });
-        let (ticket, ..) = jobs.start_next(began, true).unwrap();
+        let (ticket, ..) = jobs.start_next().unwrap();
 
         for (key, (now, next)) in [(1, 6), (6, 9), (9, 12)].into_iter().enumerate() {
             batch.set(key, Answer::Absent);

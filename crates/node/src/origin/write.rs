@@ -11,6 +11,7 @@ use hotshard_format::packed::PackedWrite;
 use hotshard_format::time::{ASK_EVERY, FINAL_AFTER, LONG_LAG, Moment, REQUEST_LIMIT};
 use hotshard_format::write::{Error, Outcome};
 use hotshard_map::{Settings, Space};
+use hotshard_wire::prefetch::prefetch_start;
 
 use super::{DEEP, Origin, STORES, Work, failed, split};
 use crate::context::Context;
@@ -80,6 +81,7 @@ impl Origin {
         open: bool,
     ) {
         let [deadline, in_doubt] = [at, in_doubt.max(at)].map(|it| it.min(ctx.now + REQUEST_LIMIT));
+        prefetch_start(write.as_bytes());
         ctx.counters.writes += 1;
         // Deletes must not wait with the puts for the space that they would free.
         write.patience *= u16::from(write.stores || ctx.map.globals.space != Space::Tight);
