@@ -41,8 +41,8 @@ pub fn less_hand_back(within: Duration) -> Duration {
 pub(crate) struct GiveUp {
     pub at: Moment,
     kind: Kind,
-    /// A batch as it was sent, or its last draft. It is boxed so that other jobs are small to keep.
-    batch: Option<Box<Lookups>>,
+    /// A batch as it was sent, or its last draft.
+    batch: Option<Lookups>,
     /// It is a write, and has not been given more time yet.
     may_wait_again: bool,
 }
@@ -51,7 +51,7 @@ impl GiveUp {
     #[inline]
     pub fn of(job: &Job, began: Moment, deadline: Moment) -> Self {
         let (batch, grace) = match job {
-            Job::Lookups(lookups) => (Some(Box::new(lookups.clone())), hand_back(deadline - began)),
+            Job::Lookups(lookups) => (Some(lookups.clone()), hand_back(deadline - began)),
             _ if job.is_write() => return Self::of_write(deadline),
             _ => (None, GRACE),
         };
@@ -63,7 +63,7 @@ impl GiveUp {
         Self { at: deadline + GRACE, kind: Kind::Write, batch: None, may_wait_again: true }
     }
 
-    pub fn keep(&mut self, draft: Box<Lookups>) {
+    pub fn keep(&mut self, draft: Lookups) {
         self.batch = Some(draft);
     }
 
@@ -84,7 +84,7 @@ impl GiveUp {
 
     #[cold]
     fn end(self) -> Done {
-        self.batch.map_or_else(|| self.kind.failure(Error::Unknown), |batch| Done::Lookups(*batch))
+        self.batch.map_or_else(|| self.kind.failure(Error::Unknown), Done::Lookups)
     }
 }
 
@@ -119,7 +119,7 @@ impl Flights {
         place as u64
     }
 
-    pub fn keep(&mut self, token: u64, draft: Box<Lookups>) {
+    pub fn keep(&mut self, token: u64, draft: Lookups) {
         if let Some((_, give_up)) = &mut self.all[token as usize] {
             give_up.keep(draft);
         }

@@ -14,7 +14,7 @@ pub(crate) struct Mailbox {
     /// At most one. While the caller exchanges it there is none, but `arm` then finds the result.
     waker: Pile<Waker>,
     /// The [drafts](crate::give_up) of batches. They wake nobody.
-    pub drafts: Pile<(u64, Box<Lookups>)>,
+    pub drafts: Pile<(u64, Lookups)>,
 }
 
 impl Mailbox {

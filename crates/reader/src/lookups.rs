@@ -1,5 +1,6 @@
 //! A batch of keys to look up, which also carries their answers back.
 
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use hotshard_format::fields::Fields;
@@ -34,7 +35,28 @@ pub enum Answer<'a> {
 /// Keys and their answers. Clear it and fill it again to avoid allocating, except for values of
 /// 4 KiB or more.
 #[derive(Clone, Debug, Default)]
-pub struct Lookups {
+pub struct Lookups(Box<Contents>);
+
+impl Deref for Lookups {
+    type Target = Contents;
+
+    #[inline]
+    fn deref(&self) -> &Contents {
+        &self.0
+    }
+}
+
+impl DerefMut for Lookups {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut Contents {
+        &mut self.0
+    }
+}
+
+/// These are boxed, since every job and result takes the room of the largest, and is moved a dozen times.
+#[doc(hidden)]
+#[derive(Clone, Debug, Default)]
+pub struct Contents {
     bytes: Vec<u8>,
     /// Shared with the clone that a caller keeps of a batch in flight.
     large: Vec<Arc<Vec<u8>>>,
@@ -219,7 +241,7 @@ impl Lookups {
     /// Gives its lender what is left of its allowance.
     #[doc(hidden)]
     pub fn refund(&mut self) {
-        if let Some(Allowance { values, records, loan: Some(loan) }) = &mut self.allowance {
+        if let Some(Allowance { values, records, loan: Some(loan) }) = &mut self.0.allowance {
             loan.refund(std::mem::take(values));
             *records = 0;
             self.reserved.clear();
@@ -268,9 +290,9 @@ impl Lookups {
     #[doc(hidden)]
     #[inline]
     pub fn reserve(&mut self, index: usize, bytes: u32) -> bool {
-        let Some(left) = &mut self.allowance else { return true };
-        self.reserved.resize(self.items.len(), 0);
-        let more = bytes.saturating_sub(self.reserved[index]);
+        let Some(left) = &mut self.0.allowance else { return true };
+        self.0.reserved.resize(self.0.items.len(), 0);
+        let more = bytes.saturating_sub(self.0.reserved[index]);
         let fits = left.take(|it| &mut it.records, more);
         self.reserved[index] += if fits { more } else { 0 };
         if !fits {

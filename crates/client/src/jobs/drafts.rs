@@ -47,7 +47,7 @@ impl Jobs {
             let job = &mut self.running[ticket.0 as usize];
             let next = now + lead(job.began, job.deadline.at) / DRAFTS;
             if now >= job.draft_due && batch.unanswered() < batch.len() {
-                job.mailbox.drafts.add((job.token, Box::new(batch.clone())));
+                job.mailbox.drafts.add((job.token, batch.clone()));
                 job.draft_due = next;
             }
             // One pass serves all that fall due meanwhile.
