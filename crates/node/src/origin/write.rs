@@ -63,7 +63,7 @@ impl Writing {
             };
         }
         let deadline = ctx.missed.shown_deadline(deadline);
-        session.send_encoded(|frame| self.write.encode(request, deadline, frame));
+        session.send_write(&self.write, request, deadline);
         self.steward = Some(steward);
         Ok(true)
     }

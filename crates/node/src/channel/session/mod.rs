@@ -12,7 +12,8 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, Seat};
+use hotshard_format::ids::{Incarnation, RequestId, Seat};
+use hotshard_format::packed::PackedWrite;
 use hotshard_format::peer::{Head, Message};
 use hotshard_format::time::{Moment, NotAhead, UnixMillis};
 use hotshard_wire::frame;
@@ -152,14 +153,18 @@ impl Session {
     /// Adds a request or a reply that is to leave at once.
     #[inline(always)]
     pub fn send(&mut self, message: &Message<'_>) {
-        self.send_encoded(|frame| message.encode(frame));
+        (self.next.has_traffic, self.due) = (true, Moment::default());
+        self.push(|frame| message.encode(frame));
     }
 
-    /// The same, for the one message that `encode` appends.
+    /// Adds a write. A live one can wait for the link's next frame, and bulk ones fill their own.
     #[inline(always)]
-    pub fn send_encoded(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
-        (self.next.has_traffic, self.due) = (true, Moment::default());
-        self.push(encode);
+    pub fn send_write(&mut self, write: &PackedWrite, request: RequestId, deadline: Moment) {
+        (self.next.has_traffic, self.next.patient) = (true, true);
+        if write.patience > 0 {
+            self.due = Moment::default();
+        }
+        self.push(|frame| write.encode(request, deadline, frame));
     }
 
     /// Sends a request that the peer answers as it confirms the frame.

@@ -2,7 +2,6 @@ use proptest::prelude::*;
 use zerocopy::FromBytes;
 
 use super::*;
-use hotshard_format::ids::RequestId;
 
 fn at(millis: u64) -> Moment {
     Moment(1_000_000_000 + millis * 1_000_000)
