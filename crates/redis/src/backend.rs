@@ -91,7 +91,9 @@ impl Backend for Embedded {
 
     fn arm(&mut self) -> bool {
         self.driving.idle(Instant::now());
-        !self.driving.drives && self.pipeline.arm()
+        let stays_awake =
+            if self.shares_core { self.driving.drives } else { self.pipeline.spins() };
+        !stays_awake && self.pipeline.arm()
     }
 
     fn wall(&self) -> UnixMillis {
