@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::mem;
+use std::rc::Rc;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
@@ -21,12 +22,8 @@ use crate::files::{Gaps, Row, quoted};
 /// No more rows are taken while this much is held.
 const WINDOW_BYTES: usize = 2 << 20;
 
-/// What a row counts for, in a batch or a window, besides its key and value.
+/// What a row counts for besides its key and value.
 const ROW_OVERHEAD: usize = 128;
-
-fn weight(row: &Row) -> usize {
-    row.key.len() + row.value.len() + ROW_OVERHEAD
-}
 
 /// Rows in the file's order. They share one buffer, because freeing each of them on another thread
 /// would slow the one thread that reads the file.
@@ -39,8 +36,8 @@ pub struct Batch {
 /// All of a row but its bytes.
 struct Head {
     hash: u64,
-    /// Of its key and its value.
-    lengths: [usize; 2],
+    /// Where its key and its value begin, and where that ends.
+    bounds: [u32; 3],
     kind: Kind,
     expiry: Expiry,
     gaps: Option<Gaps>,
@@ -48,10 +45,12 @@ struct Head {
 
 impl Batch {
     pub fn push(&mut self, hash: u64, row: &Row) {
-        self.bytes.extend_from_slice(&row.key);
-        self.bytes.extend_from_slice(&row.value);
-        let (lengths, &Row { kind, expiry, gaps, .. }) = ([row.key.len(), row.value.len()], row);
-        self.rows.push(Head { hash, lengths, kind, expiry, gaps });
+        let bounds = [&[][..], &row.key, &row.value].map(|part| {
+            self.bytes.extend_from_slice(part);
+            self.bytes.len() as u32
+        });
+        let &Row { kind, expiry, gaps, .. } = row;
+        self.rows.push(Head { hash, bounds, kind, expiry, gaps });
     }
 
     pub fn weight(&self) -> usize {
@@ -63,16 +62,27 @@ impl Batch {
         let bytes = Vec::with_capacity(self.bytes.capacity());
         mem::replace(self, Self { bytes, rows: Vec::with_capacity(self.rows.capacity()) })
     }
+}
 
-    fn rows(&self) -> impl Iterator<Item = (u64, Row<'static>)> {
-        let mut end = 0;
-        self.rows.iter().map(move |&Head { hash, lengths, kind, expiry, gaps }| {
-            let mut next = |length| {
-                end += length;
-                self.bytes[end - length..end].to_vec().into()
-            };
-            (hash, Row { key: next(lengths[0]), kind, value: next(lengths[1]), expiry, gaps })
-        })
+/// A row that is not done. It stays in its batch, which counts against the window until all are.
+struct Held {
+    batch: Rc<Batch>,
+    index: u32,
+    /// Its key has been looked at, and it goes as a plain put.
+    is_harmless: bool,
+}
+
+impl Held {
+    fn row(&self) -> Row<'_> {
+        let Head { bounds, kind, expiry, gaps, .. } = self.batch.rows[self.index as usize];
+        let part =
+            |nth: usize| self.batch.bytes[bounds[nth] as usize..bounds[nth + 1] as usize].into();
+        Row { key: part(0), kind, value: part(1), expiry, gaps: gaps.filter(|_| !self.is_harmless) }
+    }
+
+    /// Returns the bytes that this frees in the window.
+    fn end(self) -> usize {
+        Rc::into_inner(self.batch).map_or(0, |batch| batch.weight())
     }
 }
 
@@ -93,12 +103,12 @@ impl Live<'_> {
 }
 
 struct Flight {
-    row: Row<'static>,
+    held: Held,
     failing_since: Option<Instant>,
     /// An earlier try may have applied.
     is_in_doubt: bool,
     /// Later rows with the same hash. They wait, so that a key's rows apply in order.
-    behind: VecDeque<Row<'static>>,
+    behind: VecDeque<Held>,
 }
 
 struct Writer<'a> {
@@ -108,7 +118,8 @@ struct Writer<'a> {
     retries: VecDeque<(Instant, u64)>,
     held_bytes: usize,
     live: Live<'a>,
-    census: Census,
+    /// Of the rows that have just ended. The census takes them together, so that its cache misses overlap.
+    fates: Vec<(u64, Fate)>,
 }
 
 /// Stores every row that `batches` brings, and returns once all are acknowledged.
@@ -116,15 +127,15 @@ pub fn run(
     store: &Store,
     batches: Receiver<Batch>,
     live: Live<'_>,
-    census: Census,
+    mut census: Census,
 ) -> Result<Counts> {
-    let (flights, retries, held_bytes) = Default::default();
+    let (flights, retries, held_bytes, fates) = Default::default();
     let pipeline = pipeline(store);
-    let mut writer = Writer { pipeline, flights, retries, held_bytes, live, census };
+    let mut writer = Writer { pipeline, flights, retries, held_bytes, live, fates };
     let mut results = Vec::new();
     loop {
         if writer.flights.is_empty() {
-            let Ok(batch) = batches.recv() else { return Ok(writer.census.counts()) };
+            let Ok(batch) = batches.recv() else { return Ok(census.counts()) };
             writer.take(batch);
         }
         while writer.held_bytes < WINDOW_BYTES
@@ -136,17 +147,20 @@ pub fn run(
         flush_and_wait(&mut writer.pipeline);
         writer.pipeline.drain(&mut results);
         results.drain(..).try_for_each(|(hash, done)| writer.finish(hash, done))?;
+        writer.fates.drain(..).for_each(|(hash, fate)| census.add(hash, fate));
     }
 }
 
 impl Writer<'_> {
     fn take(&mut self, batch: Batch) {
-        for (hash, row) in batch.rows() {
-            self.held_bytes += weight(&row);
+        self.held_bytes += batch.weight();
+        let batch = Rc::new(batch);
+        for (index, &Head { hash, .. }) in (0..).zip(&batch.rows) {
+            let held = Held { batch: batch.clone(), index, is_harmless: false };
             match self.flights.entry(hash) {
                 Entry::Vacant(vacant) => {
                     let flight = Flight {
-                        row,
+                        held,
                         failing_since: None,
                         is_in_doubt: false,
                         behind: VecDeque::new(),
@@ -154,11 +168,11 @@ impl Writer<'_> {
                     vacant.insert(flight).submit(&mut self.pipeline, hash, self.live);
                 }
                 Entry::Occupied(occupied) => {
-                    let behind = &mut occupied.into_mut().behind;
+                    let (behind, row) = (&mut occupied.into_mut().behind, held.row());
                     let replaces = !matches!(self.live, Live::Keep) && !self.live.looks_first(&row);
-                    let is_moot = |last: &mut Row| last.key == row.key && replaces;
-                    self.held_bytes -= behind.pop_back_if(is_moot).as_ref().map_or(0, weight);
-                    behind.push_back(row);
+                    let is_moot = |last: &mut Held| last.row().key == row.key && replaces;
+                    self.held_bytes -= behind.pop_back_if(is_moot).map_or(0, Held::end);
+                    behind.push_back(held);
                 }
             }
         }
@@ -180,41 +194,43 @@ impl Writer<'_> {
         match result {
             Ok(outcome) => match (self.live, outcome.steps().next().and_then(Result::ok)) {
                 (Live::Spare(spared), Some(ref found)) if let Some(live) = found.inspected() => {
-                    let Some(harm) = flight.row.harm_to(live) else {
-                        // The row is no longer in doubt, and goes again as a plain put.
-                        (flight.row.gaps, flight.failing_since) = (None, None);
+                    let Some(harm) = flight.held.row().harm_to(live) else {
+                        (flight.held.is_harmless, flight.failing_since) = (true, None);
                         flight.submit(&mut self.pipeline, hash, self.live);
                         return Ok(());
                     };
-                    spared.add(flight.row.gaps.unwrap_or_default().line, harm);
-                    self.census.add(hash, Fate::Existed);
+                    spared.add(flight.held.row().gaps.unwrap_or_default().line, harm);
+                    self.fates.push((hash, Fate::Existed));
                 }
-                _ => self.census.add(hash, flight.fate(&outcome)),
+                _ => self.fates.push((hash, flight.fate(&outcome))),
             },
             Err(error) => {
                 allow_retry(error, &mut flight.failing_since)
-                    .with_context(|| format!("cannot store {}", quoted(&flight.row.key)))?;
+                    .with_context(|| format!("cannot store {}", quoted(&flight.held.row().key)))?;
                 flight.is_in_doubt |= error == Error::Unknown;
                 self.retries.push_back((Instant::now() + PAUSE, hash));
                 return Ok(());
             }
         }
-        self.held_bytes -= weight(&flight.row);
-        match flight.behind.pop_front() {
+        let done = match flight.behind.pop_front() {
             Some(next) => {
-                (flight.row, flight.failing_since, flight.is_in_doubt) = (next, None, false);
+                let done = mem::replace(&mut flight.held, next);
+                (flight.failing_since, flight.is_in_doubt) = (None, false);
                 flight.submit(&mut self.pipeline, hash, self.live);
+                done
             }
-            None => drop(entry.remove()),
-        }
+            None => entry.remove().held,
+        };
+        self.held_bytes -= done.end();
         Ok(())
     }
 }
 
 impl Flight {
     fn submit(&self, pipeline: &mut Pipeline, hash: u64, live: Live<'_>) {
-        let &Row { ref key, kind, ref value, expiry, .. } = &self.row;
-        let looks_first = live.looks_first(&self.row);
+        let row = self.held.row();
+        let Row { ref key, kind, ref value, expiry, .. } = row;
+        let looks_first = live.looks_first(&row);
         let if_absent = looks_first || matches!(live, Live::Keep);
         let condition = if if_absent { Condition::Absent } else { Condition::Always };
         let write = match kind {
@@ -231,11 +247,11 @@ impl Flight {
     }
 
     fn fate(&self, outcome: &Outcome) -> Fate {
-        let is_ours = |found: Outcome| found.old.is_none_or(|old| *old == *self.row.value);
+        let is_ours = |found: Outcome| found.old.is_none_or(|old| *old == *self.held.row().value);
         let stored = match outcome.steps().next() {
             Some(inspected) => inspected.is_ok_and(is_ours),
             None => outcome.applied,
         };
-        if stored { Fate::of_storing(self.row.expiry) } else { Fate::Existed }
+        if stored { Fate::of_storing(self.held.row().expiry) } else { Fate::Existed }
     }
 }
