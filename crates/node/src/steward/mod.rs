@@ -203,7 +203,7 @@ impl Steward {
         self.reaper.poll(ctx, &mut self.shards, &mut self.writes, self.spare.rate());
         let expiring = (&self.shards, &self.writes.timers, &self.reaper);
         self.clearance.poll(ctx, expiring, self.log.finished);
-        self.writes.release_bulk(ctx, &self.spare);
+        self.writes.release_bulk(ctx, &self.spare, &self.log);
         self.publish(ctx);
         let due = self.writes.inbox.cycle_due(ctx);
         if due <= ctx.now {

@@ -21,6 +21,8 @@ const BYTES_FOR_WRITE: usize = 2048;
 const KEPT_TIME: Duration = less_drift(LEAST_WRITE_TIME);
 /// The most that waiting writes may add up to. Beyond it the first goes on at once.
 const MOST_BYTES: usize = 32 << 20;
+/// A live write waits behind about so many bytes of bulk ones, which take under a millisecond.
+const MOST_AHEAD: usize = 256 << 10;
 /// A node that is otherwise idle waits this long, so that its appends are worth sending.
 const GATHER: Duration = Duration::from_micros(250);
 
@@ -51,10 +53,16 @@ impl BulkQueue {
         self.waiting.insert((until, self.arrivals), (of, queued));
     }
 
-    /// The next write whose turn has come. If others are left, it asks for a poll.
-    pub fn next(&mut self, ctx: &mut Context, spare: &Spare) -> Option<(Fingerprint, Queued)> {
+    /// The next write whose turn has come. If others are left, it asks for a poll. Where there are
+    /// only live writes to yield to, its turn has also come if few bytes are `ahead` of it.
+    pub fn next(
+        &mut self,
+        ctx: &mut Context,
+        spare: &Spare,
+        ahead: usize,
+    ) -> Option<(Fingerprint, Queued)> {
         let first = self.waiting.first_entry()?;
-        if let Some(rate) = spare.rate() {
+        if let Some(rate) = spare.rate().filter(|_| spare.has_lookups() || ahead >= MOST_AHEAD) {
             let turn = self.pace.free_at().min(first.key().0);
             if turn > ctx.now && self.bytes <= MOST_BYTES {
                 ctx.wake_at(turn.max(ctx.now + GATHER));

@@ -106,8 +106,11 @@ impl Writes {
     }
 
     /// Lets the bulk writes whose turn has come join the inbox.
-    pub fn release_bulk(&mut self, ctx: &mut Context, spare: &Spare) {
-        while let Some((_, queued)) = self.bulk.next(ctx, spare) {
+    pub fn release_bulk(&mut self, ctx: &mut Context, spare: &Spare, log: &Log) {
+        let logged = if log.is_crowded(ctx) { QUEUE_BYTES } else { 0 };
+        while let Some((_, queued)) =
+            self.bulk.next(ctx, spare, logged + self.inbox.bytes() + self.queues.bytes())
+        {
             match self.is_full() {
                 true => queued.asker.turn_away(ctx, Unreadable::ForNow),
                 false => self.inbox.push(queued),
