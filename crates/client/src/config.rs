@@ -32,9 +32,7 @@ pub struct Config {
     pub remember_ids_for: Duration,
     /// The rack or zone in which this node runs, so that `status` can tell what its loss would take.
     pub rack: Option<crate::Rack>,
-    /// The most threads that the node keeps busy, from 1 to [`Self::MOST_THREADS`]. The first runs
-    /// the protocol, and the others read and check records while that one is busy. The default is 2,
-    /// or 1 in a process that has one core.
+    /// The most threads that the node keeps busy, from 1 to [`Self::MOST_THREADS`]. It needs only one.
     pub threads: usize,
     /// Settings for unusual networks.
     pub tuning: Tuning,

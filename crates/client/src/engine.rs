@@ -8,15 +8,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_link::{Duty, Poller, Ready, Secret, Spin, clock};
-use hotshard_node::{Copies, Done, Fetch, Io, LinkId, Node, Phase, Status, Ticket};
+use hotshard_link::{Poller, Ready, Secret, Spin, clock};
+use hotshard_node::{Done, Io, LinkId, Mirror, Node, Phase, Status, Ticket};
 use hotshard_wire::Identity;
 
 use crate::jobs::Jobs;
 use crate::links::{Links, WAKER};
 use crate::queue::Sleep;
 use crate::shared::Shared;
-use crate::workers::Workers;
 
 /// The status is published at most this often.
 const STATUS_GAP: Duration = Duration::from_millis(5);
@@ -28,7 +27,6 @@ pub(crate) struct Engine {
     poller: Poller,
     events: Vec<Ready>,
     spin: Spin,
-    duty: Duty,
     /// The last step found nothing to do.
     idle: bool,
     /// When the last step ended. Until the next, a caller that drives has the core.
@@ -42,42 +40,33 @@ pub(crate) struct Engine {
     status_is_stale: bool,
 }
 
-/// What carries out the wishes of a node or a fetcher.
+/// What carries out the node's wishes.
 pub(crate) struct Outputs {
     pub links: Links,
     pub jobs: Jobs,
-    pub workers: Workers,
 }
 
 impl Engine {
     pub fn new(
         mut node: Node,
-        copies: Arc<Copies>,
+        mirror: Arc<Mirror>,
         listener: TcpListener,
         secret: Option<Secret>,
-        threads: usize,
     ) -> io::Result<(Self, Arc<Shared>)> {
         node.time_turns_by(|| Moment(clock::boot_nanos()));
         let poller = Poller::new()?;
         let waker = Arc::new(mio::Waker::new(poller.registry(), WAKER)?);
-        let shared = Arc::new(Shared::new(copies, waker.clone(), node.status()));
+        let shared = Arc::new(Shared::new(mirror, waker.clone(), node.status()));
         let listener = mio::net::TcpListener::from_std(listener);
-        let workers = Workers::start(threads - 1, &shared, secret.as_ref())?;
-        let links = Links::new(
-            shared.clone(),
-            poller.registry().try_clone()?,
-            waker,
-            Some(listener),
-            secret,
-        )?;
+        let links =
+            Links::new(shared.clone(), poller.registry().try_clone()?, waker, listener, secret)?;
         let engine = Self {
             node,
-            outputs: Outputs { links, jobs: Jobs::default(), workers },
+            outputs: Outputs { links, jobs: Jobs::default() },
             shared: shared.clone(),
             poller,
             events: Vec::new(),
             spin: Spin::default(),
-            duty: Duty::default(),
             idle: false,
             stepped: Moment(clock::boot_nanos()),
             looked: Moment(0),
@@ -109,15 +98,7 @@ impl Engine {
 
     fn try_step(&mut self, until: Moment) -> io::Result<bool> {
         let entered = Moment(clock::boot_nanos());
-        let sleep = Sleep { requests: self.node.jobs_wanted(), until: until.min(self.wake()) };
-        let spins = (self.duty.is_busy() || !self.node.is_paced()) && self.spin.is_on(entered.0);
-        let may_sleep = !spins || self.idle && !self.spin.again();
-        let sleeps = entered < sleep.until && may_sleep && self.shared.queue.doze(sleep);
-        let until = if sleeps { sleep.until } else { Moment(0) };
-        if sleeps && !self.idle {
-            std::thread::sleep((self.looked + self.node.rest()).min(until) - entered);
-        }
-        self.poller.wait(until.0, &mut self.events)?;
+        self.wait(entered, until.min(self.wake()))?;
         let orders = self.shared.take(&mut self.outputs.jobs.arrived);
         if orders.stop {
             return Ok(false);
@@ -133,7 +114,6 @@ impl Engine {
         self.idle = !input && !orders.leave && start < self.due();
         if !self.idle {
             let end = self.turn(start);
-            self.duty.worked(start.0, end.0);
             self.node.add_busy(entered - self.stepped);
             if input {
                 self.spin.worked(end.0);
@@ -144,6 +124,22 @@ impl Engine {
         Ok(true)
     }
 
+    /// Waits for input or work, at most until then, and learns which sockets are ready.
+    fn wait(&mut self, now: Moment, until: Moment) -> io::Result<()> {
+        let rest = self.node.rest();
+        if !rest.is_zero() {
+            // Nobody wakes a thread that rests, which spares each sender an interrupt.
+            std::thread::sleep((self.looked + rest).min(until) - now);
+            self.looked = Moment(clock::boot_nanos());
+            return self.poller.wait(0, &mut self.events);
+        }
+        let sleep = Sleep { requests: self.node.jobs_wanted(), until };
+        let spins = !self.node.is_paced() && self.spin.is_on(now.0);
+        let may_sleep = !spins || self.idle && !self.spin.again();
+        let sleeps = now < until && may_sleep && self.shared.queue.doze(sleep);
+        self.poller.wait(if sleeps { until.0 } else { 0 }, &mut self.events)
+    }
+
     /// When a turn is due even without input.
     fn due(&self) -> Moment {
         self.node_due.min(self.outputs.links.due()).min(self.outputs.jobs.drafts_due())
@@ -151,16 +147,18 @@ impl Engine {
 
     /// When a sleep must end.
     fn wake(&self) -> Moment {
-        if self.status_is_stale { self.due().min(self.next_status) } else { self.due() }
+        if self.status_is_stale && !self.node.is_paced() {
+            self.due().min(self.next_status)
+        } else {
+            self.due()
+        }
     }
 
     /// Gives the node all its input and then takes all its output, so that whatever is bound for
     /// one link or one caller goes in one piece. Returns when it ended.
     fn turn(&mut self, start: Moment) -> Moment {
-        self.node.hand_off(self.duty.is_busy() && self.outputs.workers.have_room());
         self.looked = start;
-        let ends = self.node.longest_turn().map_or(Moment::NEVER, |span| start + span);
-        self.outputs.links.serve(&self.events, &mut self.node, (start, ends));
+        self.outputs.links.serve(&self.events, &mut self.node, start);
         let now = clock::now();
         let prompt = self.node.starts_writes_promptly(now.moment);
         let writes = std::iter::from_fn(|| self.outputs.jobs.start_write(now.moment, prompt));
@@ -176,7 +174,6 @@ impl Engine {
         let end = Moment(clock::boot_nanos());
         let socket_time = std::mem::take(&mut self.outputs.links.socket_time);
         self.node.add_busy((end - start).saturating_sub(socket_time));
-        self.node.add_socket_time(socket_time);
         end
     }
 
@@ -221,10 +218,6 @@ impl Io for Outputs {
 
     fn flush_datagrams(&mut self) {
         self.links.flush();
-    }
-
-    fn fetch(&mut self, fetch: Fetch) {
-        self.workers.give(fetch, &mut self.jobs);
     }
 
     fn complete(&mut self, ticket: Ticket, done: Done) {

@@ -8,7 +8,7 @@ use std::task::{Wake, Waker};
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
-use hotshard_node::{Copies, Done, Job, Status};
+use hotshard_node::{Done, Job, Mirror, Status};
 use loom::thread::spawn;
 
 use crate::jobs::Request;
@@ -27,7 +27,7 @@ fn model_with_queue(test: impl Fn() + Send + Sync + 'static) {
 fn start() -> (Arc<Shared>, mio::Poll) {
     let poll = mio::Poll::new().unwrap();
     let waker = mio::Waker::new(poll.registry(), mio::Token(0)).unwrap();
-    (Shared::new(Copies::default().into(), waker.into(), Status::default()).into(), poll)
+    (Shared::new(Mirror::default().into(), waker.into(), Status::default()).into(), poll)
 }
 
 fn was_woken(mut poll: mio::Poll) -> bool {

@@ -202,20 +202,14 @@ impl Jobs {
         }
     }
 
-    /// Takes a job out, for another thread to [`adopt`](Self::adopt).
-    pub fn take(&mut self, ticket: Ticket) -> Running {
-        let running = self.running.remove(ticket.0 as usize);
-        self.running_bytes -= running.large_bytes;
-        running
-    }
-
-    pub fn adopt(&mut self, running: Running) -> Ticket {
+    fn adopt(&mut self, running: Running) -> Ticket {
         self.running_bytes += running.large_bytes;
         Ticket(self.running.insert(running) as u64)
     }
 
     pub fn finish(&mut self, ticket: Ticket, done: Done) {
-        let running = self.take(ticket);
+        let running = self.running.remove(ticket.0 as usize);
+        self.running_bytes -= running.large_bytes;
         self.finished.push((running, done));
     }
 
@@ -229,26 +223,6 @@ impl Jobs {
                 Kind::Scan | Kind::Count => {}
             }
         }
-    }
-
-    /// The number of jobs that wait to be handed back.
-    pub fn finished(&self) -> usize {
-        self.finished.len()
-    }
-
-    /// Takes out of those the batches that have open keys and time left.
-    pub fn take_unfinished(&mut self, now: Moment) -> Vec<Request> {
-        let is_open = |(job, done): &mut (Running, Done)| {
-            now < job.deadline.at
-                && matches!(done, Done::Lookups(lookups) if lookups.unanswered() > 0)
-        };
-        let again = |(Running { began, deadline, token, mailbox, .. }, done)| match done {
-            Done::Lookups(lookups) => {
-                Request { job: Job::Lookups(lookups), began, deadline, token, mailbox }
-            }
-            _ => unreachable!("only batches are taken"),
-        };
-        self.finished.extract_if(.., is_open).map(again).collect()
     }
 
     /// Delivers the finished jobs, with one lock and at most one wake-up for each mailbox.

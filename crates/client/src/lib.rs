@@ -25,7 +25,6 @@
 
 mod alarm;
 mod config;
-mod endpoint;
 mod engine;
 mod flow;
 mod give_up;
@@ -46,7 +45,6 @@ mod resolver;
 mod shared;
 mod store;
 mod sync;
-mod workers;
 
 pub use config::{Config, JoinError};
 pub use flow::Flow;
@@ -63,7 +61,9 @@ pub use hotshard_format::{MAX_ID, MAX_KEY, MAX_KEYS, MAX_LIST_BYTES, MAX_STEPS, 
 pub use hotshard_link::{Secret, SecretError, ask_for_short_slices};
 pub use hotshard_map::{BadRack, Counters, Rack};
 pub use hotshard_metrics::Endpoint;
-pub use hotshard_node::{Answer, Done, Entry, Job, Lookups, Page, Phase, Status, Trouble, Tuning};
+pub use hotshard_node::{
+    Answer, Done, Entry, Job, Lookups, Page, Phase, Route, Status, Trouble, Tuning,
+};
 pub use metrics::Metrics;
 pub use pending::Pending;
 pub use pipeline::Pipeline;

@@ -16,7 +16,6 @@ use mio::{Interest, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use crate::endpoint::Endpoint;
 use crate::resolver::Resolver;
 use crate::shared::Shared;
 
@@ -35,8 +34,9 @@ const WARNING_GAP: Duration = Duration::from_secs(10);
 pub(crate) struct Links {
     shared: Arc<Shared>,
     registry: Registry,
-    /// The port that peers reach a node at. A fetcher has none.
-    port: Option<(TcpListener, Datagrams<LinkId>)>,
+    /// The port that peers reach a node at.
+    listener: TcpListener,
+    datagrams: Datagrams<LinkId>,
     /// The datagram socket may hold input that no later event will announce.
     has_datagrams: bool,
     secret: Option<Secret>,
@@ -48,11 +48,8 @@ pub(crate) struct Links {
     resolving: Vec<Dial>,
     /// Inbound links that have not proved themselves, oldest first, with when they came.
     strangers: Vec<(usize, Moment)>,
-    /// Links to serve in the next turn: those to memory servers, in the order of their turns, and the others.
-    ready_servers: VecDeque<usize>,
+    /// Links to serve in the next turn.
     ready: VecDeque<usize>,
-    /// From this time on, the turn leaves the links to memory servers for a later one.
-    turn_ends: Moment,
     /// Links whose end the node has not heard of yet.
     ended: Vec<LinkId>,
     next_sweep: Moment,
@@ -68,8 +65,7 @@ struct Link {
     /// Kept by an outbound link until its handshake completes.
     dial: Option<Box<Dial>>,
     route: Option<RouteId>,
-    to_server: bool,
-    /// It is in one of the lists of links to serve.
+    /// It is in the list of links to serve.
     is_ready: bool,
 }
 
@@ -86,17 +82,15 @@ impl Links {
         shared: Arc<Shared>,
         registry: Registry,
         waker: Arc<mio::Waker>,
-        listener: Option<TcpListener>,
+        mut listener: TcpListener,
         secret: Option<Secret>,
     ) -> io::Result<Self> {
-        let open = |mut listener: TcpListener| {
-            registry.register(&mut listener, LISTENER, Interest::READABLE)?;
-            let datagrams = Datagrams::bind(listener.local_addr()?, &registry, DATAGRAMS)?;
-            io::Result::Ok((listener, datagrams))
-        };
+        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        let datagrams = Datagrams::bind(listener.local_addr()?, &registry, DATAGRAMS)?;
         Ok(Self {
             resolver: Resolver::new(waker),
-            port: listener.map(open).transpose()?,
+            listener,
+            datagrams,
             has_datagrams: false,
             shared,
             registry,
@@ -105,9 +99,7 @@ impl Links {
             keys: FxHashMap::default(),
             resolving: Vec::new(),
             strangers: Vec::new(),
-            ready_servers: VecDeque::new(),
             ready: VecDeque::new(),
-            turn_ends: Moment::NEVER,
             ended: Vec::new(),
             next_sweep: Moment(0),
             next_warning: Moment(0),
@@ -117,23 +109,15 @@ impl Links {
 
     /// When [`Links::serve`] has something to do even without an event.
     pub fn due(&self) -> Moment {
-        let is_served = self.ready.is_empty() && self.ready_servers.is_empty();
-        if is_served && self.ended.is_empty() && !self.has_datagrams {
+        if self.ready.is_empty() && self.ended.is_empty() && !self.has_datagrams {
             self.next_sweep
         } else {
             Moment(0)
         }
     }
 
-    /// Gives the node what has happened on its links. Once `turn_ends` has passed, reads from memory
-    /// servers and sends to them are left for the next call, which serves at least one.
-    pub fn serve(
-        &mut self,
-        events: &[Ready],
-        node: &mut impl Endpoint,
-        (now, turn_ends): (Moment, Moment),
-    ) {
-        self.turn_ends = turn_ends;
+    /// Gives the node what has happened on its links.
+    pub fn serve(&mut self, events: &[Ready], node: &mut Node, now: Moment) {
         let mut knocked = false;
         for event in events {
             knocked |= event.token == LISTENER;
@@ -148,23 +132,12 @@ impl Links {
             self.serve_one(key, node);
         }
         // After the streams, since a datagram that overtakes a frame there is dropped.
-        if self.has_datagrams
-            && let Some(node) = node.node()
-        {
+        if self.has_datagrams {
             self.read_datagrams(node);
-        }
-        for _ in 0..self.ready_servers.len() {
-            let key = self.ready_servers.pop_front().expect("it was counted");
-            self.serve_one(key, node);
-            if Moment(clock::boot_nanos()) >= turn_ends {
-                break;
-            }
         }
 
         // A failed accept raises no new event, so each sweep tries again.
-        if (knocked || now >= self.next_sweep)
-            && let Some(node) = node.node()
-        {
+        if knocked || now >= self.next_sweep {
             self.accept(node.identity(), now);
         }
         if now >= self.next_sweep {
@@ -177,11 +150,11 @@ impl Links {
     fn list(&mut self, key: usize) {
         let link = &mut self.links[key];
         if !mem::replace(&mut link.is_ready, true) {
-            (if link.to_server { &mut self.ready_servers } else { &mut self.ready }).push_back(key);
+            self.ready.push_back(key);
         }
     }
 
-    fn serve_one(&mut self, key: usize, node: &mut impl Endpoint) {
+    fn serve_one(&mut self, key: usize, node: &mut Node) {
         let Some(link) = self.links.get_mut(key) else { return };
         link.is_ready = false;
         let Err(error) = self.read(key, node) else {
@@ -199,7 +172,7 @@ impl Links {
         }
     }
 
-    fn read(&mut self, key: usize, node: &mut impl Endpoint) -> Result<(), LinkError> {
+    fn read(&mut self, key: usize, node: &mut Node) -> Result<(), LinkError> {
         let link = &mut self.links[key];
         let began = Moment(clock::boot_nanos());
         link.connection.flush()?;
@@ -212,25 +185,20 @@ impl Links {
             match (input, link.id) {
                 (Input::Frame(body), Some(id)) => node.received(id, body, now),
                 (Input::Established(remote), Some(id)) => {
-                    (link.dial, link.to_server) = (None, remote.role == Role::MemoryServer);
+                    link.dial = None;
                     node.connected(id, remote, now);
                 }
                 (Input::Established(remote), None) => {
-                    let id = node
-                        .node()
-                        .and_then(|node| node.accepted(remote, now))
-                        .ok_or(LinkError::Closed)?;
+                    let id = node.accepted(remote, now).ok_or(LinkError::Closed)?;
                     link.id = Some(id);
                     self.keys.insert(id, key);
                     self.strangers.retain(|(stranger, _)| *stranger != key);
                 }
                 (Input::Frame(_), None) => unreachable!("frames follow the handshake"),
             }
-            if is_peer
-                && let Some((node, (_, datagrams))) = node.node().zip(self.port.as_mut())
-                && let Some((id, (keys, remote, mtu))) = link.id.zip(link.connection.path())
+            if is_peer && let Some((id, (keys, remote, mtu))) = link.id.zip(link.connection.path())
             {
-                link.route = Some(datagrams.add(keys, remote, id));
+                link.route = Some(self.datagrams.add(keys, remote, id));
                 node.allow_datagrams(id, Datagrams::<LinkId>::longest_body(mtu));
             }
         }
@@ -238,7 +206,7 @@ impl Links {
     }
 
     fn read_datagrams(&mut self, node: &mut Node) {
-        let Some((_, datagrams)) = &mut self.port else { return };
+        let datagrams = &mut self.datagrams;
         for _ in 0..DATAGRAM_READS {
             let began = Moment(clock::boot_nanos());
             self.has_datagrams = datagrams.read();
@@ -252,23 +220,20 @@ impl Links {
     }
 
     pub fn send_datagram(&mut self, id: LinkId, body: &[u8]) {
-        if let Some(route) = self.keys.get(&id).and_then(|&key| self.links[key].route)
-            && let Some((_, datagrams)) = &mut self.port
-        {
-            datagrams.send(route, body);
+        if let Some(route) = self.keys.get(&id).and_then(|&key| self.links[key].route) {
+            self.datagrams.send(route, body);
         }
     }
 
     /// Sends the datagrams that have gathered.
     pub fn flush(&mut self) {
         let began = Moment(clock::boot_nanos());
-        self.port.iter_mut().for_each(|(_, datagrams)| datagrams.flush());
+        self.datagrams.flush();
         self.socket_time += Moment(clock::boot_nanos()) - began;
     }
 
     fn accept(&mut self, local: Identity, now: Moment) {
-        while let Some(Ok((stream, _))) = self.port.as_ref().map(|(listener, _)| listener.accept())
-        {
+        while let Ok((stream, _)) = self.listener.accept() {
             if self.strangers.len() == MAX_STRANGERS {
                 self.remove(self.strangers[0].0);
             }
@@ -289,14 +254,14 @@ impl Links {
 
     fn insert(&mut self, mut connection: Connection) -> io::Result<usize> {
         connection.register(&self.registry, Token(self.links.vacant_key()))?;
-        let (id, dial, route, to_server, is_ready) = Default::default();
-        Ok(self.links.insert(Link { connection, id, dial, route, to_server, is_ready }))
+        let (id, dial, route, is_ready) = Default::default();
+        Ok(self.links.insert(Link { connection, id, dial, route, is_ready }))
     }
 
     fn remove(&mut self, key: usize) -> Link {
         let link = self.links.remove(key);
-        if let Some((route, (_, datagrams))) = link.route.zip(self.port.as_mut()) {
-            datagrams.remove(route);
+        if let Some(route) = link.route {
+            self.datagrams.remove(route);
         }
         match link.id {
             Some(id) => drop(self.keys.remove(&id)),
@@ -368,11 +333,7 @@ impl Links {
     pub fn send(&mut self, id: LinkId, frames: &[u8]) {
         let began = Moment(clock::boot_nanos());
         let Some(&key) = self.keys.get(&id) else { return };
-        let link = &mut self.links[key];
-        if link.to_server && began >= self.turn_ends {
-            link.connection.queue(frames);
-            self.list(key);
-        } else if link.connection.send(frames).is_err() {
+        if self.links[key].connection.send(frames).is_err() {
             self.remove(key);
             self.ended.push(id);
         }

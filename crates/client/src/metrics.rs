@@ -69,7 +69,7 @@ impl Subject for Metrics {
             ("node_index_bytes", "The index of owned shards", status.index_bytes),
             ("node_cache_bytes", "Cached values of owned shards", status.cache_bytes),
             ("node_id_bytes", "What finds the ids of busy keys", status.id_bytes),
-            ("node_copy_bytes", "Copies of hot keys", status.copy_bytes),
+            ("node_copy_bytes", "Mirror of hot keys", status.copy_bytes),
         ] {
             samples.gauge(name, help, bytes as f64);
         }

@@ -10,7 +10,7 @@ use hotshard_format::time::{Moment, Now};
 use hotshard_format::write::Error;
 use hotshard_link::clock::boot_nanos;
 use hotshard_map::Placement;
-use hotshard_node::{Copies, Lookups, Phase, Status, start_by};
+use hotshard_node::{Lookups, Mirror, Phase, Status, start_by};
 use parking_lot::{Condvar, Mutex};
 
 use crate::metrics::Latencies;
@@ -25,7 +25,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 type Placements = (u64, Vec<Placement>);
 
 pub(crate) struct Shared {
-    pub copies: Arc<Copies>,
+    pub mirror: Arc<Mirror>,
     /// The id of the node's cluster, or zero before it has one. It never changes after that.
     pub cluster: AtomicU64,
     /// Set once the engine has ended.
@@ -50,9 +50,9 @@ pub(crate) struct Orders {
 }
 
 impl Shared {
-    pub fn new(copies: Arc<Copies>, waker: Arc<mio::Waker>, status: Status) -> Self {
+    pub fn new(mirror: Arc<Mirror>, waker: Arc<mio::Waker>, status: Status) -> Self {
         Self {
-            copies,
+            mirror,
             cluster: AtomicU64::new(0),
             stopped: AtomicBool::new(false),
             waker,
@@ -75,7 +75,7 @@ impl Shared {
     pub fn prepare(&self, lookups: &mut Lookups, now: Now) -> bool {
         lookups.begin(self.cluster.load(Ordering::Relaxed));
         if !self.is_stopped() {
-            self.copies.prepare(lookups, now);
+            self.mirror.prepare(lookups, now);
         }
         lookups.unanswered() == 0
     }

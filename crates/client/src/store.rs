@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use hotshard_link::{clock, listen, random};
-use hotshard_node::{self as node, Copies, Node};
+use hotshard_node::{self as node, Mirror, Node};
 
 use crate::engine::Engine;
 use crate::helm::Helm;
@@ -52,10 +52,10 @@ impl Store {
             rack: config.rack,
             tuning: config.tuning,
         };
-        let copies = Arc::new(Copies::default());
-        let mut node = Node::new(node_config, copies.clone(), u64::from_le_bytes(random()));
+        let mirror = Arc::new(Mirror::default());
+        let mut node = Node::new(node_config, mirror.clone(), u64::from_le_bytes(random()));
         follower.into_iter().for_each(|follower| node.attach(follower));
-        let (engine, shared) = Engine::new(node, copies, listener, config.secret, config.threads)?;
+        let (engine, shared) = Engine::new(node, mirror, listener, config.secret)?;
         let helm = Arc::new(Helm::new(engine));
         let own = helm.clone();
         let engine =
@@ -116,7 +116,7 @@ impl Store {
 
     /// The time by which expiry is judged.
     pub fn wall(&self) -> UnixMillis {
-        self.shared().copies.wall(clock::now()).0
+        self.shared().mirror.wall(clock::now()).0
     }
 
     /// For benchmarks that aim at shards: the seed of the keys' hash, and each shard's placement.

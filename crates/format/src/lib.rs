@@ -13,6 +13,7 @@ pub mod ids;
 pub mod lateness;
 pub mod layout;
 pub mod lease;
+pub mod location;
 pub mod packed;
 pub mod peer;
 pub mod record;

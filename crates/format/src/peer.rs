@@ -37,8 +37,6 @@ pub struct Head {
     pub tables_lease: U64,
     /// The time between the sender's rounds in microseconds, while it paces them; else zero.
     pub period: U16,
-    /// The least such time that the sender needs of those who send to it.
-    pub needed_period: U16,
     pub flags: u8,
 }
 
@@ -68,7 +66,7 @@ pub enum Message<'a> {
     Found(RequestId, Slot),
     /// Several keys have it.
     Several(RequestId, Vec<Slot>),
-    /// One key has it, and this is its record. With `grant`, the asker may keep it as a copy.
+    /// One key has it, and this is its record.
     Value {
         request: RequestId,
         #[serde(with = "serde_bytes")]
@@ -77,7 +75,6 @@ pub enum Message<'a> {
         #[serde(with = "serde_bytes")]
         value: &'a [u8],
         expires: Option<UnixMillis>,
-        grant: Option<Fingerprint>,
     },
     Write {
         request: RequestId,
@@ -117,10 +114,10 @@ pub enum Message<'a> {
     Used(Fingerprint, u32),
     /// The old steward has seen this epoch of the shard, and answers for it no more.
     Released(ShardId, Epoch),
-    /// Asks a steward to show that it is still one. Its reply follows all invalidations so far.
-    Vouch(u64),
-    /// Says whether it can.
-    Vouched(u64, bool),
+    /// Asks an owner where the keys with these fingerprints are. It replies at once, after all invalidations so far.
+    Locate(u64, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// A [location](crate::location) for each.
+    Located(u64, #[serde(with = "serde_bytes")] &'a [u8]),
     /// The steward of this epoch asks a former one for a page of the index.
     Claim(ShardId, Epoch, u32),
     /// All slots of that page by position, or none if it cannot be given now.

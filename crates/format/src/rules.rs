@@ -67,6 +67,8 @@ pub enum Rule {
     Proof,
     /// A voucher counts only once all frames before it have been acted on.
     VoucherInOrder,
+    /// A copy answers only for a slot that proves its key, and a write replaces such a slot even if its record is lost.
+    OneSlotForCopies,
     /// A reshape is proposed only once the shard's writes are in all its tables.
     FlushBeforeReshape,
     /// A former steward keeps a whole index until the heir has no more need of it.

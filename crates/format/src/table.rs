@@ -75,8 +75,8 @@ pub(crate) fn two_of(tag: u32, range: u32) -> [u32; 2] {
 /// What some of a tag's buckets say of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search {
-    /// Only the record can say whether this is the key's slot.
-    Hit(Slot),
+    /// Only the record can say whether the slot at this position is the key's.
+    Hit(u32, Slot),
     /// `newest` is the highest version of any slot that the key can have left.
     Miss { newest: u64 },
 }
@@ -148,7 +148,7 @@ impl Checks {
             for (cell, position) in cells.filter(|(cell, _)| cell.starts_with(&tag.to_le_bytes())) {
                 let slot = self.slot(position, cell)?;
                 if slot.is_visible() {
-                    return Some(Search::Hit(slot));
+                    return Some(Search::Hit(position, slot));
                 }
             }
         }

@@ -35,8 +35,6 @@ counters! {
     lookups_referred,
     /// Lookups that shared another's request
     lookups_shared,
-    /// Lookups whose records another thread of this node read
-    lookups_handed_off,
     /// Lookups that found an expired key before its steward had deleted it
     lookups_expired,
     /// Lookups that got no answer in time

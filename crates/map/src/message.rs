@@ -152,6 +152,8 @@ pub struct Report {
     pub wait_micros: u64,
     /// The shards with any load.
     pub shards: Vec<ShardLoad>,
+    /// About how many lookups it made in each shard's tables, which no steward saw.
+    pub direct: Vec<(ShardId, u32)>,
     pub hot_keys: Vec<HotKey>,
     /// Totals since the process started.
     pub counters: Counters,
@@ -175,8 +177,8 @@ pub struct LastIndex {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardLoad {
     pub shard: ShardId,
-    /// Lookups that this node answered as the steward without granting a copy, or made directly in
-    /// the pool; and writes that were combined with another, which cost about as much.
+    /// Lookups that this node answered as the steward without granting a copy,
+    /// and writes that were combined with another, which cost about as much.
     pub lookups: u32,
     /// Other writes that it ordered as the steward.
     pub writes: u32,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
 use hotshard_map::{Counters, Rack};
+use hotshard_reader::Route;
 
 /// What a node needs to join a cluster.
 #[derive(Clone, Debug)]
@@ -44,17 +45,21 @@ impl Config {
 /// Settings for unusual networks. None of them can cause a wrong answer.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tuning {
-    /// Grant no copies. It only loses speed, and is for showing what copies gain (journal/design/lookups/hot-keys.md).
+    /// Keep no copies. It only loses speed, and is for showing what copies gain (journal/design/lookups/hot-keys.md).
     #[cfg(feature = "comparisons")]
     pub no_copies: bool,
     /// Send each invalidation in a frame of its own. It too only loses speed, and is for showing
     /// what batches gain (journal/design/lookups/hot-keys.md).
     #[cfg(feature = "comparisons")]
     pub unbatched_invalidations: bool,
-    /// Look keys up through the reader, which asks no steward. It is off because it has no copies yet, and tells
-    /// the planner nothing. Turn it on to measure or test it (journal/design/lookups/reader.md).
+    /// A fixed route suits only some loads, and is for showing what the choice gains
+    /// (journal/design/lookups/reader.md).
     #[cfg(feature = "comparisons")]
-    pub reads_tables: bool,
+    pub route: Route,
+    /// Treat every key as an unusual one, which its steward answers with a proof. It is far slower, and is for
+    /// testing that path and showing what the reader gains (journal/design/lookups/reader.md).
+    #[cfg(feature = "comparisons")]
+    pub no_reader: bool,
     /// The pace at which tables are loaded and written, in place of the default. The cleaner goes
     /// faster when it must.
     pub bulk_bytes_per_second: Option<u64>,
@@ -73,7 +78,7 @@ impl Tuning {
     pub const MOST_GATHER: Duration = crate::channel::scheduler::LONGEST_PERIOD;
 
     #[inline]
-    pub(crate) fn grants_copies(&self) -> bool {
+    pub(crate) fn keeps_copies(&self) -> bool {
         #[cfg(feature = "comparisons")]
         return !self.no_copies;
         #[cfg(not(feature = "comparisons"))]
@@ -81,11 +86,18 @@ impl Tuning {
     }
 
     #[inline]
-    pub(crate) fn reads_tables(&self) -> bool {
+    pub(crate) fn has_reader(&self) -> bool {
         #[cfg(feature = "comparisons")]
-        return self.reads_tables;
+        return !self.no_reader;
         #[cfg(not(feature = "comparisons"))]
-        false
+        true
+    }
+
+    pub(crate) fn route(&self) -> Route {
+        #[cfg(feature = "comparisons")]
+        return self.route;
+        #[cfg(not(feature = "comparisons"))]
+        Route::Auto
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hotshard_format::checksum::{Address, Checksums};
-use hotshard_format::ids::{Incarnation, MapVersion, Seat, ServerId, ShardId};
+use hotshard_format::ids::{Incarnation, MapVersion, Seat, ShardId};
 use hotshard_format::lease::WallBound;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
@@ -16,7 +16,6 @@ use crate::channel::missed_time::MissedTime;
 use crate::channel::peers::Peers;
 use crate::channel::pool::{Pool, Unreadable};
 use crate::channel::scheduler::Scheduler;
-use crate::copies::Sharer;
 use crate::cutoff::Cutoff;
 use crate::damage::Damage;
 use crate::large_replies::LargeReplies;
@@ -57,7 +56,6 @@ pub struct Context {
     pub cutoff: Cutoff,
     pub large_replies: LargeReplies,
     pub turn: Turn,
-    pub sharer: Sharer,
     /// By how many bytes the live data has grown here in this life.
     pub grown: i64,
     /// All changes of this life up to this version are published, and later ones get higher versions.
@@ -85,7 +83,6 @@ impl Context {
     pub fn new(config: Config) -> Self {
         Self {
             scheduler: Scheduler::new(config.tuning.gather),
-            sharer: Sharer::new(config.memory_budget),
             config,
             now: Moment::default(),
             missed: MissedTime::default(),
@@ -130,13 +127,6 @@ impl Context {
     #[inline]
     pub fn is_overdue(&self, stamp: Moment) -> bool {
         stamp < self.cutoff.at(self.shown())
-    }
-
-    /// Whether no write that has ended can be missing from a table of this steward's on `server`.
-    #[inline]
-    pub fn holds_tables_lease(&self, steward: Incarnation, server: ServerId) -> bool {
-        self.missed.upholds(self.peers.tables_lease(steward), server, self.now)
-            || !upheld(Rule::DirectLease)
     }
 
     pub fn is_member(&self) -> bool {

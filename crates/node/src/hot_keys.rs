@@ -12,11 +12,12 @@ use std::time::Duration;
 use hotshard_format::Fingerprint;
 use hotshard_format::time::Moment;
 use hotshard_map::{HotKey, Settings};
+use hotshard_reader::Copies;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::Lookups;
-use crate::copies::{Copies, Sharer};
+use crate::mirror::Mirror;
 
 /// Rates are counted over this long.
 const WINDOW: Duration = Duration::from_secs(1);
@@ -130,9 +131,9 @@ pub struct HotKeys {
 
 impl HotKeys {
     /// The keys that this node's callers ask for most.
-    pub fn report(&mut self, copies: &Copies, sharer: &Sharer, now: Moment) -> Vec<HotKey> {
-        let hottest = self.collect(&copies.sampler, now).iter();
-        hottest.map(|hot| HotKey { has_copy: sharer.has(hot.of), ..hot.clone() }).collect()
+    pub fn report(&mut self, mirror: &Mirror, copies: &Copies, now: Moment) -> Vec<HotKey> {
+        let hottest = self.collect(&mirror.sampler, now).iter();
+        hottest.map(|hot| HotKey { has_copy: copies.has(hot.of), ..hot.clone() }).collect()
     }
 
     /// Takes in the samples since the last call, which should be a small part of a window ago.

@@ -26,7 +26,6 @@ use smallvec::SmallVec;
 
 use crate::channel::missed_time::read_clock;
 use crate::channel::pool::Pool;
-use crate::channel::session::Peer;
 use crate::purpose::Purpose;
 use crate::steward::{Asker, Fetch, Swap};
 
@@ -43,7 +42,6 @@ pub enum Held {
     Lookup(Asker, Fingerprint),
     Scan(Asker, Cursor, u32),
     Survey(Asker, Range<u32>),
-    Vouch(Peer, u64),
     Write(Asker, Box<HeldWrite>),
     /// Buckets that look damaged, and that a successor may have changed.
     Fetch(Box<Fetch>),

@@ -28,12 +28,6 @@ pub enum Purpose {
     Segment(Address, Reader),
     /// A part of one replica of a log, or other bytes that their reader polls for.
     Log(Reply),
-    /// A lookup's buckets, straight from a pooled shard's table.
-    Direct(RequestId),
-    /// The floor word, for the lookups of the check with this number.
-    Circle(u64),
-    /// The watermarks, for the same.
-    Watermarks(u64),
     /// This life's own watermark.
     Post,
     /// The floor word as it was, when it was read or swapped in order to raise it.
@@ -88,10 +82,7 @@ impl Token for Purpose {
                 matches!(reader, Reader::Lookup(_) | Reader::LargeLookup(..))
             }
             Self::Buckets(fetch) => matches!(fetch.waiter, Waiter::Lookup(_)),
-            other => matches!(
-                other,
-                Self::Parcel(_) | Self::Direct(..) | Self::Circle(_) | Self::Watermarks(_)
-            ),
+            other => matches!(other, Self::Parcel(_)),
         }
     }
 
@@ -104,7 +95,7 @@ impl Token for Purpose {
     fn refused_at(&self) -> Option<usize> {
         match self {
             Self::Segment(_, Reader::Cache(..)) => Some(1),
-            Self::Segment(_, Reader::Lookup(_)) | Self::Direct(..) => Some(2),
+            Self::Segment(_, Reader::Lookup(_)) => Some(2),
             Self::Segment(_, Reader::Write(..)) => Some(3),
             _ => None,
         }

@@ -3,21 +3,32 @@
 use std::time::Duration;
 
 use hotshard_format::ids::{MapVersion, ServerId};
+use hotshard_format::lease::Lease;
+use hotshard_format::record::Record;
 use hotshard_format::time::Moment;
 use hotshard_map::Map;
 
-use crate::Lookups;
 use crate::circles::{CheckNumber, Circles};
+use crate::{Host, Lookups};
 
-/// The longest that a batch waits only for watermarks. A steward that is later may have a table out of reach,
-/// and can then still answer with the value from before.
-const SETTLING: Duration = Duration::from_millis(5);
+/// A batch waits only for watermarks for this long, and for this many readings of them. A steward that is later
+/// may have a table out of reach, and can then still answer with the value from before.
+const SETTLING: (Duration, u64) = (Duration::from_millis(5), 4);
 
 /// One key of one batch.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Key {
     pub batch: u32,
     pub part: u16,
+}
+
+/// Where an answer came from.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) enum Way {
+    #[default]
+    Table,
+    Owner,
+    Copy,
 }
 
 /// What must be so for a key's answer to count. The default always is.
@@ -27,45 +38,57 @@ pub(crate) struct Claim {
     pub check: CheckNumber,
     /// Its shard's slots are settled up to this version.
     pub version: u64,
+    pub way: Way,
+    pub has_copy: bool,
 }
 
+#[derive(Default)]
 pub(crate) struct Batch {
     pub ticket: u64,
     pub deadline: Moment,
     /// `None` once it has left. Its place is kept until no parcel names it.
     pub lookups: Option<Lookups>,
-    /// How many of its keys were open when it came.
-    pub open: usize,
-    /// The map by which its first bucket was asked for.
+    /// How many of its keys have begun.
+    pub begun: usize,
+    /// The map, and the time that the host had missed, when the first did.
     pub asked: MapVersion,
+    missed: Duration,
+    /// The oldest lease under which any did.
+    pub lease: Lease,
     /// By key.
     pub claims: Vec<Claim>,
     /// The latest check of any claim.
     pub check: CheckNumber,
     /// While some claim is not known to be settled, a server that gave such a slot.
     pub fresh_on: Option<ServerId>,
-    /// Its keys that wait for a result.
+    /// Its keys that wait for a result, and one more while any has not begun.
     pub reads: u32,
-    /// When it stops waiting for watermarks, once it has begun to.
-    settling_ends: Option<Moment>,
+    /// When it began to wait only for watermarks, and the last check then.
+    settling: Option<(Moment, CheckNumber)>,
 }
 
 impl Batch {
     pub fn new(ticket: u64, deadline: Moment, lookups: Lookups, claims: Vec<Claim>) -> Self {
-        let (open, lookups) = (lookups.unanswered(), Some(lookups));
-        let (asked, check, fresh_on, reads, settling_ends) = Default::default();
-        Self {
-            ticket,
-            deadline,
-            lookups,
-            open,
-            asked,
-            claims,
-            check,
-            fresh_on,
-            reads,
-            settling_ends,
+        let (lookups, lease) = (Some(lookups), Lease { asked: Moment::NEVER });
+        Self { ticket, deadline, lookups, claims, lease, reads: 1, ..Self::default() }
+    }
+
+    /// Gives the next keys that are to begin, up to `most`.
+    #[inline]
+    pub fn begin(&mut self, host: &impl Host, most: usize) -> std::ops::Range<usize> {
+        if self.begun == 0 {
+            (self.asked, self.missed) = (host.map().version, host.time_missed());
         }
+        let end = self.begun + most.min(self.claims.len() - self.begun);
+        std::mem::replace(&mut self.begun, end)..end
+    }
+
+    /// Answers a key from a record, unless that is another's or may have expired.
+    #[inline]
+    pub fn answer(&mut self, host: &impl Host, key: Key, record: Record<'_>) -> Option<()> {
+        let (lookups, part) = (self.lookups.as_mut()?, key.part.into());
+        (record.key == lookups.key(part) && !record.has_expired(host.doubted_from()))
+            .then(|| lookups.set_content(part, Ok(Some(record.content()))))
     }
 
     /// Whether a batch that has all its results must wait for more readings of a circle.
@@ -81,9 +104,10 @@ impl Batch {
             let shard = &map.shards[lookups.fingerprint(part, &map.settings).shard().index()];
             !lookups.is_open(part) && !circles.watermarks.settles(shard, claim.version)
         });
-        let ends = *self.settling_ends.get_or_insert(now + SETTLING.min((self.deadline - now) / 2));
+        let (since, check) = *self.settling.get_or_insert((now, circles.decided));
         self.fresh_on = is_fresh.then_some(server);
-        let waits = is_fresh && now < ends;
+        let is_early = now - since < SETTLING.0 || circles.decided.0 < check.0 + SETTLING.1;
+        let waits = is_fresh && is_early && now - since < self.deadline - now;
         if waits {
             circles.watch(server);
         }
@@ -91,21 +115,25 @@ impl Batch {
     }
 
     /// Gives the batch up, without the answers whose claims do not hold by now.
-    pub fn close(&mut self, map: &Map, circles: &Circles) -> Option<Lookups> {
-        let mut lookups = self.lookups.take()?;
-        if self.check <= circles.passed && self.fresh_on.is_none() && map.is_same_since(self.asked)
-        {
+    pub fn close(&mut self, host: &impl Host, circles: &Circles) -> Option<Lookups> {
+        let (mut lookups, map) = (self.lookups.take()?, host.map());
+        if self.check == CheckNumber::default() {
+            return Some(lookups);
+        }
+        // The circle's servers read their clocks after each claim that it bears out was made.
+        let is_timely = host.time_missed() == self.missed
+            && circles.passed_by.iter().any(|server| host.upholds(self.lease, *server));
+        let is_checked = self.check <= circles.passed && map.is_same_since(self.asked);
+        if is_timely && is_checked && self.fresh_on.is_none() {
             return Some(lookups);
         }
         for (part, claim) in self.claims.iter().enumerate() {
-            if claim.check == CheckNumber::default() {
-                continue;
-            }
             let shard = &map.shards[lookups.fingerprint(part, &map.settings).shard().index()];
-            if claim.check > circles.passed
-                || !shard.is_same_since(self.asked)
-                || !circles.watermarks.settles(shard, claim.version)
-            {
+            let holds = is_timely
+                && claim.check <= circles.passed
+                && shard.is_same_since(self.asked)
+                && circles.watermarks.settles(shard, claim.version);
+            if !holds && claim.check != CheckNumber::default() {
                 lookups.take_back(part);
             }
         }

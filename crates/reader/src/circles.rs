@@ -2,7 +2,7 @@
 //! and the stewards' watermarks are read beside it where a slot waits for one.
 
 use hotshard_format::ids::{MapVersion, ServerId};
-use hotshard_map::{FloorCheck, Watermarks};
+use hotshard_map::{Circle, FloorCheck, Watermarks};
 use hotshard_wire::region;
 
 use crate::parcels::{Parcels, Want};
@@ -10,7 +10,7 @@ use crate::{Host, Reach};
 
 /// Counts the readings from one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct CheckNumber(u64);
+pub(crate) struct CheckNumber(pub u64);
 
 #[derive(Default)]
 pub(crate) struct Circles {
@@ -18,12 +18,14 @@ pub(crate) struct Circles {
     /// The latest reading that has passed, and the latest that has passed or failed.
     pub passed: CheckNumber,
     pub decided: CheckNumber,
+    /// The servers of the first.
+    pub passed_by: Circle,
     /// Something waits for a reading that has not been sent.
     pub is_wanted: bool,
     /// The servers whose watermarks are to be read with it.
     posting: Vec<ServerId>,
     last: CheckNumber,
-    under_way: Vec<(CheckNumber, FloorCheck)>,
+    under_way: Vec<(CheckNumber, (Circle, FloorCheck))>,
 }
 
 impl Circles {
@@ -32,6 +34,11 @@ impl Circles {
     pub fn next(&mut self) -> CheckNumber {
         self.is_wanted = true;
         CheckNumber(self.last.0 + 1)
+    }
+
+    /// Makes do with any reading that has passed, which is wrong.
+    pub fn any(&mut self) -> CheckNumber {
+        self.next().min(self.passed.max(CheckNumber(1)))
     }
 
     /// Asks for the watermarks on the server of a fresh slot, since that is where they are posted first.
@@ -49,29 +56,32 @@ impl Circles {
         }
         self.last.0 += 1;
         let map = host.map();
-        for server in self.posting.drain(..).filter(|id| host.reach(*id) != Reach::Stuck) {
+        for server in self.posting.drain(..).filter(|id| host.reach(*id) != Reach::Gone) {
             parcels.read(server, [Watermarks::read(map)], Want::Watermarks);
         }
-        let trouble = |id| Some(host.reach(id)).filter(|reach| *reach != Reach::Stuck);
+        let trouble = |id| Some(host.reach(id)).filter(|reach| *reach != Reach::Gone);
         let Some(circle) = host.seat().and_then(|seat| map.circle_for(seat, trouble)) else {
             self.decided = self.last;
             return;
         };
         let ranges = [(region::FLOOR, 8)];
         circle.iter().for_each(|id| parcels.read(*id, ranges, Want::Floor(self.last)));
-        self.under_way.push((self.last, FloorCheck::new(circle)));
+        self.under_way.push((self.last, (circle.clone(), FloorCheck::new(circle))));
     }
 
     pub fn heard(&mut self, host: &impl Host, number: CheckNumber, server: ServerId, word: &[u8]) {
         let (map, floor) = (host.map(), word.first_chunk().expect("a floor word was read"));
         let Some(at) = self.under_way.iter().position(|(it, _)| *it == number) else { return };
-        let check = &mut self.under_way[at].1;
+        let (circle, check) = &mut self.under_way[at].1;
         check.heard(server, MapVersion(u64::from_le_bytes(*floor)));
         if !check.unanswered().is_empty() {
             return;
         }
-        if check.passes(map.version, &map.circles.current) && host.seat().is_some() {
-            self.passed = self.passed.max(number);
+        if check.passes(map.version, &map.circles.current)
+            && host.seat().is_some()
+            && number > self.passed
+        {
+            (self.passed, self.passed_by) = (number, circle.clone());
         }
         self.decided = self.decided.max(number);
         self.under_way.swap_remove(at);

@@ -1,7 +1,10 @@
 //! What the reader needs of the process that it runs in.
 
+use std::time::Duration;
+
 use hotshard_format::checksum::Checksums;
 use hotshard_format::ids::{Incarnation, Seat, ServerId};
+use hotshard_format::lease::Lease;
 use hotshard_format::time::{Moment, NotAhead};
 use hotshard_map::Map;
 use hotshard_wire::verb::Verb;
@@ -14,13 +17,18 @@ pub enum Reach {
     Prompt,
     /// It answers, but the other replica is the better one to ask.
     Slow,
-    /// It has no link, or has stopped. What waits for it should go elsewhere.
+    /// It seems to have stopped. In an overload they all do at times, so only a part of what waits for it goes elsewhere.
     Stuck,
+    /// It has no link, or has been silent for long.
+    Gone,
 }
 
 /// A member's map, leases and links. No method may block or call back into the reader.
 pub trait Host {
     fn now(&self) -> Moment;
+
+    /// For how long in all the member's clock has been found to have stood still.
+    fn time_missed(&self) -> Duration;
 
     /// The newest map that the member has.
     fn map(&self) -> &Map;
@@ -30,17 +38,30 @@ pub trait Host {
 
     fn checksums(&self) -> &Checksums;
 
-    /// Whether the steward's lease on its tables holds, by the member's clock and by the one that came
-    /// with this server's last parcel.
-    fn is_leased(&self, steward: Incarnation, server: ServerId) -> bool;
+    /// The steward's lease on its tables, if that holds by the member's clock.
+    fn lease(&self, steward: Incarnation) -> Option<Lease>;
+
+    /// Whether a lease holds by the clock that came with this server's last parcel too.
+    fn upholds(&self, lease: Lease, server: ServerId) -> bool;
 
     /// A key that has expired by this time is for its steward to judge.
     fn doubted_from(&self) -> NotAhead;
 
     fn reach(&self, server: ServerId) -> Reach;
 
+    /// The bytes of results that may be on their way.
+    fn window(&self) -> usize;
+
     /// Sends these reads after one of the server's clock, or returns false. A parcel that was sent comes
     /// back exactly once, through [`Reader::received`](crate::Reader::received).
     #[must_use]
     fn send(&mut self, server: ServerId, reads: &[Verb<'_>], parcel: ParcelId) -> bool;
+
+    /// The steward's seat, if it can be asked.
+    fn seat_of(&self, steward: Incarnation) -> Option<Seat>;
+
+    /// Asks an owner for the [locations](hotshard_format::location) of these fingerprints, or returns false.
+    /// Its reply comes back in the same way, after all its earlier invalidations, unless it [goes](crate::Reader::owner_gone).
+    #[must_use]
+    fn ask(&mut self, owner: Incarnation, fingerprints: &[u8], parcel: ParcelId) -> bool;
 }

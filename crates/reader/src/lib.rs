@@ -1,16 +1,17 @@
-//! Looks keys up in the pool with no word from their stewards, as a state machine with no sockets,
-//! threads or clock.
+//! Looks keys up in the pool, as a state machine with no sockets, threads or clock.
 //!
 //! ```text
-//!   first round     the key's home bucket ──► a slot, or a miss
-//!   second round    its record, or the overflow buckets       ┐ side by side
-//!                   a circle's floor words, and watermarks    ┘
+//!   first round     a cold key's home bucket   ┐
+//!                   or a hot key's cell        ├─► a slot, or a miss
+//!                   or its owner's word        ┘
+//!   second round    its record, unless a copy has it, or the overflow buckets   ┐ side by side
+//!                   a circle's floor words, and watermarks                      ┘
 //! ```
 //!
 //! An answer goes into its batch as soon as it is read, but only as a *claim*. The batch leaves the reader
 //! when each claim has been borne out or taken back. A claim holds if:
 //!
-//! - the steward's lease held when the bucket came, so no write that has ended can still reach the table;
+//! - the steward's lease was held before the slot was read, so no write that has ended can still change it;
 //! - a circle's floor words were read after that, so the table was still getting every write;
 //! - the slot is settled, so the other table has it too, and no later read can return what it replaced.
 //!
@@ -18,15 +19,21 @@
 
 mod batch;
 mod circles;
+mod copies;
 mod credit;
 mod host;
 mod lookup;
 mod lookups;
 mod parcels;
 mod reader;
+mod routes;
+mod waiting;
 
+pub use copies::Copies;
 pub use credit::{Account, Credit};
 pub use host::{Host, Reach};
 pub use lookups::{Answer, Asked, Lookups};
 pub use parcels::ParcelId;
-pub use reader::{Finished, Reader, Tally};
+pub use reader::{Finished, Held, Reader, Tally};
+pub use routes::{Pace, Route};
+pub use waiting::SHALLOW;

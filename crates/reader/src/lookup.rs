@@ -1,26 +1,41 @@
-//! The path of one key: its home bucket, and then its record or the overflow buckets.
+//! The path of one key: its slot, from a table or from the owner, and then its record.
 //!
 //! Each step returns `None` to leave the key open, for the node.
 
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::ServerId;
+use hotshard_format::ids::{Incarnation, ServerId};
+use hotshard_format::location::Location;
 use hotshard_format::record::Record;
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
-use hotshard_format::table::{Checks, Geometry, Search};
+use hotshard_format::table::{CELL_BYTES, Checks, Geometry, Search};
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 use hotshard_map::Shard;
 
-use crate::Host;
-use crate::batch::{Batch, Claim, Key};
+use crate::batch::{Batch, Claim, Key, Way};
 use crate::circles::Circles;
+use crate::copies::Grant;
 use crate::lookups::LARGE;
 use crate::parcels::{Parcels, Want};
+use crate::routes::Routes;
+use crate::{Copies, Host};
+
+/// What all keys' steps share.
+pub(crate) struct Means {
+    pub parcels: Parcels,
+    pub circles: Circles,
+    pub routes: Routes,
+    pub copies: Copies,
+    /// The host's, as of the last round.
+    pub window: usize,
+    /// The bytes of large values that copies may give until the next round.
+    pub may_copy: usize,
+}
 
 /// An open key, with all that its next step may need.
 pub(crate) struct Lookup<'a, H> {
     host: &'a H,
-    parcels: &'a mut Parcels,
-    circles: &'a mut Circles,
+    means: &'a mut Means,
     batch: &'a mut Batch,
     key: Key,
     of: Fingerprint,
@@ -30,113 +45,230 @@ pub(crate) struct Lookup<'a, H> {
 impl<'a, H: Host> Lookup<'a, H> {
     /// `None` if the batch has left, or the key has its answer.
     #[inline]
-    pub fn new(
-        host: &'a H,
-        parcels: &'a mut Parcels,
-        circles: &'a mut Circles,
-        batch: &'a mut Batch,
-        key: Key,
-    ) -> Option<Self> {
+    pub fn new(host: &'a H, means: &'a mut Means, batch: &'a mut Batch, key: Key) -> Option<Self> {
         let lookups = batch.lookups.as_mut().filter(|it| it.is_open(key.part.into()))?;
         let of = lookups.fingerprint(key.part.into(), &host.map().settings);
         let shard = &host.map().shards[of.shard().index()];
-        Some(Self { host, parcels, circles, batch, key, of, shard })
+        Some(Self { host, means, batch, key, of, shard })
+    }
+
+    /// The lease must be one that was held before the slot is read.
+    #[inline]
+    pub fn begin(&mut self) -> Option<()> {
+        let steward = self.means.routes.meet(self.host, self.shard.placement.steward);
+        self.batch.lease = self.batch.lease.min(steward.lease?);
+        let copy = self.means.copies.seek(self.of).map(|copy| (copy.seen_at, copy.granter()));
+        self.own_claim().has_copy = copy.is_some();
+        let (seen_at, granter) = copy.unwrap_or_default();
+        let may_ask = self.shard.placement.owned && steward.is_there;
+        if !(may_ask && steward.is_chosen) {
+            let read = match seen_at.filter(|it| Some(it.0) == self.shard.tables.generation) {
+                Some((_, position)) => self.read_cell(position),
+                None => self.read_home(),
+            };
+            if read.is_some() || !may_ask {
+                return read;
+            }
+        }
+        let owner = self.shard.placement.steward;
+        self.means.parcels.ask(owner, self.key, (granter != Some(owner)).then_some(self.of));
+        self.batch.reads += 1;
+        Some(())
     }
 
     #[inline]
-    pub fn read_home(self) -> Option<()> {
-        let (home, key) = (self.geometry().home(self.of.tag()), self.key);
-        self.read_buckets([home], Want::Home(key))
+    pub fn read_home(&mut self) -> Option<()> {
+        let home = self.geometry()?.home(self.of.tag());
+        self.read_table([home], BUCKET_BYTES, Want::Home(self.key))
     }
 
     #[inline]
-    pub fn home_read(mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
-        self.host.is_leased(self.shard.placement.steward, server).then_some(())?;
-        let home = self.geometry().home(self.of.tag());
+    pub fn home_read(&mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
+        let home = self.geometry()?.home(self.of.tag());
         match self.checks()?.search(self.of.tag(), [home], bytes)? {
-            Search::Hit(slot) => self.found(server, slot),
+            Search::Hit(position, slot) => self.seen(server, position, slot),
             Search::Miss { newest } => {
-                self.claim(server, newest);
+                self.missed(server, newest);
                 self.read_overflow()
             }
         }
     }
 
-    pub fn read_overflow(self) -> Option<()> {
-        let (both, key) = (self.geometry().overflow(self.of.tag()), self.key);
-        self.read_buckets(both, Want::Overflow(key))
+    pub fn read_overflow(&mut self) -> Option<()> {
+        let both = self.geometry()?.overflow(self.of.tag());
+        self.read_table(both, BUCKET_BYTES, Want::Overflow(self.key))
     }
 
-    pub fn overflow_read(mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
-        self.host.is_leased(self.shard.placement.steward, server).then_some(())?;
-        let both = self.geometry().overflow(self.of.tag());
+    pub fn overflow_read(&mut self, server: ServerId, bytes: &[u8]) -> Option<()> {
+        let both = self.geometry()?.overflow(self.of.tag());
         match self.checks()?.search(self.of.tag(), both, bytes)? {
-            Search::Hit(slot) => return self.found(server, slot),
+            Search::Hit(position, slot) => return self.seen(server, position, slot),
             // The circle that was read beside these buckets does for slots that no steward is still changing.
             Search::Miss { newest } if newest <= self.shard.start => {}
-            Search::Miss { newest } => self.claim(server, newest),
+            Search::Miss { newest } => self.missed(server, newest),
         }
+        self.absent()
+    }
+
+    #[inline]
+    fn read_cell(&mut self, position: u32) -> Option<()> {
+        self.read_table([position], CELL_BYTES as u64, Want::Cell(self.key, position))
+    }
+
+    #[inline]
+    pub fn cell_read(&mut self, server: ServerId, position: u32, bytes: &[u8]) -> Option<()> {
+        let slot = self.checks()?.slot(position, bytes.first_chunk()?)?;
+        if slot.tag() == self.of.tag() && slot.is_visible() {
+            self.claim(Some((server, slot.version())));
+            return self.found(slot);
+        }
+        self.means.copies.get(self.of).into_iter().for_each(|copy| copy.seen_at = None);
+        self.read_home()
+    }
+
+    #[inline]
+    pub fn located(&mut self, owner: Incarnation, bytes: &[u8]) -> Option<()> {
+        let location = Location::from_bytes(*bytes.first_chunk()?);
+        if let Location::Granted(slot) = location
+            && let Some(copy) = self.means.copies.get(self.of)
+        {
+            let record = self.host.map().known_record(slot, self.batch.asked)?;
+            copy.grant = Some(Grant { owner, record, uses: 0 });
+        }
+        match location {
+            Location::Unknown => self.read_home(),
+            Location::Absent => self.told().absent(),
+            Location::At(slot) | Location::Granted(slot) => self.told().found(slot),
+        }
+    }
+
+    /// The owner has replied, so a grant that is still there is current.
+    #[inline]
+    pub fn vouched(&mut self, owner: Incarnation) -> Option<()> {
+        let grant = self.means.copies.get(self.of).and_then(|copy| copy.grant.as_mut());
+        let Some(grant) = grant.filter(|grant| grant.owner == owner) else { return self.begin() };
+        grant.uses = grant.uses.saturating_add(1);
+        let record = grant.record;
+        self.told().fetch(record)
+    }
+
+    /// An owner tells only of what it has published.
+    #[inline]
+    fn told(&mut self) -> &mut Self {
+        self.own_claim().way = Way::Owner;
+        self.claim(None);
+        self
+    }
+
+    #[inline]
+    fn seen(&mut self, server: ServerId, position: u32, slot: Slot) -> Option<()> {
+        if self.own_claim().has_copy
+            && let Some(copy) = self.means.copies.get(self.of)
+        {
+            copy.seen_at = Some((self.shard.tables.generation?, position));
+        }
+        self.claim(Some((server, slot.version())));
+        self.found(slot)
+    }
+
+    fn missed(&mut self, server: ServerId, newest: u64) {
+        self.claim(upheld(Rule::SettledAbsence).then_some((server, newest)));
+    }
+
+    fn absent(&mut self) -> Option<()> {
         self.batch.lookups.as_mut()?.set_content(self.key.part.into(), Ok(None));
         Some(())
     }
 
     #[inline]
-    fn found(mut self, server: ServerId, slot: Slot) -> Option<()> {
-        let (at, length) = self.host.map().known_record(slot, self.batch.asked)?;
-        ((length as usize) < LARGE).then_some(())?;
-        self.claim(server, slot.version());
-        if !self.batch.lookups.as_mut()?.reserve(self.key.part.into(), length) {
-            return Some(());
-        }
-        self.read_record(at, length)
+    fn found(&mut self, slot: Slot) -> Option<()> {
+        // If the record of any other slot is lost, its key may get a second one.
+        self.own_claim().has_copy &= slot.proof().is_some();
+        self.fetch(self.host.map().known_record(slot, self.batch.asked)?)
     }
 
     #[inline]
-    pub fn read_record(self, at: Address, length: u32) -> Option<()> {
+    fn fetch(&mut self, (at, length): (Address, u32)) -> Option<()> {
+        let large = if length as usize >= LARGE { length as usize } else { 0 };
+        let (has_copy, means) = (self.own_claim().has_copy, &mut *self.means);
+        let lookups = self.batch.lookups.as_mut()?;
+        if has_copy
+            && large <= means.may_copy
+            && let Some(record) = means.copies.get(self.of).and_then(|copy| copy.record(at))
+        {
+            means.may_copy -= large;
+            self.batch.claims[usize::from(self.key.part)].way = Way::Copy;
+            lookups.note_copied(self.key.part.into());
+            return self.batch.answer(self.host, self.key, record);
+        }
+        (large == 0 || means.parcels.bytes + large <= means.window).then_some(())?;
+        if lookups.reserve(self.key.part.into(), length) {
+            self.read_record(at, length)
+        } else {
+            Some(())
+        }
+    }
+
+    #[inline]
+    pub fn read_record(&mut self, at: Address, length: u32) -> Option<()> {
         let map = self.host.map();
         let replicas = &map.segment(at.segment).filter(|row| row.born == at.born)?.replicas;
         let whole = replicas.iter().filter(|replica| !map.owes(at.segment, replica.server));
-        let replica = self.parcels.choose(whole, self.toss())?;
+        let replica = self.means.parcels.choose(whole, self.toss())?;
         let range = (replica.offset + u64::from(at.offset), length);
-        self.parcels.read(replica.server, [range], Want::Record(self.key, at));
+        self.means.parcels.read(replica.server, [range], Want::Record(self.key, at));
         self.batch.reads += 1;
         Some(())
     }
 
     #[inline]
-    pub fn record_read(self, at: Address, bytes: &[u8]) -> Option<()> {
-        let (lookups, part) = (self.batch.lookups.as_mut()?, self.key.part.into());
+    pub fn record_read(&mut self, at: Address, bytes: &[u8]) -> Option<()> {
         let record = Record::decode(bytes, at, self.host.checksums())?;
-        let is_live = !record.has_expired(self.host.doubted_from());
-        (is_live && record.key == lookups.key(part))
-            .then(|| lookups.set_content(part, Ok(Some(record.content()))))
+        self.batch.answer(self.host, self.key, record)?;
+        self.own_claim().has_copy.then(|| self.means.copies.keep(self.of, at, record));
+        Some(())
     }
 
-    /// Makes the key's answer depend on a circle that is read from now on, and on this version being settled.
+    /// Makes the key's answer depend on a circle that is read from now on, and perhaps on a version from a
+    /// server's table being settled.
     #[inline]
-    fn claim(&mut self, server: ServerId, version: u64) {
+    fn claim(&mut self, from_table: Option<(ServerId, u64)>) {
+        let circles = &mut self.means.circles;
         let claim = &mut self.batch.claims[usize::from(self.key.part)];
-        *claim = Claim { check: self.circles.next(), version: version.max(claim.version) };
-        self.batch.check = claim.check;
-        if !self.circles.watermarks.settles(self.shard, version) {
+        claim.check = if upheld(Rule::CircleAfterSlot) { circles.next() } else { circles.any() };
+        self.batch.check = self.batch.check.max(claim.check);
+        let Some((server, version)) = from_table else { return };
+        claim.version = claim.version.max(version);
+        if !circles.watermarks.settles(self.shard, version) {
             self.batch.fresh_on = Some(server);
-            self.circles.watch(server);
+            circles.watch(server);
         }
     }
 
+    /// Reads the buckets or cells with these numbers, which have this `size`.
     #[inline]
-    fn read_buckets<const N: usize>(self, buckets: [u32; N], want: Want) -> Option<()> {
-        self.shard.tables.generation?;
-        let table = self.parcels.choose(self.shard.tables.replicas.iter(), self.toss())?;
-        let range = |bucket| (table.offset + u64::from(bucket) * BUCKET_BYTES, BUCKET_BYTES as u32);
-        self.parcels.read(table.server, buckets.map(range), want);
+    fn read_table<const N: usize>(
+        &mut self,
+        numbers: [u32; N],
+        size: u64,
+        want: Want,
+    ) -> Option<()> {
+        let table = self.means.parcels.choose(self.shard.tables.replicas.iter(), self.toss())?;
+        let range = |number| (table.offset + u64::from(number) * size, size as u32);
+        self.means.parcels.read(table.server, numbers.map(range), want);
         self.batch.reads += 1;
         Some(())
     }
 
     #[inline]
-    fn geometry(&self) -> Geometry {
-        Geometry { buckets: self.shard.tables.buckets }
+    fn own_claim(&mut self) -> &mut Claim {
+        &mut self.batch.claims[usize::from(self.key.part)]
+    }
+
+    /// `None` for the tables of a former format.
+    #[inline]
+    fn geometry(&self) -> Option<Geometry> {
+        self.shard.tables.generation.map(|_| Geometry { buckets: self.shard.tables.buckets })
     }
 
     #[inline]

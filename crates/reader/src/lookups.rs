@@ -71,9 +71,6 @@ pub struct Contents {
     allowance: Option<Allowance>,
     /// By key, what has been taken from the allowance for its records.
     reserved: Vec<u32>,
-    /// A fetcher has had it, so the keys that are still open need the node itself.
-    #[doc(hidden)]
-    pub was_fetched: bool,
     was_begun: bool,
     /// The lookups that its caller had under way when it sent this batch.
     ahead: usize,
@@ -180,7 +177,7 @@ impl Lookups {
         self.copied.clear();
         self.reserved.clear();
         (self.was_begun, self.large_bytes, self.ahead) = (false, 0, 0);
-        (self.open, self.claimed, self.allowance, self.was_fetched) = (0, 0, None, false);
+        (self.open, self.claimed, self.allowance) = (0, 0, None);
     }
 
     /// Readies the batch for a node of this cluster, or with zero for one that has yet to find its
@@ -207,7 +204,6 @@ impl Lookups {
             }
         }
         self.open = (0..self.len()).filter(|index| self.is_open(*index)).count();
-        self.was_fetched = false;
     }
 
     /// Bounds the bytes of the values that the batch takes in from now on. A key whose value does
@@ -453,12 +449,12 @@ impl Lookups {
         matches!(self.items[index].state, State::Open(_))
     }
 
-    /// Starts to move the keys' states from the caller's core to this one, and perhaps the `keys`.
+    /// Starts to move the keys and their states from the caller's core to this one.
     #[doc(hidden)]
     #[inline]
-    pub fn claim(&self, keys: bool) {
+    pub fn claim(&self) {
         claim(self.items.as_ptr(), size_of_val(&self.items[..]).min(CLAIM));
-        claim(self.bytes.as_ptr(), if keys { self.bytes.len().min(CLAIM) } else { 0 });
+        claim(self.bytes.as_ptr(), self.bytes.len().min(CLAIM));
     }
 
     /// Starts to load the map's rows for the first keys' shards.
@@ -559,7 +555,6 @@ mod tests {
         let answers = [value, Answer::Absent, Answer::Unavailable(Error::TryAgain), value];
         answers.into_iter().enumerate().for_each(|(index, answer)| lookups.set(index, answer));
         lookups.asked(4).unwrap().steward = Incarnation(9);
-        lookups.was_fetched = true;
         lookups
     }
 
@@ -569,7 +564,7 @@ mod tests {
             after_an_attempt(&Settings { cluster: 1, shards: 64, ..Settings::default() });
         lookups.begin(1);
         assert_eq!([0, 1, 2, 3, 4].map(|at| lookups.is_open(at)), [false, false, true, true, true]);
-        assert_eq!((lookups.unanswered(), lookups.was_fetched), (3, false));
+        assert_eq!(lookups.unanswered(), 3);
         assert_eq!({ lookups.asked(4).unwrap().steward }, Incarnation(0));
     }
 

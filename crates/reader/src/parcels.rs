@@ -1,23 +1,29 @@
-//! The reads that gather for each memory server, and those that are on their way.
+//! The requests that gather for each memory server and owner, and those that are on their way.
+
+use std::time::Duration;
 
 use hotshard_format::checksum::Address;
-use hotshard_format::ids::ServerId;
+use hotshard_format::ids::{Incarnation, ServerId};
+use hotshard_format::time::Moment;
+use hotshard_format::{Fingerprint, location};
 use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
-use slab::Slab;
+use rustc_hash::FxHashMap;
 
 use crate::batch::Key;
 use crate::circles::CheckNumber;
 use crate::{Host, Reach};
 
-/// A parcel takes no more reads once its results are this long.
+/// A parcel takes no more requests once its results are this long.
 const FULL: usize = 128 << 10;
 /// The emptied parcels that are kept for their memory.
 const SPARE: usize = 64;
+/// One byte in this many may be read again because its server is stuck, and this many may run ahead of that.
+const REPEATS: (usize, usize) = (32, 1 << 20);
 
-/// Names a parcel from its sending until it has come back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ParcelId(usize);
+/// Names a parcel, for good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ParcelId(pub u64);
 
 /// What a result is.
 #[derive(Clone, Copy, Debug)]
@@ -25,19 +31,39 @@ pub(crate) enum Want {
     Home(Key),
     /// Both overflow buckets.
     Overflow(Key),
+    /// The cell at this position, where the key's slot was last seen.
+    Cell(Key, u32),
+    Location(Key),
+    /// Nothing but an owner's reply, before which it would have taken its grant back.
+    Silence(Key),
     Record(Key, Address),
     Floor(CheckNumber),
     Watermarks,
 }
 
-/// Reads for one server whose results come back together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Source {
+    Server(ServerId),
+    Owner(Incarnation),
+}
+
+/// Requests whose results come back together.
 #[derive(Default)]
 pub(crate) struct Parcel {
-    pub server: ServerId,
     /// Each with the length of its result.
     pub wants: Vec<(Want, u32)>,
     reads: Vec<Verb<'static>>,
+    fingerprints: Vec<u8>,
     bytes: usize,
+}
+
+struct Sent {
+    to: Source,
+    at: Moment,
+    /// Its server was stuck already, so there was none better.
+    was_last_resort: bool,
+    /// It has no wants once they have gone elsewhere.
+    parcel: Parcel,
 }
 
 #[derive(Default)]
@@ -60,10 +86,13 @@ pub(crate) struct Parcels {
     links: Vec<Link>,
     /// The servers for which reads have gathered.
     laden: Vec<ServerId>,
-    /// One whose reads have gone elsewhere stays, empty, until it comes back.
-    sent: Slab<Parcel>,
-    /// How many of those are not empty.
-    awaited: usize,
+    for_owners: FxHashMap<Incarnation, Parcel>,
+    sent: FxHashMap<ParcelId, Sent>,
+    last: ParcelId,
+    /// Of the results of all that is gathered or sent.
+    pub bytes: usize,
+    /// The bytes that must come before all reads that were made again are paid for.
+    debt: usize,
     spare: Vec<Parcel>,
 }
 
@@ -77,7 +106,7 @@ impl Parcels {
         self.links.iter_mut().for_each(|link| link.cost = None);
         for (&id, row) in &map.servers {
             let (reach, is_far) = (host.reach(id), side.is_some_and(|it| it != row.berth.side));
-            self.links[id.index()].cost = (reach != Reach::Stuck).then_some(Cost { reach, is_far });
+            self.links[id.index()].cost = (reach != Reach::Gone).then_some(Cost { reach, is_far });
         }
     }
 
@@ -100,59 +129,107 @@ impl Parcels {
         let gathered = &mut self.links[server.index()].gathered;
         if gathered.last().is_none_or(|parcel| parcel.bytes >= FULL) {
             self.laden.extend(gathered.is_empty().then_some(server));
-            gathered.push(Parcel { server, ..self.spare.pop().unwrap_or_default() });
+            gathered.push(self.spare.pop().unwrap_or_default());
         }
         let parcel = gathered.last_mut().expect("one was just made");
         let length: u32 = ranges.iter().map(|(_, length)| length).sum();
         parcel.reads.extend(ranges.map(|(offset, length)| Verb::Read { offset, length }));
         parcel.wants.push((want, length));
         parcel.bytes += length as usize;
+        self.bytes += length as usize;
+    }
+
+    /// Asks an owner where a key is, or with no fingerprint only for a reply.
+    #[inline]
+    pub fn ask(&mut self, owner: Incarnation, key: Key, of: Option<Fingerprint>) {
+        let parcel =
+            self.for_owners.entry(owner).or_insert_with(|| self.spare.pop().unwrap_or_default());
+        let Some(of) = of else { return parcel.wants.push((Want::Silence(key), 0)) };
+        parcel.fingerprints.extend_from_slice(&of.0.to_le_bytes());
+        parcel.wants.push((Want::Location(key), location::BYTES as u32));
+        parcel.bytes += location::BYTES;
+        self.bytes += location::BYTES;
     }
 
     pub fn has_gathered(&self) -> bool {
-        !self.laden.is_empty()
+        !self.laden.is_empty() || !self.for_owners.is_empty()
     }
 
     pub fn are_awaited(&self) -> bool {
-        self.awaited > 0
+        self.sent.values().any(|sent| !sent.parcel.wants.is_empty())
     }
 
-    /// Sends all that has gathered, and returns the number of servers. What the host refuses is added to `lost`.
+    /// The owners that owe a reply, each with when it was asked and whether any key still waits for it.
+    pub fn owed_by_owners(&self) -> impl Iterator<Item = (Incarnation, Moment, bool)> {
+        self.sent.values().filter_map(|sent| match sent.to {
+            Source::Owner(owner) => Some((owner, sent.at, !sent.parcel.wants.is_empty())),
+            Source::Server(_) => None,
+        })
+    }
+
+    /// Sends all that has gathered, and returns the number of links. What the host refuses is added to `lost`.
     pub fn send(&mut self, host: &mut impl Host, lost: &mut Vec<(Want, u32)>) -> usize {
-        let servers = self.laden.len();
-        for server in self.laden.drain(..) {
-            for parcel in self.links[server.index()].gathered.drain(..) {
-                if host.send(server, &parcel.reads, ParcelId(self.sent.vacant_key())) {
-                    self.sent.insert(parcel);
-                    self.awaited += 1;
-                } else {
-                    lost.extend(parcel.wants);
-                }
+        let links = self.laden.len() + self.for_owners.len();
+        let mut send = |to, parcel: Parcel| {
+            self.last.0 += 1;
+            let is_sent = match to {
+                Source::Server(server) => host.send(server, &parcel.reads, self.last),
+                Source::Owner(owner) => host.ask(owner, &parcel.fingerprints, self.last),
+            };
+            if is_sent {
+                let was_last_resort =
+                    matches!(to, Source::Server(id) if host.reach(id) == Reach::Stuck);
+                self.sent.insert(self.last, Sent { to, at: host.now(), was_last_resort, parcel });
+            } else {
+                self.bytes -= parcel.bytes;
+                lost.extend(parcel.wants);
             }
+        };
+        for server in self.laden.drain(..) {
+            let gathered = self.links[server.index()].gathered.drain(..);
+            gathered.for_each(|parcel| send(Source::Server(server), parcel));
         }
-        servers
+        self.for_owners.drain().for_each(|(owner, parcel)| send(Source::Owner(owner), parcel));
+        links
     }
 
-    pub fn take(&mut self, id: ParcelId) -> Parcel {
-        let parcel = self.sent.remove(id.0);
-        self.awaited -= usize::from(!parcel.wants.is_empty());
-        parcel
+    pub fn take(&mut self, id: ParcelId) -> Option<(Source, Parcel)> {
+        let Sent { to, parcel, .. } = self.sent.remove(&id)?;
+        self.bytes -= parcel.bytes;
+        self.debt = self.debt.saturating_sub(parcel.bytes);
+        Some((to, parcel))
+    }
+
+    pub fn sent_to(&self, source: Source) -> Vec<ParcelId> {
+        self.sent.iter().filter(|(_, sent)| sent.to == source).map(|(id, _)| *id).collect()
     }
 
     pub fn recycle(&mut self, mut parcel: Parcel) {
         if self.spare.len() < SPARE {
             parcel.wants.clear();
             parcel.reads.clear();
+            parcel.fingerprints.clear();
             self.spare.push(Parcel { bytes: 0, ..parcel });
         }
     }
 
-    /// Stops waiting for the servers that are stuck, and adds what they owe to `lost`.
-    pub fn give_up_stuck(&mut self, host: &impl Host, lost: &mut Vec<(Want, u32)>) {
-        for (_, parcel) in &mut self.sent {
-            if !parcel.wants.is_empty() && host.reach(parcel.server) == Reach::Stuck {
+    /// Stops waiting for the servers that have stopped, and for the owners that have had their `patience`.
+    /// What they owe is added to `lost`.
+    pub fn give_up(&mut self, host: &impl Host, patience: Duration, lost: &mut Vec<(Want, u32)>) {
+        let awaited = self.sent.values_mut().filter(|sent| !sent.parcel.wants.is_empty());
+        for Sent { to, at, was_last_resort, parcel } in awaited {
+            let gives_up = match *to {
+                Source::Owner(_) => host.now() - *at >= patience,
+                Source::Server(server) => match host.reach(server) {
+                    Reach::Stuck if !*was_last_resort && self.debt < REPEATS.0 * REPEATS.1 => {
+                        self.debt += REPEATS.0 * parcel.bytes;
+                        true
+                    }
+                    reach => reach == Reach::Gone,
+                },
+            };
+            if gives_up {
                 lost.append(&mut parcel.wants);
-                self.awaited -= 1;
             }
         }
     }

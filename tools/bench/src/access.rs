@@ -125,7 +125,7 @@ impl Access {
             no_shards: false,
             threads: self.threads,
             no_copies: self.no_copies,
-            reads_tables: self.route == LookupRoute::Table,
+            route: self.route,
             unbatched_invalidations: self.unbatched_invalidations,
             bulk_bytes_per_second: dataset.workload.cluster.bulk_bytes_per_second,
             gather: Duration::from_micros(self.gather_us.unwrap_or(0)),

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Subcommand, ValueEnum, value_parser};
+use hotshard_client::{Route, Tuning};
 
 use crate::target::Caller;
 use crate::{hosts, operations, plot, units};
@@ -134,12 +135,27 @@ pub enum Via {
     Valkey,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, serde::Serialize, serde::Deserialize)]
 pub enum LookupRoute {
     /// As a node does by default
     Auto,
     /// In the pool's tables, with no message to an owner
     Table,
+    /// From the owner of each shard that has one
+    Owner,
+    /// From the steward, after a proof, as for unusual keys
+    Steward,
+}
+
+impl LookupRoute {
+    pub fn tuning(self) -> Tuning {
+        let route = match self {
+            Self::Auto | Self::Steward => Route::Auto,
+            Self::Table => Route::Table,
+            Self::Owner => Route::Owner,
+        };
+        Tuning { route, no_reader: self == Self::Steward, ..Tuning::default() }
+    }
 }
 
 /// How generators reach the store.

@@ -25,6 +25,7 @@ mod units;
 mod worker;
 
 pub use args::Args;
+pub use args::LookupRoute;
 use args::Tool;
 pub use demo::{DemoArgs, demo};
 

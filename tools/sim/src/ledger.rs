@@ -122,7 +122,7 @@ impl World {
             [open.deadline, open.in_doubt].map(|it| self.clocks[n].read(it).moment);
         open.deadline = open.deadline.max(self.queue.now());
         if let (Job::Lookups(lookups), Some(process)) = (&mut job, &self.nodes[n]) {
-            process.copies.prepare(lookups, now);
+            process.mirror.prepare(lookups, now);
         }
         self.give_node(n, Input::Job(ticket, job, Deadline { at, in_doubt }));
     }
@@ -132,18 +132,6 @@ impl World {
         for open in self.ledger.jobs.iter_mut().flatten().filter(|open| open.node == n) {
             open.deadline += span;
             open.in_doubt += span;
-        }
-    }
-
-    pub(crate) fn is_probe(&self, ticket: Ticket) -> bool {
-        let open = self.ledger.jobs[ticket.0 as usize].as_ref();
-        open.is_some_and(|open| self.ledger.probes.contains_key(&open.call))
-    }
-
-    /// A thread that has the job does nothing for this long.
-    pub(crate) fn hold_up(&mut self, ticket: Ticket, span: Nanos) {
-        if let Some(open) = &mut self.ledger.jobs[ticket.0 as usize] {
-            (open.deadline, open.excused) = (open.deadline.max(self.queue.now() + span), true);
         }
     }
 

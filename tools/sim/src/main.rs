@@ -32,9 +32,6 @@ struct Args {
     /// Also make a server, a node or a disk slow for a while
     #[arg(long)]
     slow: bool,
-    /// Look keys up through the reader
-    #[arg(long)]
-    reader: bool,
     /// Also use fields that expire, budgets in fields, and caps
     #[arg(long)]
     campaigns: bool,
@@ -70,7 +67,6 @@ fn main() -> ExitCode {
         search(seeds, threads.map_or(1, usize::from), args.most_failures.get(), |seed| {
             let plan = if args.scarce { Plan::scarce(seed) } else { Plan::random(seed) };
             let plan = if args.racks { plan.with_racks() } else { plan };
-            let plan = if args.reader { plan.with_reader() } else { plan };
             let plan = if args.campaigns { plan.with_campaigns() } else { plan };
             let plan = if args.freeze { plan.with_freezes() } else { plan };
             let plan = if args.slow { plan.with_slowness() } else { plan };

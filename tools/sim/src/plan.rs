@@ -55,8 +55,8 @@ pub struct Setup {
     pub bandwidth: Option<u64>,
     /// Without them, all frames between nodes go on streams.
     pub datagrams: Option<Datagrams>,
-    /// Whether nodes hand the reads of large batches to another thread, for most of the time.
-    pub fetchers: bool,
+    /// Whether a few batches have many keys.
+    pub wide_batches: bool,
     pub drift: bool,
     /// How many of the memory servers show no clock, as those of release 0.2.0.
     pub old_servers: usize,

@@ -96,11 +96,22 @@ impl World {
     fn suffer(&mut self) -> Phase {
         self.set_rate(Some(self.workload.load.rate));
         self.schedule_scenes();
+        // A new cluster's readers have no leases yet, so only the second half is counted.
+        let span = self.workload.load.span;
+        self.run_for(span / 2)?;
         let before = self.counters();
-        self.run_for(self.workload.load.span)?;
+        self.run_for(span - span / 2)?;
         let counted = self.counters().zip(&before, u64::saturating_sub);
-        self.tally.add("lookups_direct under load", counted.lookups_direct);
-        self.tally.add("lookups_referred under load", counted.lookups_referred);
+        for (name, count) in [
+            ("lookups_direct under load", counted.lookups_direct),
+            ("lookups_local under load", counted.lookups_local),
+            ("lookups_owner under load", counted.lookups_owner),
+            ("lookups_referred under load", counted.lookups_referred),
+            ("lookups_served under load", counted.lookups_served),
+            ("pool_verbs under load", counted.pool_verbs),
+        ] {
+            self.tally.add(name, count);
+        }
         self.faults.stop_waiting_for_cues();
         while let Some(left @ 1..) = self.faults.healed_at.checked_sub(self.now()) {
             // What comes back late must meet a busy cluster.

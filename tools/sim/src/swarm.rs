@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hotshard_control::Policy;
 use hotshard_format::BUCKET_BYTES;
-use hotshard_node::Tuning;
+use hotshard_node::{Route, Tuning};
 use hotshard_wire::region::FIRST_EXTENT;
 
 use crate::cuts::Cuts;
@@ -140,18 +140,15 @@ impl Plan {
         self
     }
 
-    /// The same plan, with nodes that look keys up through the reader.
-    pub fn with_reader(mut self) -> Self {
-        self.setup.tuning.reads_tables = true;
-        self
-    }
-
     /// The plan that `seed` would stand for if it had this theme.
     pub fn themed(theme: Theme, seed: u64) -> Self {
         let mut dice = Dice::new(!seed);
         // A stale table keeps segments from the cleaner, which a full pool can least afford.
         let sizes = if theme == Theme::Away && dice.percent(15) { Theme::Full } else { theme };
         let mut setup = setup(sizes, &mut dice);
+        let mut own = Dice::new(seed.rotate_left(40));
+        setup.tuning.route = own.pick(&[Route::Auto, Route::Table, Route::Owner]);
+        setup.tuning.no_reader = own.percent(15);
         let load = load(sizes, &setup, &mut dice);
         let slack = match sizes {
             Theme::Full => 1,
@@ -227,7 +224,7 @@ fn setup(theme: Theme, dice: &mut Dice) -> Setup {
         work: if dice.percent(20) { dice.spread(MICRO, 10 * MICRO) } else { 0 },
         bandwidth: None,
         datagrams: dice.percent(80).then(|| datagrams(dice)),
-        fetchers: dice.percent(50),
+        wide_batches: dice.percent(50),
         drift: dice.percent(60),
         old_servers: 0,
         reckless: theme == Theme::Reckless,
@@ -277,7 +274,7 @@ fn tuning(theme: Theme, dice: &mut Dice) -> Tuning {
         bulk_bytes_per_second: dice.percent(30).then(|| dice.spread(1 << 20, 16 << 20)),
         gather: Duration::from_nanos(gather),
         guest: false,
-        reads_tables: false,
+        ..Tuning::default()
     }
 }
 

@@ -171,8 +171,8 @@ fn peer_frame(body: &[u8]) -> String {
             Message::Write { request, key, .. } => {
                 write!(text, "; Write({request}, {})", short(key))
             }
-            Message::Value { request, value, grant, .. } => {
-                write!(text, "; Value({request}, {}, {grant:?})", short(value))
+            Message::Value { request, value, .. } => {
+                write!(text, "; Value({request}, {})", short(value))
             }
             Message::Found(request, slot) => {
                 write!(text, "; Found({request}, {})", describe_slot(slot))

@@ -10,7 +10,7 @@ use crate::faults::Faults;
 use crate::host::{COORDINATORS, Clock, HOSTS, Host};
 use crate::ledger::Ledger;
 use crate::net::{Net, SocketId};
-use crate::node::{NodeProcess, Parcel};
+use crate::node::NodeProcess;
 use crate::plan::{Fault, Plan, Setup};
 use crate::queue::{Due, Queue};
 use crate::raft::Raft;
@@ -23,7 +23,6 @@ use crate::workload::{Rush, Workload};
 pub enum Event {
     Arrival(SocketId),
     Datagram(SocketId, Vec<u8>),
-    Parcel(Box<Parcel>),
     Start(Host),
     /// The plan's scene at this index is due.
     Scene(usize),
@@ -170,7 +169,6 @@ impl World {
         match event {
             Event::Arrival(socket) => self.arrive(socket),
             Event::Datagram(socket, body) => self.datagram_arrives(socket, body),
-            Event::Parcel(parcel) => self.parcel_arrives(*parcel),
             Event::Start(host) => self.start(host),
             Event::Scene(index) => self.scene_is_due(index),
             Event::Fault(host, fault) => self.inflict(host, fault),

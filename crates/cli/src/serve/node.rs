@@ -60,6 +60,9 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u64).range(..=Tuning::MOST_GATHER.as_micros() as u64))]
     gather_us: u64,
+    // A fixed route suits only some loads. Set it to test or compare one. See journal/design/lookups/reader.md.
+    #[arg(long, hide = true, default_value = "auto")]
+    route: hotshard_bench::LookupRoute,
     #[command(flatten)]
     common: Common,
     #[command(flatten)]
@@ -137,7 +140,7 @@ pub fn run(args: Args) -> Result<()> {
         no_shards: args.no_shards,
         rack: args.common.rack,
         remember_ids_for: Duration::from_secs(args.remember_ids),
-        tuning: Tuning { gather: Duration::from_micros(args.gather_us), ..Tuning::default() },
+        tuning: Tuning { gather: Duration::from_micros(args.gather_us), ..args.route.tuning() },
         threads: args.threads.unwrap_or(defaults.threads),
         ..defaults
     })?;

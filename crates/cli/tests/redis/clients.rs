@@ -57,9 +57,10 @@ fn redis_rs() -> redis::RedisResult<()> {
     Ok(())
 }
 
-/// The coordinators stop too, so that they cannot give its shards to the first.
+/// The coordinators stop too, so that they cannot give its shards to the first, and so do its tables' servers.
 fn stall_second_node(rig: &Rig) {
     (0..COORDINATORS).for_each(|index| rig.pause(Role::Coordinator, index));
+    (0..2).for_each(|index| rig.pause(Role::MemoryServer, index));
     rig.pause(Role::Node, 1);
 }
 

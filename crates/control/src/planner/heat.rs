@@ -50,6 +50,8 @@ fn jumps(from: Rates, to: Rates) -> bool {
 pub(super) struct ShardHeat {
     pub newest: Rates,
     pub quick: Rates,
+    /// The newest rate of lookups in its tables, which cost the steward nothing.
+    pub direct: f32,
     /// Lookups and writes together.
     pub calm: f32,
 }
@@ -63,10 +65,15 @@ impl Heat {
     /// Reports do not arrive in step with the planner, so each member's newest is taken as a rate.
     pub(super) fn update(&mut self, view: View, reports: &Reports) {
         self.shards.resize(view.map.shards.len(), ShardHeat::default());
-        self.shards.iter_mut().for_each(|shard| shard.newest = Rates::default());
+        self.shards.iter_mut().for_each(|shard| (shard.newest, shard.direct) = Default::default());
         let is_arriving = |id| view.moves.within(id, ARRIVING, view.now);
         for (from, heard) in reports.fresh(view.awake) {
             let per_second = 1e6 / heard.report.micros.max(10_000) as f32;
+            for (shard, lookups) in &heard.report.direct {
+                if let Some(shard) = self.shards.get_mut(shard.index()) {
+                    shard.direct += *lookups as f32 * per_second;
+                }
+            }
             for load in &heard.report.shards {
                 let Some(row) = view.map.shards.get(load.shard.index()) else { continue };
                 if row.placement.steward == from || !is_arriving(load.shard) {
@@ -96,7 +103,8 @@ impl Heat {
             let weight = if jumps(heat.quick, heat.newest) { 1.0 } else { QUICK };
             heat.quick.lookups = blend(heat.quick.lookups, heat.newest.lookups, weight);
             heat.quick.writes = blend(heat.quick.writes, heat.newest.writes, weight);
-            heat.calm = blend(heat.calm, heat.newest.lookups + heat.newest.writes, CALM);
+            heat.calm =
+                blend(heat.calm, heat.direct + heat.newest.lookups + heat.newest.writes, CALM);
         }
     }
 

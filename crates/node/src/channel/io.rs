@@ -2,7 +2,7 @@
 
 use hotshard_wire::Identity;
 
-use crate::{Done, Fetch, Ticket};
+use crate::{Done, Ticket};
 
 /// One connection, from dialling or accepting to closing. Never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,12 +27,6 @@ pub trait Io {
 
     /// Says that no more datagrams follow for now, so that a driver can send them in one call.
     fn flush_datagrams(&mut self) {}
-
-    /// Gives batches to a [`Fetcher`](crate::Fetcher), which ends their jobs. It is called only
-    /// after `Node::hand_off(true)`.
-    fn fetch(&mut self, _: Fetch) {
-        unreachable!("the driver has no fetcher");
-    }
 
     /// Ends a job. Every job ends exactly once.
     fn complete(&mut self, ticket: Ticket, done: Done);

@@ -25,7 +25,6 @@
 mod agenda;
 mod datagram_path;
 pub mod dial;
-mod frame_cost;
 mod heartbeat;
 pub mod io;
 pub mod missed_time;

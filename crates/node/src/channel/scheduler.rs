@@ -5,11 +5,11 @@
 //!
 //! | Kind | Messages | Leaves |
 //! |---|---|---|
-//! | Gathered | Callers' requests | In *rounds*, a *period* apart |
+//! | Gathered | Callers' requests, and the reader's reads | In *rounds*, a *period* apart |
 //! | Prompt | A steward's answers to lookups; the reads that follow | At once; when the round's answers are in |
 //! | Patient | All that only writes and upkeep wait for | With the link's next frame, or when it has been quiet for the *patience* |
 //!
-//! So a lookup waits once, at its origin. A node is *paced* while its own rounds of lookups or of
+//! A node is *paced* while its own rounds of lookups or of
 //! bulk writes, or a peer's, follow each other as closely as the period allows. Otherwise its patience
 //! is zero, and patient messages leave at once.
 
@@ -17,24 +17,21 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
-use super::frame_cost::FrameCost;
-
-/// The period for each link that a round uses. An exchange of frames takes about 10 µs of the two
-/// ends' time together, so frames take about a quarter of a core for each node at any cluster size.
-const PERIOD_FOR_LINK: Duration = Duration::from_micros(40);
-/// The period for each unit of queueing at one hop, beyond what a round's own frames cause. A lookup
-/// queues at three hops after its wait for a round, and the two kinds of wait are kept about equal.
-const QUEUE_GAIN: u32 = 3;
-/// Queueing and peers' needs are averaged over about this many rounds or frames.
-const SMOOTHING: u32 = 16;
+/// The least period is the first of these, and the second for each link that a round uses. An exchange of
+/// frames takes about 15 µs of the two ends' time together, and a round's wake-ups twice that. So rounds take about a third
+/// of a core for each node at any cluster size.
+const LEAST_PERIOD: (Duration, Duration) = (Duration::from_micros(100), Duration::from_micros(40));
+/// A round is *strained* if it begins late, or before the last one's answers are in. That lengthens the period by this
+/// share. Any other shortens it, by as much as keeps one round in this many strained.
+const GROWTH: f32 = 1.0 / 16.0;
+const STRAINED_ONE_IN: u32 = 10;
 /// A node's timers must run at least this often.
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
+/// A write may take several times as long as a lookup. So the patience is this many periods, up to this long.
+const PATIENCE: (u32, Duration) = (4, Duration::from_millis(10));
 /// The rests in a period. A sleep shorter than the least costs more than it saves.
-const RESTS: u32 = 8;
-const LEAST_REST: Duration = Duration::from_micros(100);
-/// A round waits for its slowest steward, so a steward's other work is cut into turns of this length.
-/// That is ten times what it costs to begin one.
-const TURN: Duration = Duration::from_micros(100);
+const RESTS: u32 = 2;
+const LEAST_REST: Duration = Duration::from_micros(80);
 /// How long a peak of jobs, and the sign that a node is paced, are remembered at least.
 const MEMORY: Duration = Duration::from_millis(20);
 /// So few jobs of one key each would seldom share a frame, however long they gathered.
@@ -98,9 +95,6 @@ pub struct Scheduler {
     own_paced_until: Moment,
     /// The period of the last paced peer that was heard, and until when it counts.
     heard: (Duration, Moment),
-    cost: FrameCost,
-    /// The period that peers need, on average over their last frames.
-    peers_need: Duration,
     last_pool_round: Moment,
     /// Since when reads for lookups have waited to leave.
     reads_since: Option<Moment>,
@@ -164,21 +158,31 @@ impl Scheduler {
         }
     }
 
-    /// Takes note of a round that uses this many links, while requests to the pool spend `queueing`
-    /// more than the network's least round trip.
+    /// By how much a round, or an answer beyond its distance, may be late without counting as strained.
+    pub fn slack(&self) -> Duration {
+        self.period / 2
+    }
+
+    /// Whether a round that was wanted a period after the last is late.
+    pub fn is_late(&self, now: Moment) -> bool {
+        now > self.last_round + self.period + self.slack()
+    }
+
+    /// Takes note of a round that uses this many links.
     ///
-    /// Distance alone does not lengthen the period, since rounds overlap. Queues do: they are the
-    /// sign that some receiver, or the network, is short of time for frames.
-    pub fn round_began(&mut self, links: usize, queueing: Duration, now: Moment) {
+    /// Distance alone does not lengthen the period, since rounds overlap. Strain does: it is the
+    /// sign that some host, or the network, is short of time for frames.
+    pub fn round_began(&mut self, links: usize, is_strained: bool, now: Moment) {
         self.links = (3 * self.links + 16 * links as u32).div_ceil(4);
-        let least = PERIOD_FOR_LINK * self.links / 16;
-        let own = least.max(QUEUE_GAIN * queueing.saturating_sub(least / 2)).min(LONGEST_PERIOD);
-        // One stall of a server is no reason to make the next rounds late too.
-        let own = least.max((self.period * (SMOOTHING - 1) + own) / SMOOTHING);
-        // A node with no more links than this one has its frames allowed for already.
-        let needed = self.cost.needed.max(self.peers_need).saturating_sub(least);
-        let own = own.max(needed).min(LONGEST_PERIOD);
+        let least = LEAST_PERIOD.0 + LEAST_PERIOD.1 * self.links / 16;
+        let steps = if is_strained { 1.0 } else { -1.0 / (STRAINED_ONE_IN - 1) as f32 };
+        let own = self.period.mul_f32(1.0 + steps * GROWTH).max(least).min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
+    }
+
+    /// Whether more requests are likely to join those that wait for a round.
+    pub fn gathers(&self, jobs: Jobs, now: Moment) -> bool {
+        now < self.own_paced_until && jobs.under_way < self.peak.callers(now)
     }
 
     /// The period to tell peers: this node's own if its rounds are paced, or else zero.
@@ -186,20 +190,9 @@ impl Scheduler {
         if now < self.own_paced_until { self.period } else { Duration::ZERO }
     }
 
-    /// Takes note of time in socket calls. `sent` counts all frames so far.
-    pub fn spent_on_frames(&mut self, time: Duration, sent: u64, now: Moment) {
-        self.cost.add(time, sent, self.pace(now), now);
-    }
-
-    /// The period to ask of peers.
-    pub fn needed_period(&self) -> Duration {
-        self.cost.needed.min(LONGEST_PERIOD)
-    }
-
-    /// Takes note of the period that a peer keeps, and of the one that it needs.
+    /// Takes note of the period that a peer keeps.
     #[inline]
-    pub fn heard(&mut self, [period, needed]: [Duration; 2], now: Moment) {
-        self.peers_need = (self.peers_need * (SMOOTHING - 1) + needed) / SMOOTHING;
+    pub fn heard(&mut self, period: Duration, now: Moment) {
         if !period.is_zero() {
             self.heard = (period.min(LONGEST_PERIOD), now + MEMORY);
         }
@@ -213,19 +206,15 @@ impl Scheduler {
 
     /// How long input may be left unread after a look. A round's frames come one by one, and waking
     /// for each costs more than the frame does.
-    pub fn rest(&self, now: Moment) -> Duration {
-        Some(self.pace(now) / RESTS).filter(|&rest| rest >= LEAST_REST).unwrap_or_default()
+    pub fn rest(&self, jobs: Jobs, now: Moment) -> Duration {
+        let may_rest = jobs.under_way == 0 || self.gathers(jobs, now);
+        let rest = self.pace(now) / RESTS;
+        if may_rest && rest >= LEAST_REST { rest } else { Duration::ZERO }
     }
 
-    /// How long a steward may keep peers' lookups waiting while it works on writes, if any are likely.
-    pub fn longest_turn(&self, now: Moment) -> Option<Duration> {
-        (now < self.heard.1 && !self.rest(now).is_zero()).then_some(TURN)
-    }
-
-    /// How long a link must have been quiet for patient messages to get a frame of their own. It is
-    /// over a period, so that on a link in use they never do.
+    /// How long a link must have been quiet for patient messages to get a frame of their own.
     pub fn patience(&self, now: Moment) -> Duration {
-        (self.pace(now) * 3 / 2).min(LONGEST_PERIOD)
+        (self.pace(now) * PATIENCE.0).min(PATIENCE.1)
     }
 
     /// When the reads that lookups wait for must leave: once no steward owes an answer to a round
@@ -242,7 +231,7 @@ impl Scheduler {
     /// When the steward may next work on its writes and send to the pool. That waits no longer than
     /// `most`.
     pub fn pool_round_due(&self, most: Duration, now: Moment) -> Moment {
-        self.last_pool_round + self.patience(now).min(most)
+        self.last_pool_round + self.patience(now).min(most).min(LONGEST_PERIOD)
     }
 
     /// Returns when the one before began.
@@ -261,8 +250,8 @@ pub fn start_by(now: Moment, deadline: Moment) -> Moment {
 mod tests {
     use super::*;
 
-    const LINKS: usize = 25;
-    const PERIOD: Duration = Duration::from_millis(1);
+    const LINKS: usize = 22;
+    const PERIOD: Duration = Duration::from_micros(980);
 
     fn at(micros: u64) -> Moment {
         Moment(1_000_000_000 + micros * 1000)
@@ -290,7 +279,7 @@ mod tests {
             scheduler.job_arrived(jobs.under_way, now, now + within);
             if scheduler.round_due(jobs, now) <= now {
                 scheduler.jobs_started();
-                scheduler.round_began(LINKS, Duration::ZERO, now);
+                scheduler.round_began(LINKS, false, now);
                 ends.resize(jobs.under_way, at(step * 100 + micros));
                 (waiting, rounds) = (0, rounds + usize::from(step >= 500));
             }
@@ -327,7 +316,7 @@ mod tests {
             }
             scheduler.jobs_started();
             scheduler.round_has_lookups(started(3), now);
-            scheduler.round_began(LINKS, Duration::ZERO, now);
+            scheduler.round_began(LINKS, false, now);
         }
     }
 
@@ -341,7 +330,7 @@ mod tests {
                 if scheduler.round_due(jobs, now) <= now {
                     scheduler.jobs_started();
                     scheduler.watch_for_bulk(jobs, links, now);
-                    scheduler.round_began(LINKS, Duration::ZERO, now);
+                    scheduler.round_began(LINKS, false, now);
                     rounds += 1;
                 }
             }
@@ -353,35 +342,21 @@ mod tests {
     #[test]
     fn a_steward_is_patient_only_while_it_hears_of_paced_rounds() {
         let mut scheduler = Scheduler::default();
-        scheduler.heard([PERIOD, Duration::ZERO], at(0));
-        scheduler.heard([Duration::ZERO; 2], at(10));
+        scheduler.heard(PERIOD, at(0));
+        scheduler.heard(Duration::ZERO, at(10));
         assert!(scheduler.patience(at(20)) > PERIOD);
         assert!(scheduler.patience(at(0) + MEMORY).is_zero());
     }
 
     #[test]
-    fn queues_lengthen_the_period_unless_it_is_set_by_hand() {
-        for (fixed, expected) in [(Duration::ZERO, 3 * PERIOD), (PERIOD, PERIOD)] {
+    fn frequent_strain_lengthens_the_period_unless_it_is_set_by_hand() {
+        let period = |fixed, strained_one_in| {
             let mut scheduler = Scheduler::new(fixed);
-            (0..100).for_each(|_| scheduler.round_began(LINKS, 3 * PERIOD / 2, at(0)));
-            let period = scheduler.round_due(started(0), at(1)) - at(0);
-            // An average only comes near its goal, but a period that was set is exact.
-            let slack = if fixed.is_zero() { expected / 100 } else { Duration::ZERO };
-            assert!((expected - slack..=expected).contains(&period), "{period:?}");
-        }
-    }
-
-    #[test]
-    fn the_period_follows_what_most_peers_need() {
-        let period_for = |needs: [u32; 4]| {
-            let mut scheduler = Scheduler::default();
-            for need in needs.repeat(100) {
-                scheduler.heard([Duration::ZERO, need * PERIOD], at(0));
-                scheduler.round_began(LINKS, Duration::ZERO, at(0));
-            }
-            (scheduler.round_due(started(0), at(1)) - at(0)).as_micros()
+            (1..=996)
+                .for_each(|nth| scheduler.round_began(LINKS, nth % strained_one_in == 0, at(0)));
+            scheduler.round_due(started(0), at(1)) - at(0)
         };
-        assert!((2990..=3000).contains(&period_for([4; 4])));
-        assert!((1000..1500).contains(&period_for([0, 5, 0, 0])));
+        assert_eq!([4, 20].map(|it| period(Duration::ZERO, it)), [LONGEST_PERIOD, PERIOD]);
+        assert_eq!(period(PERIOD / 2, 1), PERIOD / 2);
     }
 }

@@ -96,7 +96,7 @@ impl Node {
 
     /// Brings every part in line with the map. No verb is issued between the two.
     fn follow(&mut self, mut touched: Touched) {
-        self.copies.follow_passed(self.ctx.map.passed.time);
+        self.mirror.follow_passed(self.ctx.map.passed.time);
         self.loss.follow(&self.ctx.map, &touched.shards, &touched.segments);
         if self.ctx.is_member() && !self.ctx.map.members.contains_key(&self.ctx.me) {
             return self.end_life();
@@ -123,6 +123,7 @@ impl Node {
         self.life.steward.follow_map(&mut self.ctx);
         for peer in gone {
             self.wall_clocks.forget(peer.incarnation);
+            self.reader.owner_gone(&self.ctx, peer.incarnation);
             self.origin.steward_gone(&mut self.ctx, peer.incarnation);
         }
     }
@@ -143,7 +144,7 @@ impl Node {
             Pool::new(ctx.seat, me),
             Peers::new(Peer { seat: ctx.seat, incarnation: me }, ctx.config.is_guest()),
         );
-        self.copies.set_settings(settings);
+        self.mirror.set_settings(settings);
         if ctx.counters.rejoins > 0 {
             self.origin.refuse_unsent_writes(ctx);
         }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use hotshard_format::peer::{Head, Message};
-use hotshard_format::record::{Content, Record};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_reader::ParcelId;
 use hotshard_wire::frame;
 use zerocopy::FromBytes;
 
@@ -35,12 +35,11 @@ impl Node {
         if head.has(Head::LOOKS_UP) {
             self.life.steward.spare.hear_of_lookups(self.ctx.now);
         }
-        let periods = [head.period, head.needed_period].map(|micros| micros.get().into());
-        self.ctx.scheduler.heard(periods.map(Duration::from_micros), self.ctx.now);
+        self.ctx.scheduler.heard(Duration::from_micros(head.period.get().into()), self.ctx.now);
         let mut stride = ArrayVec::new();
         while !messages.is_empty() && !head.has(Head::BARE) {
             messages = self.decode_some(messages, &mut stride);
-            let counts = |message: &Message<'_>| is_next || matches!(message, Message::Vouched(..));
+            let counts = |message: &Message<'_>| is_next || matches!(message, Message::Located(..));
             stride.drain(..).filter(counts).for_each(|message| self.message(peer, message));
         }
         Some(())
@@ -110,9 +109,13 @@ impl Node {
             Message::Survey(request, shards) => {
                 ctx.proofs.hold(Held::Survey(Asker { peer, request }, shards), ctx.now)
             }
-            Message::Vouch(number) => ctx.proofs.hold(Held::Vouch(peer, number), ctx.now),
-            Message::Vouched(number, vouches) => self.origin.vouched(ctx, number, vouches),
             Message::Tallies(request, shards) => self.origin.surveyed(request, &shards),
+            Message::Locate(parcel, fingerprints) => {
+                steward.locate(ctx, peer, parcel, fingerprints)
+            }
+            Message::Located(parcel, locations) => {
+                self.reader.received(ctx, ParcelId(parcel), Some(locations))
+            }
             Message::Released(shard, epoch) => steward.released(shard, epoch),
             Message::Claim(shard, epoch, page) => steward.claimed(ctx, peer, shard, (epoch, page)),
             Message::Supply(shard, epoch, page, slots) => {
@@ -121,15 +124,10 @@ impl Node {
             Message::Used(of, lookups) => steward.copy_used(ctx, of, lookups),
             Message::Invalidate(of) => {
                 if let (lookups @ 1.., Some(session)) =
-                    (ctx.sharer.drop_copy(of), ctx.peers.session(peer))
+                    (self.reader.copies_mut().invalidate(of), ctx.peers.session(peer))
                 {
                     session.send_patiently(&Message::Used(of, lookups));
                 }
-            }
-            Message::Value { request, key, kind, value, expires, grant: Some(of) } => {
-                let record = Record::new(key, Content { kind, value, expires });
-                ctx.sharer.keep(of, peer.incarnation, record, steward.copy_budget());
-                self.origin.replied(ctx, request, message);
             }
             Message::Absent(request)
             | Message::Found(request, _)

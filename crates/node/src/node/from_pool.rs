@@ -129,11 +129,9 @@ impl Node {
                 life.recoverer.answered(evicted, server, step, result)
             }
             Purpose::Nothing | Purpose::Post => {}
-            Purpose::Segment(..)
-            | Purpose::Parcel(_)
-            | Purpose::Direct(..)
-            | Purpose::Circle(_)
-            | Purpose::Watermarks(_) => self.origin_purpose(server, purpose, result),
+            Purpose::Segment(..) | Purpose::Parcel(_) => {
+                self.origin_purpose(server, purpose, result)
+            }
         }
     }
 
@@ -161,9 +159,6 @@ impl Node {
                 let record = record(at);
                 origin.scanned(ctx, request, attempt, record);
             }
-            Purpose::Direct(request) => origin.buckets_read(ctx, request, server, result),
-            Purpose::Circle(number) => origin.floor_read(ctx, number, server, result),
-            Purpose::Watermarks(number) => origin.watermarks_read(ctx, number, server, result),
             Purpose::Parcel(id) => self.reader.received(ctx, id, result),
             _ => {}
         }

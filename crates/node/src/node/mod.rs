@@ -36,7 +36,7 @@ use crate::steward::Steward;
 use crate::sweep::Sweeper;
 use crate::trouble::{Loss, Stewards, Trouble};
 use crate::wall::WallClocks;
-use crate::{Config, Copies, Deadline, Io, Job, LinkId, Phase, Status, Ticket};
+use crate::{Config, Deadline, Io, Job, LinkId, Mirror, Phase, Status, Ticket};
 
 /// The longest time between polls, which is what drives the slow timers.
 const TICK: Duration = Duration::from_millis(10);
@@ -69,7 +69,7 @@ pub struct Node {
     life: Life,
     origin: Origin,
     reader: Reader,
-    copies: Arc<Copies>,
+    mirror: Arc<Mirror>,
     hot_keys: HotKeys,
     departure: Departure,
     loss: Loss,
@@ -87,18 +87,18 @@ pub struct Node {
 
 impl Node {
     /// A node that will join the cluster when polled. `seed` must differ from every other node's.
-    pub fn new(config: Config, copies: Arc<Copies>, seed: u64) -> Self {
+    pub fn new(config: Config, mirror: Arc<Mirror>, seed: u64) -> Self {
         Self {
             coordinators: Coordinators::new(&config.coordinators),
             wall_clocks: WallClocks::default(),
+            reader: Reader::new(config.tuning.route(), config.memory_budget),
             ctx: Context::new(config),
             links: Links::default(),
             nonce: next_nonce(seed),
             joining: Every::default(),
             life: Life::default(),
             origin: Origin::default(),
-            reader: Reader::default(),
-            copies,
+            mirror,
             hot_keys: HotKeys::default(),
             departure: Departure::default(),
             loss: Loss::default(),
@@ -140,13 +140,21 @@ impl Node {
     /// write with much less than [`hotshard_format::time::LEAST_WRITE_TIME`] is refused.
     pub fn submit(&mut self, ticket: Ticket, job: Job, deadline: Deadline, now: Now) {
         if let Job::Write { key, .. } | Job::BulkWrite { key, .. } = &job {
-            self.copies.written(key, self.ctx.counters.writes);
+            self.mirror.written(key, self.ctx.counters.writes);
         } else if let Job::Lookups(lookups) = &job {
             self.life.steward.spare.look_up(lookups.len(), now.moment);
         }
         self.input_at(now);
-        let Some(job) = self.offer_to_reader(ticket, job, deadline.at) else { return };
-        self.origin.submit(&mut self.ctx, ticket, job, deadline, self.departure.takes_jobs());
+        match job {
+            Job::Lookups(lookups) => self.look_up(ticket, lookups, deadline.at),
+            job => self.origin.submit(
+                &mut self.ctx,
+                ticket,
+                job,
+                deadline,
+                self.departure.takes_jobs(),
+            ),
+        }
     }
 
     /// As [`submit`](Self::submit), for writes that their callers have [packed](Job::packed).
@@ -159,7 +167,7 @@ impl Node {
         let open = self.departure.takes_jobs();
         for (ticket, write, deadline) in writes {
             self.has_news = true;
-            self.copies.written(write.key(), self.ctx.counters.writes);
+            self.mirror.written(write.key(), self.ctx.counters.writes);
             self.origin.submit_write(&mut self.ctx, ticket, write, deadline, open);
         }
     }
@@ -282,7 +290,8 @@ impl Node {
         steward.advance_cutoff(ctx);
         ctx.peers.watch(ctx.now, ctx.shown());
         self.stewards.watch(ctx);
-        ctx.sharer.age(ctx.now, steward.copy_budget());
+        let for_copies = steward.copy_budget() * u64::from(ctx.config.tuning.keeps_copies());
+        self.reader.copies_mut().age(ctx.now, for_copies);
         self.life.sweeper.poll(ctx);
         ctx.missed.watch(&mut ctx.pool, &ctx.map, ctx.now);
         if ctx.is_member() {
@@ -306,7 +315,6 @@ impl Node {
             },
             grantable: self.life.steward.grantable(&self.ctx),
             period: self.ctx.scheduler.own_period(self.ctx.now),
-            needed_period: self.ctx.scheduler.needed_period(),
             patience: self.ctx.scheduler.patience(self.ctx.now),
             looks_up: self.life.steward.spare.looks_up(self.ctx.now),
         }
@@ -322,6 +330,7 @@ impl Node {
         let purposes = ctx.pool.close_all(ctx.now, &mut self.links);
         let stewards = ctx.peers.close_all(ctx.now, &mut self.links);
         self.origin.evicted(ctx, &stewards);
+        stewards.iter().for_each(|&peer| self.reader.owner_gone(ctx, peer));
         stewards.iter().for_each(|&peer| self.wall_clocks.forget(peer));
         for purpose in purposes {
             self.origin_purpose(Default::default(), purpose, None);
@@ -332,7 +341,7 @@ impl Node {
         ctx.proposals.clear();
         ctx.surveys.clear();
         ctx.counters.rejoins += u64::from(self.departure.stage == Stage::Staying);
-        ctx.sharer.clear();
+        self.reader.copies_mut().clear();
         (ctx.proofs, ctx.cutoff, ctx.large_replies) = Default::default();
         self.coordinators.restart_lease(Moment::NEVER);
         let steward = std::mem::take(&mut self.life.steward).successor();
@@ -344,13 +353,6 @@ impl Node {
     pub fn add_busy(&mut self, time: Duration) {
         self.reporter.busy += time;
         self.ctx.counters.busy_micros = self.reporter.busy.as_micros() as u64;
-    }
-
-    /// Accounts for the time in socket calls.
-    pub fn add_socket_time(&mut self, time: Duration) {
-        let ctx = &mut self.ctx;
-        let sent = ctx.counters.peer_frames + ctx.counters.pool_frames;
-        ctx.scheduler.spent_on_frames(time, sent, ctx.now);
     }
 
     /// Begins to hand the shards over and to leave. It is done when the phase is [`Phase::Left`].
@@ -375,8 +377,8 @@ impl Node {
             index_bytes: steward.index_bytes(),
             id_bytes: steward.id_bytes(),
             cache_bytes: steward.cache_bytes(),
-            copy_bytes: ctx.sharer.bytes(),
-            has_copies: ctx.sharer.has_copies(),
+            copy_bytes: self.reader.copies().bytes(),
+            has_copies: self.reader.copies().has_copies(),
         }
     }
 

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use hotshard_format::ids::ServerId;
-use hotshard_format::peer::Message;
 use hotshard_format::time::{LEASE, Moment, less_drift};
 
 use super::Node;
@@ -25,10 +24,6 @@ fn serve(ctx: &mut Context, steward: &mut Steward, held: Held) {
         Held::Lookup(asker, of) => steward.lookup(asker, of),
         Held::Scan(asker, cursor, count) => steward.scan(ctx, asker, cursor, count),
         Held::Survey(asker, shards) => steward.survey(ctx, asker, shards),
-        Held::Vouch(peer, number) => {
-            let vouches = ctx.may_answer();
-            ctx.peers.send(peer, &Message::Vouched(number, vouches));
-        }
         Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, true),
         Held::Swap(held) => steward.send_swap_again(ctx, Swap { old: held.1, ..held.0 }),
         Held::Write(asker, held) => {
@@ -43,7 +38,6 @@ fn turn_away(ctx: &mut Context, steward: &mut Steward, held: Held) {
         Held::Lookup(asker, _) | Held::Scan(asker, ..) | Held::Write(asker, _) => {
             asker.turn_away(ctx, Unreadable::ForNow);
         }
-        Held::Vouch(peer, number) => ctx.peers.send(peer, &Message::Vouched(number, false)),
         Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, false),
         Held::Swap(held) => steward.send_swap_again(ctx, held.0),
         Held::Survey(..) => {}

@@ -1,8 +1,13 @@
 //! Drives the [reader](hotshard_reader) on the node's map, leases and links, and gives the origin what it
 //! leaves open.
 
+use std::time::Duration;
+
 use hotshard_format::checksum::Checksums;
 use hotshard_format::ids::{Incarnation, Seat, ServerId};
+use hotshard_format::lease::Lease;
+use hotshard_format::peer::Message;
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, NotAhead, REQUEST_LIMIT};
 use hotshard_map::Map;
 use hotshard_reader::{Finished, Host, ParcelId, Reach, Tally};
@@ -12,7 +17,10 @@ use super::Node;
 use crate::channel::scheduler::Jobs;
 use crate::context::Context;
 use crate::purpose::Purpose;
-use crate::{Done, Job, Ticket};
+use crate::{Done, Job, Lookups, Ticket};
+
+/// A server that waits for a core is seldom kept from it for this long.
+const GONE_AFTER: Duration = Duration::from_millis(10);
 
 impl Host for Context {
     #[inline]
@@ -36,8 +44,18 @@ impl Host for Context {
     }
 
     #[inline]
-    fn is_leased(&self, steward: Incarnation, server: ServerId) -> bool {
-        self.holds_tables_lease(steward, server)
+    fn time_missed(&self) -> Duration {
+        self.missed.total()
+    }
+
+    fn lease(&self, steward: Incarnation) -> Option<Lease> {
+        let lease = self.peers.tables_lease(steward);
+        (lease.holds(self.shown()) || !upheld(Rule::DirectLease)).then_some(lease)
+    }
+
+    #[inline]
+    fn upholds(&self, lease: Lease, server: ServerId) -> bool {
+        self.missed.upholds(lease, server, self.now) || !upheld(Rule::DirectLease)
     }
 
     #[inline]
@@ -47,33 +65,64 @@ impl Host for Context {
 
     fn reach(&self, server: ServerId) -> Reach {
         if self.pool.is_stuck(server, self.now) {
-            Reach::Stuck
-        } else if self.pool.is_healthy(server) {
+            let is_recent = self.pool.silence(server, self.now).is_some_and(|it| it < GONE_AFTER);
+            if is_recent { Reach::Stuck } else { Reach::Gone }
+        } else if self.pool.is_prompt(server) {
             Reach::Prompt
         } else {
             Reach::Slow
         }
     }
 
+    fn window(&self) -> usize {
+        self.pool.bulk_window()
+    }
+
     fn send(&mut self, server: ServerId, reads: &[Verb<'_>], parcel: ParcelId) -> bool {
         self.missed.guard(&mut self.pool, server, self.now);
         self.pool.send(server, reads, Purpose::Parcel(parcel))
     }
+
+    fn seat_of(&self, steward: Incarnation) -> Option<Seat> {
+        self.peers.named(steward).map(|peer| peer.seat)
+    }
+
+    fn ask(&mut self, owner: Incarnation, fingerprints: &[u8], parcel: ParcelId) -> bool {
+        let session = self.peers.named(owner).and_then(|peer| self.peers.session(peer));
+        session.map(|session| session.ask(&Message::Locate(parcel.0, fingerprints))).is_some()
+    }
 }
 
 impl Node {
-    /// Gives the reader a job if it can take it, and otherwise returns the job.
+    /// Gives a batch to the reader, or to the origin while no table can be read, or refuses it in an overload.
     #[inline]
-    pub(super) fn offer_to_reader(&mut self, ticket: Ticket, job: Job, by: Moment) -> Option<Job> {
-        let is_open = self.ctx.config.tuning.reads_tables() && self.departure.takes_jobs();
-        match job {
-            Job::Lookups(lookups) if is_open && self.reader.takes(&self.ctx, &lookups) => {
-                let deadline = by.min(self.ctx.now + REQUEST_LIMIT);
-                self.reader.submit(ticket.0, lookups, deadline);
-                self.ctx.scheduler.job_arrived(self.jobs().under_way, self.ctx.now, deadline);
-                None
-            }
-            job => Some(job),
+    pub(super) fn look_up(&mut self, ticket: Ticket, lookups: Lookups, by: Moment) {
+        let (ctx, is_open) = (&mut self.ctx, self.departure.takes_jobs());
+        let (now, deadline) = (ctx.now, by.min(ctx.now + REQUEST_LIMIT));
+        let can_read = ctx.config.tuning.has_reader()
+            && lookups.unanswered() > 0
+            && Host::seat(ctx).is_some()
+            && !ctx.map.shards.is_empty()
+            && !ctx.map.circles.current.is_empty();
+        self.origin.with_reader = self.reader.held;
+        let refused = if !self.origin.takes_batch(&lookups, now, deadline) {
+            Some(lookups)
+        } else if is_open && can_read {
+            lookups.claim();
+            self.reader.submit(ticket.0, lookups, [now, deadline])
+        } else {
+            return self.origin.submit(ctx, ticket, Job::Lookups(lookups), deadline, is_open);
+        };
+        if let Some(refused) = refused {
+            ctx.counters.lookups_shed += refused.unanswered() as u64;
+            ctx.counters.lookups_unavailable += refused.unanswered() as u64;
+            self.origin.done.push((ticket, Done::Lookups(refused)));
+        } else {
+            ctx.scheduler.job_arrived(
+                self.origin.jobs().under_way + self.reader.len(),
+                now,
+                deadline,
+            );
         }
     }
 
@@ -89,24 +138,33 @@ impl Node {
 
     /// Whether the reader's next reads should leave without waiting for a round, since nothing would join them.
     pub(super) fn is_reader_held_up(&self) -> bool {
-        self.reader.is_held_up() && self.ctx.scheduler.own_period(self.ctx.now).is_zero()
+        self.reader.is_held_up() && !self.ctx.scheduler.gathers(self.jobs(), self.ctx.now)
     }
 
     pub(super) fn poll_reader(&mut self) {
         self.reader.poll(&self.ctx);
-        let Tally { answered, referred, repeated } = std::mem::take(&mut self.reader.tally);
+        let Tally { by_copies, by_tables, by_owners, referred, repeated } =
+            std::mem::take(&mut self.reader.tally);
         let counters = &mut self.ctx.counters;
-        counters.lookups_direct += answered;
+        counters.lookups_local += by_copies;
+        counters.lookups_direct += by_tables;
+        counters.lookups_owner += by_owners;
         counters.lookups_referred += referred;
         counters.hedges += repeated;
         for Finished { ticket, deadline, lookups } in self.reader.finished.drain(..) {
-            match lookups.unanswered() {
-                0 => self.origin.done.push((Ticket(ticket), Done::Lookups(lookups))),
-                _ => {
-                    let job = Job::Lookups(lookups);
-                    self.origin.submit(&mut self.ctx, Ticket(ticket), job, deadline, true);
-                }
+            if lookups.unanswered() > 0 && self.ctx.now < deadline {
+                self.origin.submit(
+                    &mut self.ctx,
+                    Ticket(ticket),
+                    Job::Lookups(lookups),
+                    deadline,
+                    true,
+                );
+            } else {
+                self.ctx.counters.lookups_unavailable += lookups.unanswered() as u64;
+                self.origin.done.push((Ticket(ticket), Done::Lookups(lookups)));
             }
         }
+        self.origin.with_reader = self.reader.held;
     }
 }

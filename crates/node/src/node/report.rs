@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hotshard_format::lateness::most_within;
 use hotshard_format::time::{Moment, RENEWAL};
-use hotshard_map::{Applicant, Reach, Renewal, Report, ShardLoad, Survey, ToCoordinator};
+use hotshard_map::{Applicant, Reach, Renewal, Report, Survey, ToCoordinator};
 
 use super::Node;
 use crate::context::Context;
@@ -131,19 +131,17 @@ impl Node {
     fn report(&mut self) -> Report {
         let (ctx, reporter) = (&self.ctx, &mut self.reporter);
         let busy = reporter.busy - std::mem::replace(&mut reporter.busy_reported, reporter.busy);
-        let direct = self.origin.direct.drain();
+        let direct = self.reader.heat.drain();
         let micros = (ctx.now - std::mem::replace(&mut reporter.last, ctx.now)).as_micros();
         let mut report = Report {
             micros: micros as u64,
             wait_micros: (std::mem::take(&mut reporter.squares) / (2 * micros).max(1)) as u64,
             busy_micros: busy.as_micros() as u64,
-            shards: direct
-                .map(|(shard, lookups)| ShardLoad { shard, lookups, writes: 0 })
-                .collect(),
+            direct: direct.collect(),
             counters: ctx.counters,
             has_young_ids: self.life.steward.has_young_ids(ctx),
-            hot_keys: self.hot_keys.report(&self.copies, &ctx.sharer, ctx.now),
-            copy_bytes: ctx.sharer.bytes(),
+            hot_keys: self.hot_keys.report(&self.mirror, self.reader.copies(), ctx.now),
+            copy_bytes: self.reader.copies().bytes(),
             ..Report::default()
         };
         self.life.steward.report(ctx, &mut report);

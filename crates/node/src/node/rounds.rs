@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use hotshard_format::time::{Moment, Now};
+use hotshard_reader::Pace;
 
 use super::{Node, TICK};
 use crate::channel::peers::Outlook;
-use crate::context::Context;
 use crate::turn::Turn;
 use crate::{Io, Lookups, Ticket};
 
@@ -18,14 +18,17 @@ impl Node {
     /// Runs the timers and gives out all output. Returns when to call it again at the latest.
     pub fn poll(&mut self, now: Now, io: &mut impl Io) -> Moment {
         self.set_time(now);
-        self.copies.follow_wall(now, self.ctx.wall, self.ctx.doubted_from());
+        self.mirror.follow_wall(now, self.ctx.wall);
         self.poll_reader();
         self.origin.poll(&mut self.ctx);
         let is_due = self.round_due() <= self.ctx.now;
         let reads = is_due && self.reader.wants_round() || self.is_reader_held_up();
+        let pace = if reads { self.pace() } else { Pace::default() };
+        let asked = self.ctx.counters.lookups_owner;
         let began = is_due && self.start_round();
-        let servers = if reads { self.reader.round(&mut self.ctx) } else { 0 };
         self.ctx.gathering = self.ctx.scheduler.patience(self.ctx.now).min(self.longest_wait());
+        let asked = self.ctx.counters.lookups_owner - asked;
+        let links = if reads { self.reader.round(&mut self.ctx, pace) } else { 0 };
         self.deliver_own();
         self.release_proven();
         self.life.steward.answer_all(&mut self.ctx);
@@ -33,26 +36,20 @@ impl Node {
             self.life.steward.serve(&mut self.ctx);
         }
         self.deliver_own();
-        let frames = self.ctx.counters.peer_frames;
         let mut peers = self.send_to_peers(io);
         if began {
-            self.count_round((self.ctx.counters.peer_frames - frames) as usize, servers);
+            self.count_round(asked as usize, links, pace);
         }
-        if self.origin.has_located()
-            && self.ctx.scheduler.reads_due(peers.asked_at, self.ctx.now) <= self.ctx.now
-        {
-            self.origin.hand_off(&mut self.ctx).into_iter().for_each(|fetch| io.fetch(fetch));
-            if !self.ctx.pool.holds_up_lookups() {
-                self.ctx.scheduler.reads_left();
-            }
-        }
-        if self.pool_round_due(peers) <= self.ctx.now {
+        if links > 0 || self.pool_round_due(peers) <= self.ctx.now {
             self.pool_round(io);
             peers = self.send_to_peers(io);
         } else if self.ctx.pool_is_due {
             self.send_to_pool(io);
         }
         self.seek_proof(io);
+        if reads {
+            self.poll_reader();
+        }
         self.origin.done.drain(..).for_each(|(ticket, done)| io.complete(ticket, done));
         self.ctx.turn = self.ctx.turn.fresh();
         self.next_poll(peers)
@@ -79,11 +76,6 @@ impl Node {
         self.origin.starts_writes_promptly(now)
     }
 
-    /// Says whether the driver has a [`Fetcher`](crate::Fetcher) that should read records from now on.
-    pub fn hand_off(&mut self, wanted: bool) {
-        self.origin.hand_off.offer(wanted, &self.ctx);
-    }
-
     /// Whether messages are being held for fuller frames. A driver then gains nothing by spinning.
     pub fn is_paced(&self) -> bool {
         !self.ctx.scheduler.patience(self.ctx.now).is_zero()
@@ -91,25 +83,18 @@ impl Node {
 
     /// For how long after the start of a turn the driver should leave its sockets unread, if it may sleep.
     pub fn rest(&self) -> Duration {
-        let (ctx, steward) = (&self.ctx, &self.life.steward);
-        let expects_frames =
-            steward.has_shards() || self.origin.has_started_lookups() || self.reader.has_started();
-        if expects_frames && !steward.is_swapping() {
-            ctx.scheduler.rest(ctx.now).min(self.longest_wait() / 2)
-        } else {
-            Duration::ZERO
+        let has_lookups = self.origin.has_started_lookups() || self.reader.has_started();
+        match has_lookups || self.life.steward.has_shards() {
+            true => self.ctx.scheduler.rest(self.jobs(), self.ctx.now).min(self.longest_wait() / 2),
+            false => Duration::ZERO,
         }
-    }
-
-    /// How long the driver should go on with the pool's links before it looks for peers' lookups again.
-    pub fn longest_turn(&self) -> Option<Duration> {
-        self.ctx.scheduler.longest_turn(self.ctx.now).filter(|_| self.life.steward.has_shards())
     }
 
     fn next_poll(&mut self, peers: Outlook) -> Moment {
         if self.life.steward.is_behind()
             || self.life.steward.has_lookups()
             || self.ctx.peers.has_own_messages()
+            || self.is_reader_held_up()
         {
             return self.ctx.now;
         }
@@ -117,17 +102,24 @@ impl Node {
         let round = self.round_due();
         let is_wanted = round > self.ctx.now || self.reader.wants_round();
         let round = if is_wanted { round } else { self.origin.wants_round() };
-        let located = self
-            .origin
-            .has_located()
-            .then(|| self.ctx.scheduler.reads_due(peers.asked_at, self.ctx.now));
+        // What is patient can wait for a look that is made anyway.
+        let patient = peers.due.min(self.pool_round_due(peers));
+        let rest = if patient > self.ctx.now { self.rest() } else { Duration::ZERO };
         round
-            .min(located.unwrap_or(Moment::NEVER))
             .min(self.origin.wake())
             .min(self.reader.wake())
-            .min(peers.due)
             .min(self.ctx.proofs.due())
-            .min(self.pool_round_due(peers))
+            .min(patient.max(self.ctx.now + rest))
+    }
+
+    fn pace(&self) -> Pace {
+        let (ctx, slack) = (&self.ctx, self.ctx.scheduler.slack());
+        let (least, longest) = ctx.pool.waits(ctx.now);
+        Pace {
+            allowed: least + slack,
+            are_servers_late: longest > least + slack,
+            is_late: self.reader.has_started() && ctx.scheduler.is_late(ctx.now),
+        }
     }
 
     fn round_due(&self) -> Moment {
@@ -136,10 +128,7 @@ impl Node {
 
     fn start_round(&mut self) -> bool {
         let (jobs, ctx) = (self.jobs(), &mut self.ctx);
-        let asked = |ctx: &Context| {
-            ctx.counters.lookups_owner + ctx.counters.lookups_direct + ctx.sharer.sought
-        };
-        let before = asked(ctx);
+        let before = ctx.counters.lookups_owner;
         ctx.scheduler.jobs_started();
         let began = self.origin.start_round(ctx, self.life.steward.is_behind());
         let is_left = self.life.steward.is_behind() && self.origin.wants_round() <= ctx.now;
@@ -147,19 +136,18 @@ impl Node {
             ctx.callers_held = ctx.now;
         }
         ctx.scheduler.watch_for_bulk(jobs, ctx.map.members.len() + ctx.pool.len(), ctx.now);
-        if asked(ctx) > before || self.reader.has_unasked() {
+        if ctx.counters.lookups_owner > before || self.reader.has_unasked() {
             ctx.scheduler.round_has_lookups(jobs, ctx.now);
         }
         began || self.reader.wants_round()
     }
 
-    /// Reads follow the answers, so a round is taken to use a server for each peer, up to all on its side,
-    /// unless the reader has `read` from more.
-    fn count_round(&mut self, peers: usize, read: usize) {
+    /// Each key that the origin has `asked` for is taken to need a peer and a server of its own, while there are more.
+    fn count_round(&mut self, asked: usize, readers_links: usize, pace: Pace) {
         let ctx = &mut self.ctx;
         let servers = ctx.pool.len() >> usize::from(ctx.map.side_for(Default::default()).is_some());
-        let links = peers + servers.min(peers + 1).max(read);
-        ctx.scheduler.round_began(links, ctx.pool.queueing(), ctx.now);
+        let links = readers_links.max(asked.min(ctx.peers.len()) + asked.min(servers));
+        ctx.scheduler.round_began(links, pace.are_servers_late || pace.is_late, ctx.now);
         self.has_news = true;
     }
 
@@ -201,9 +189,7 @@ impl Node {
         let ctx = &mut self.ctx;
         (ctx.wake, self.pool_round_began) = (ctx.now + TICK, ctx.now);
         let before = ctx.scheduler.pool_round_began(ctx.now);
-        if !self.origin.has_located() {
-            ctx.scheduler.reads_left();
-        }
+        ctx.scheduler.reads_left();
         ctx.last_pool_round =
             before.max(Moment(ctx.now.0.saturating_sub(TICK.as_nanos() as u64 / 2)));
         ctx.pool.watch(&ctx.map, ctx.now, &mut ctx.counters, &mut self.links);

@@ -1,38 +1,28 @@
-//! A lookup: take a copy, or else get the slot from the owner or the pool, and then read the record.
+//! A lookup that the reader has left open: get the slot from the steward, and then read the record.
 
 use std::borrow::Cow;
 use std::time::Duration;
 
-use arrayvec::ArrayVec;
-use hotshard_format::BUCKET_BYTES;
-use hotshard_format::ids::{Incarnation, RequestId, ServerId, ShardId};
-use hotshard_format::layout::Layout;
+use hotshard_format::ids::{Incarnation, RequestId, ShardId};
 use hotshard_format::peer::Message;
 use hotshard_format::record::Record;
-use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_format::write::{Error, Outcome, Write};
-use hotshard_map::{Extent, Shard};
 use hotshard_reader::Asked;
-use hotshard_wire::verb::Verb;
-use rustc_hash::FxHashMap;
 
-use super::circles::Sighting;
 use super::shared_reads::SharedReads;
-use super::vouchers::Vouchers;
-use super::{LARGE, Locating, Origin, Running, Work, split};
+use super::{LARGE, Origin, Running, Work, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::purpose::{Purpose, Reader};
+use crate::purpose::Reader;
 use crate::{Answer, Done, Lookups};
 
 /// Asks for a key's slot, unless it has its answer. Returns false if there is nobody to ask now.
 #[inline]
 pub fn ask(
     ctx: &mut Context,
-    (shared, vouchers): (&mut SharedReads, &mut Vouchers),
-    direct: &mut FxHashMap<ShardId, u32>,
+    shared: &mut SharedReads,
     lookups: &mut Lookups,
     request: RequestId,
 ) -> bool {
@@ -43,71 +33,6 @@ pub fn ask(
     if ctx.map.shards.is_empty() {
         return false;
     }
-    let of = lookups.fingerprint(part, &ctx.map.settings);
-    let steward = ctx.shard(of.shard()).placement.steward;
-    if ctx.sharer.holds(of, lookups.key(part), steward) {
-        if !vouchers.ask(ctx, steward, request) {
-            return false;
-        }
-        ctx.sharer.sought += 1;
-        lookups.asked(part).expect("the key is open").steward = steward;
-        return true;
-    }
-    let shard = &ctx.map.shards[of.shard().index()];
-    let is_direct =
-        !shard.placement.owned && !shard.tables.is_former() && !ctx.map.circles.current.is_empty();
-    let Some(table) = is_direct.then(|| choose_table(ctx, shard)).flatten() else {
-        return ask_steward(ctx, shared, lookups, request);
-    };
-    let reads = shard.tables.shape().buckets_of(of.tag()).map(|bucket| Verb::Read {
-        offset: table.offset + u64::from(bucket) * BUCKET_BYTES,
-        length: BUCKET_BYTES as u32,
-    });
-    let reads = ArrayVec::<_, 3>::from_iter(reads);
-    ctx.missed.guard(&mut ctx.pool, table.server, ctx.now);
-    if !ctx.pool.send(table.server, &reads, Purpose::Direct(request)) {
-        return false;
-    }
-    *direct.entry(of.shard()).or_default() += 1;
-    ctx.counters.lookups_direct += 1;
-    let asked = Asked { version: ctx.map.version, steward: Incarnation::default() };
-    *lookups.asked(part).expect("the key is open") = asked;
-    true
-}
-
-/// A current table that may be read: one whose server is prompt, and on this node's side if it can be.
-fn choose_table(ctx: &Context, shard: &Shard) -> Option<Extent> {
-    let (tables, side) = (&shard.tables.replicas, ctx.map.side_for(ctx.seat));
-    let leased = tables.iter().enumerate().filter(|(_, table)| {
-        ctx.pool.is_ready(table.server)
-            && ctx.holds_tables_lease(shard.placement.steward, table.server)
-    });
-    let cost = |&(nth, table): &(usize, &Extent)| {
-        let is_far = side.is_some() && side != ctx.map.side_of(table.server);
-        (!ctx.pool.is_healthy(table.server), is_far, (nth + ctx.seat.index()) % 2)
-    };
-    leased.min_by_key(cost).map(|(_, table)| *table)
-}
-
-/// What a tag's buckets hold, unless only the steward can tell.
-fn sighting(layout: Layout, tag: u32, buckets: &[u8]) -> Option<Sighting> {
-    let mut seen = Sighting::default();
-    for (number, bytes) in layout.shape().buckets_of(tag).zip(buckets.chunks(BUCKET_BYTES as usize))
-    {
-        layout.checks?.bucket(number, bytes)?.into_iter().for_each(|slot| seen.add(tag, slot));
-    }
-    Some(seen)
-}
-
-/// Asks the steward for an open key's slot. Returns false if it is out of reach.
-#[inline]
-fn ask_steward(
-    ctx: &mut Context,
-    shared: &mut SharedReads,
-    lookups: &mut Lookups,
-    request: RequestId,
-) -> bool {
-    let part = split(request).1;
     let of = lookups.fingerprint(part, &ctx.map.settings);
     let steward = ctx.shard(of.shard()).placement.steward;
     let Some(session) = ctx.peers.responsive(steward, ctx.now) else { return false };
@@ -121,17 +46,14 @@ fn ask_steward(
     true
 }
 
-/// Answers `TryAgain` for the keys whose owners have been silent for `patience`.
+/// Answers `TryAgain` for the keys whose stewards have been silent for `patience`.
 pub fn refuse_stalled(ctx: &mut Context, lookups: &mut Lookups, patience: Duration) {
     if ctx.map.shards.is_empty() {
         return;
     }
     for part in 0..lookups.len() {
         let placement = ctx.shard(lookups.fingerprint(part, &ctx.map.settings).shard()).placement;
-        if lookups.is_open(part)
-            && placement.owned
-            && ctx.peers.is_silent(placement.steward, ctx.now, patience)
-        {
+        if lookups.is_open(part) && ctx.peers.is_silent(placement.steward, ctx.now, patience) {
             lookups.set(part, Answer::Unavailable(Error::TryAgain));
             ctx.counters.lookups_unavailable += 1;
         }
@@ -191,43 +113,6 @@ impl Origin {
         });
     }
 
-    /// Takes in the buckets of a direct read. Their slots count once a [circle](super::circles) lets them.
-    pub fn buckets_read(
-        &mut self,
-        ctx: &mut Context,
-        request: RequestId,
-        server: ServerId,
-        buckets: Option<&[u8]>,
-    ) {
-        let Some((lookups, part)) = self.open(request) else { return };
-        let of = lookups.fingerprint(part, &ctx.map.settings);
-        let (shard, asked) = (ctx.shard(of.shard()), lookups.asked(part).expect("the key is open"));
-        let counts = shard.is_same_since(asked.version) && ctx.holds_lease();
-        let Some(buckets) = buckets.filter(|_| counts) else { return self.retry(ctx, request) };
-        let seen = sighting(ctx.map.layout(of.shard()), of.tag(), buckets);
-        // The server's clock came just before the buckets.
-        let is_leased = ctx.holds_tables_lease(shard.placement.steward, server);
-        let Some(seen) = seen.filter(|_| is_leased) else {
-            return self.leave_to_steward(ctx, request);
-        };
-        match upheld(Rule::CircleAfterSlot) || !seen.is_settled(&self.checks.watermarks, shard) {
-            true => self.checks.add(request, (server, shard), seen),
-            false => self.found_among(ctx, request, seen.slots),
-        }
-    }
-
-    /// Only the steward can tell damage in one table from a change that has not reached the other, or
-    /// say what has replaced a copy.
-    pub(super) fn leave_to_steward(&mut self, ctx: &mut Context, request: RequestId) {
-        if let Some(Running { work: Work::Lookups(lookups), .. }) =
-            self.jobs.get_mut(split(request).0)
-            && lookups.is_open(split(request).1)
-            && !ask_steward(ctx, &mut self.shared, lookups, request)
-        {
-            self.retry(ctx, request);
-        }
-    }
-
     /// Tries slots in turn, the lost ones last.
     pub(super) fn found_among(
         &mut self,
@@ -256,8 +141,7 @@ impl Origin {
     #[inline]
     pub fn found(&mut self, ctx: &mut Context, request: RequestId, slot: Slot) {
         let (id, part) = split(request);
-        let Some(Running { work: Work::Lookups(lookups), locating, .. }) = self.jobs.get_mut(id)
-        else {
+        let Some(Running { work: Work::Lookups(lookups), .. }) = self.jobs.get_mut(id) else {
             return;
         };
         if lookups.asked(part).is_none() {
@@ -278,13 +162,6 @@ impl Origin {
         let version = asked.version;
         if slot.size() >= LARGE {
             return self.large.push(request, slot);
-        }
-        if self.hand_off.wanted
-            && !lookups.was_fetched
-            && let Locating::Slots(count) = locating
-        {
-            *count += 1;
-            return self.hand_off.slots.push((request, slot));
         }
         lookups.expect(slot.size());
         if let Err(why) = ctx.read_known_record(slot, version, Reader::Lookup(request)) {

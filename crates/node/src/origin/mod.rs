@@ -3,8 +3,6 @@
 
 mod admission;
 mod audit;
-mod circles;
-mod hand_off;
 mod large_reads;
 mod lookup;
 mod orphans;
@@ -15,13 +13,12 @@ mod shared_reads;
 mod shedding;
 mod slices;
 mod stalled;
-mod vouchers;
 mod write;
 
 use std::ops::Range;
 use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, RequestId, ShardId};
+use hotshard_format::ids::{Incarnation, RequestId};
 use hotshard_format::peer::Message;
 use hotshard_format::record::{Content, Record};
 use hotshard_format::rules::{Rule, upheld};
@@ -29,11 +26,10 @@ use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, REQUEST_LIMIT};
 use hotshard_format::write::Error;
 use hotshard_map::Space;
+use hotshard_reader::{Held, SHALLOW};
 use rustc_hash::FxHashMap;
 
 use self::admission::{Admission, Pass, Quota};
-use self::circles::Checks;
-use self::hand_off::{HandOff, Locating};
 use self::large_reads::{LARGE, LargeReads};
 use self::orphans::Orphans;
 use self::parked::Parked;
@@ -43,7 +39,6 @@ use self::shared_reads::SharedReads;
 use self::shedding::Shedding;
 use self::slices::Slices;
 use self::stalled::Stalls;
-use self::vouchers::Vouchers;
 use self::write::Writing;
 use crate::channel::scheduler::Jobs;
 use crate::context::Context;
@@ -60,7 +55,6 @@ const STORES: usize = 1;
 /// The class of the batches whose callers have more than `SHALLOW` lookups under way. They queue apart,
 /// so that a caller who asks for little does not wait behind those who ask for much.
 const DEEP: usize = 3;
-const SHALLOW: usize = 256;
 
 fn request_of(job: u64, part: usize) -> RequestId {
     RequestId(job << PART_BITS | part as u64)
@@ -75,7 +69,6 @@ struct Running {
     arrived: Moment,
     deadline: Moment,
     pass: Pass,
-    locating: Locating,
     work: Work,
 }
 
@@ -113,16 +106,13 @@ pub struct Origin {
     soon_at: Moment,
     parked: Parked,
     shared: SharedReads,
-    vouchers: Vouchers,
-    checks: Checks,
     large: LargeReads,
     pages: scan::PageTurns,
-    pub hand_off: HandOff,
     /// For a lookup whose tag several slots have, those still to try.
     candidates: FxHashMap<RequestId, Vec<Slot>>,
     orphans: Orphans,
-    /// Lookups made directly in the pool since the last report.
-    pub direct: FxHashMap<ShardId, u32>,
+    /// The lookups that the reader has.
+    pub with_reader: Held,
     pub done: Vec<(Ticket, Done)>,
 }
 
@@ -143,10 +133,8 @@ impl Origin {
         self.admissions[0].has_started() || self.admissions[DEEP].has_started()
     }
 
-    /// While batches are handed off, some are taken to be with a fetcher.
     pub fn jobs(&self) -> Jobs {
-        let any_started =
-            self.hand_off.wanted || self.admissions.iter().any(Admission::has_started);
+        let any_started = self.admissions.iter().any(Admission::has_started);
         Jobs { under_way: self.jobs.len(), any_started, all_single: self.batches == 0 }
     }
 
@@ -165,17 +153,11 @@ impl Origin {
             Job::Lookups(lookups) if lookups.unanswered() == 0 => {
                 return self.done.push((ticket, Done::Lookups(lookups)));
             }
-            Job::Lookups(lookups) if !self.takes_batch(&lookups, ctx.now, deadline) => {
-                ctx.counters.lookups_shed += lookups.unanswered() as u64;
-                return self
-                    .done
-                    .push((ticket, failed(ctx, Work::Lookups(lookups), Error::TryAgain)));
-            }
             Job::Lookups(lookups) => {
                 if lookups.depth() <= SHALLOW {
                     self.slices.make_way(ctx.now);
                 }
-                lookups.claim(!self.hand_off.wanted);
+                lookups.claim();
                 lookups.prefetch_shards(&ctx.map);
                 (lookups.unanswered(), Work::Lookups(lookups))
             }
@@ -205,26 +187,32 @@ impl Origin {
         match open.then(admit).flatten() {
             Some(pass) => {
                 self.batches += usize::from(work.is_batch());
-                let running = Running {
-                    ticket,
-                    arrived: ctx.now,
-                    deadline,
-                    pass,
-                    locating: Locating::Slots(0),
-                    work,
-                };
+                let running = Running { ticket, arrived: ctx.now, deadline, pass, work };
                 self.jobs.insert(id, running);
                 self.next_deadline = self.next_deadline.min(deadline);
-                ctx.scheduler.job_arrived(self.jobs.len(), ctx.now, deadline);
+                ctx.scheduler.job_arrived(
+                    self.jobs.len() + self.with_reader.batches,
+                    ctx.now,
+                    deadline,
+                );
             }
             None => self.done.push((ticket, failed(ctx, work, Error::TryAgain))),
         }
     }
 
+    /// Whether an overload leaves room for a new batch, here or in the reader.
     #[inline]
-    fn takes_batch(&mut self, lookups: &Lookups, now: Moment, deadline: Moment) -> bool {
-        let deep = if lookups.depth() > SHALLOW { self.admissions[DEEP].weight() } else { 0 };
-        self.shedding.takes_batch(deadline - now, self.admissions[0].weight() + deep, now)
+    pub fn takes_batch(&mut self, lookups: &Lookups, now: Moment, deadline: Moment) -> bool {
+        let deep = if lookups.depth() > SHALLOW {
+            self.admissions[DEEP].weight() + self.with_reader.deep
+        } else {
+            0
+        };
+        self.shedding.takes_batch(
+            deadline - now,
+            self.admissions[0].weight() + self.with_reader.shallow + deep,
+            now,
+        )
     }
 
     /// Does what does not wait for a round.
@@ -232,7 +220,6 @@ impl Origin {
         if ctx.now >= self.next_deadline {
             self.expire(ctx);
         }
-        self.check_circles(ctx);
         self.large.limit(ctx.pool.bulk_window());
         self.start_large_reads(ctx);
         self.read_pages(ctx);
@@ -246,7 +233,11 @@ impl Origin {
         self.set_stalled_aside(ctx);
         let queueing = || ctx.peers.queueing(ctx.now) + ctx.pool.queueing();
         let [others, stores, bulk, deep] = &mut self.admissions;
-        self.shedding.watch(queueing, others.weight() + deep.weight(), ctx.now);
+        self.shedding.watch(
+            queueing,
+            others.weight() + deep.weight() + self.with_reader.shallow + self.with_reader.deep,
+            ctx.now,
+        );
         // Waiting here costs nothing, while a steward would have to keep trying each write.
         let is_congested = ctx.pool.is_congested(ctx.now);
         others.hold_back(is_congested, false, ctx.now);
@@ -322,8 +313,8 @@ impl Origin {
             return;
         };
         for part in self.slices.cut(id, parts, ctx.now) {
-            let (request, sharing) = (request_of(id, part), (&mut self.shared, &mut self.vouchers));
-            if !lookup::ask(ctx, sharing, &mut self.direct, lookups, request) {
+            let request = request_of(id, part);
+            if !lookup::ask(ctx, &mut self.shared, lookups, request) {
                 self.parked.push(request);
             }
         }
@@ -338,13 +329,7 @@ impl Origin {
         let sent = match &mut running.work {
             Work::Lookups(lookups) => {
                 self.candidates.remove(&request);
-                lookup::ask(
-                    ctx,
-                    (&mut self.shared, &mut self.vouchers),
-                    &mut self.direct,
-                    lookups,
-                    request,
-                )
+                lookup::ask(ctx, &mut self.shared, lookups, request)
             }
             Work::Write(writing) => match writing.send(ctx, request, running.deadline) {
                 Ok(sent) => sent,
@@ -463,7 +448,6 @@ impl Origin {
     /// The session with `steward` has ended, so no more replies will come from it.
     pub fn steward_gone(&mut self, ctx: &mut Context, steward: Incarnation) {
         self.shared.forget(steward);
-        self.vouchers.forget(steward);
         for (id, running) in self.jobs.iter_mut() {
             for part in running.work.parts_sent_to(steward) {
                 if running.work.may_have_applied() {

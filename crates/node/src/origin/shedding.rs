@@ -44,6 +44,8 @@ pub struct Shedding {
 #[derive(Debug)]
 struct Limit {
     window: usize,
+    /// That of the batches for whose sake it began.
+    haste: f64,
     last_refusal: Moment,
     /// When the window began, or was last at its least.
     proved_from: Moment,
@@ -66,8 +68,8 @@ impl Shedding {
     pub fn takes_batch(&mut self, within: Duration, under_way: usize, now: Moment) -> bool {
         let haste = within.max(LEAST_TARGET).as_secs_f64().recip();
         self.haste += (haste - self.haste) / RECENT;
-        let is_hurried = haste * UNHURRIED >= self.haste;
         let Some(limit) = &mut self.limit else { return true };
+        let is_hurried = haste * UNHURRIED >= self.haste.max(limit.haste);
         if !is_hurried {
             limit.bypassed = limit.bypassed.max(under_way);
             return true;
@@ -120,6 +122,7 @@ impl Shedding {
         } else if now - *self.too_long_since.get_or_insert(now) >= PERSISTENCE || self.is_on() {
             let first = Limit {
                 window: under_way,
+                haste: self.haste,
                 last_refusal: now,
                 proved_from: now,
                 refuses_writes: false,

@@ -173,11 +173,6 @@ impl Steward {
         writes.publish(ctx, &mut parts);
     }
 
-    /// Whether changes are on their way to the tables, so that readers meet them unsettled until the answers are in.
-    pub fn is_swapping(&self) -> bool {
-        self.log.is_swapping()
-    }
-
     /// When the writes that have gathered are to get their proof.
     pub fn proof_due(&self, ctx: &Context) -> Moment {
         self.writes.inbox.proof_due(ctx)
@@ -187,6 +182,18 @@ impl Steward {
     pub fn cycle_due(&self, ctx: &Context) -> Moment {
         let Writes { inbox, queues, .. } = &self.writes;
         if inbox.is_empty() && !queues.has_ready() { Moment::NEVER } else { inbox.cycle_due(ctx) }
+    }
+
+    /// Tells a reader where these fingerprints' keys are.
+    pub fn locate(
+        &mut self,
+        ctx: &mut Context,
+        peer: crate::channel::session::Peer,
+        parcel: u64,
+        fingerprints: &[u8],
+    ) {
+        self.rebuilder.note_lookups(ctx.now);
+        self.reads.locate_all(ctx, &mut self.shards, (peer, parcel), fingerprints);
     }
 
     /// Does the work that requests wait for.

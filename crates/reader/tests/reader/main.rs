@@ -2,11 +2,13 @@
 
 mod pool;
 
+use hotshard_format::Fingerprint;
 use hotshard_format::ids::{MapVersion, ServerId};
+use hotshard_format::location::Location;
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_format::time::UnixMillis;
-use hotshard_reader::Lookups;
+use hotshard_reader::{Lookups, Route};
 use hotshard_wire::region;
 
 use crate::pool::{Pool, START};
@@ -20,7 +22,11 @@ fn record(key: &str) -> Record<'_> {
 
 /// The key `a` is in its home with this version, and `b` in its home since before the start.
 fn pool(version: u64) -> Pool {
-    let mut pool = Pool::new();
+    pool_by(Route::Auto, version)
+}
+
+fn pool_by(route: Route, version: u64) -> Pool {
+    let mut pool = Pool::new(route);
     pool.put("a", record("a"), Pool::places("a")[0], version);
     pool.put("b", record("b"), Pool::places("b")[0] + 1, START);
     pool
@@ -103,12 +109,68 @@ fn nothing_counts_without_the_stewards_lease() {
 }
 
 #[test]
+fn nothing_counts_if_the_lease_ends_or_a_freeze_shows_before_the_circle_is_back() {
+    let changes: [fn(&mut Pool, usize); 2] = [
+        |pool, _| pool.is_leased = false,
+        |pool, _| pool.missed = std::time::Duration::from_millis(9),
+    ];
+    for change in changes {
+        assert_eq!(shown(pool(START).look_up(&["a", "c"], change)), (vec!["open"; 2], 2));
+    }
+}
+
+#[test]
+fn a_key_that_comes_again_costs_one_cell_until_it_changes() {
+    let (mut pool, [home, overflow]) = (pool(START), Pool::places("a"));
+    let cost = |pool: &mut Pool| (calmly(pool, &["a"]), pool.verbs - CIRCLE_VERBS);
+    assert_eq!([(); 3].map(|_| cost(&mut pool).1), [2, 2, 1]);
+    assert_eq!(pool.bytes, 32 + 3 * 8);
+    pool.put("a", Record { value: b"other", ..record("a") }, home, START);
+    let (lookups, _) = pool.look_up(&["a"], |_, _| {});
+    assert_eq!(lookups.content(0).unwrap().unwrap().value, b"other");
+    pool.set_slot(home, Slot::UNUSED);
+    pool.put("a", record("a"), overflow, START);
+    assert_eq!([(); 2].map(|_| cost(&mut pool).0), [(vec!["value"], 4), (vec!["value"], 2)]);
+    pool.set_slot(overflow, Slot::UNUSED);
+    assert_eq!(cost(&mut pool).0.0, ["absent"]);
+}
+
+#[test]
+fn an_owner_spares_the_bucket_and_its_grant_the_question_too() {
+    let mut pool = pool_by(Route::Owner, START + 1);
+    pool.location = Some(Location::Granted(pool.slot_at(Pool::places("a")[0])));
+    let cost = |pool: &mut Pool| {
+        assert_eq!(calmly(pool, &["a"]), (vec!["value"], 2));
+        (pool.fingerprints, pool.verbs - CIRCLE_VERBS)
+    };
+    assert_eq!([(); 3].map(|_| cost(&mut pool)), [(1, 1), (1, 1), (0, 0)]);
+    assert_eq!(
+        pool.reader.as_mut().unwrap().copies_mut().invalidate(Fingerprint::of(b"a", 0, 1)),
+        1
+    );
+    pool.location = Some(Location::Absent);
+    assert_eq!(calmly(&mut pool, &["a"]).0, ["absent"]);
+}
+
+#[test]
+fn a_table_answers_for_an_owner_that_is_silent_or_does_not_know() {
+    let mut pool = pool_by(Route::Owner, START);
+    pool.location = Some(Location::Unknown);
+    assert_eq!(calmly(&mut pool, &["a"]), (vec!["value"], 3));
+    pool.location = None;
+    assert_eq!(
+        [(); 2].map(|_| calmly(&mut pool, &["b"])),
+        [(vec!["value"], 10), (vec!["value"], 2)]
+    );
+}
+
+#[test]
 fn an_unusual_key_costs_only_itself() {
     let cases: [fn(&mut Pool, u32); 6] = [
         |pool, at| pool.write(Pool::cell_offset(at), &[0; 32]),
         |pool, at| pool.write(Pool::cell_offset(at) + 9, &[0xAA]),
         |pool, at| _ = pool.put("a", record("another key"), at, START),
-        |pool, at| _ = pool.put("a", Record { value: &[0; 5000], ..record("a") }, at, START),
+        |pool, at| _ = pool.put("a", Record { value: &[0; 50_000], ..record("a") }, at, START),
         |pool, at| {
             let offset = pool.put("a", record("a"), at, START);
             pool.write(offset + 25, b"x");

@@ -1,17 +1,21 @@
 //! A host with four memory servers in vectors, and one shard whose table and segment lie on the first two.
 
+use std::time::Duration;
+
 use hotshard_format::Fingerprint;
 use hotshard_format::batch::Builder;
 use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::ids::{
     BatchNumber, Incarnation, MapVersion, Seat, SegmentId, ServerId, ShardId,
 };
+use hotshard_format::lease::Lease;
+use hotshard_format::location::Location;
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_format::table::{BUCKET_CELLS, CELL_BYTES, Checks, Geometry};
 use hotshard_format::time::{Moment, NotAhead, UnixMillis};
 use hotshard_map::*;
-use hotshard_reader::{Host, Lookups, ParcelId, Reach, Reader};
+use hotshard_reader::{Host, Lookups, Pace, ParcelId, Reach, Reader, Route};
 use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 
@@ -34,7 +38,15 @@ pub struct Pool {
     pub stuck: Option<ServerId>,
     /// It answers nothing, and the host does not know.
     pub silent: Option<ServerId>,
+    pub missed: Duration,
+    /// What the owner says of every key, if it answers.
+    pub location: Option<Location>,
+    /// What the last batch has asked for.
     pub verbs: usize,
+    pub bytes: u32,
+    pub fingerprints: usize,
+    pub reader: Option<Reader>,
+    asked: Vec<(ParcelId, usize)>,
     memories: [Vec<u8>; 4],
     checksums: Checksums,
     written: u32,
@@ -42,7 +54,10 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new() -> Self {
+    pub fn new(route: Route) -> Self {
+        let mut reader = Reader::new(route, 1 << 20);
+        reader.copies_mut().age(Moment(0), 1 << 20);
+        let (missed, location, bytes, fingerprints, asked) = Default::default();
         let mut map = Map { version: MapVersion(5), ..Map::default() };
         (map.settings.shards, map.settings.segment_bytes) = (1, 1 << 20);
         for id in 0..4 {
@@ -78,6 +93,12 @@ impl Pool {
         let (memories, checksums) = ([(); 4].map(|_| vec![0; 2 << 20]), Checksums::new(0));
         let is_leased = true;
         let mut pool = Self {
+            reader: Some(reader),
+            missed,
+            location,
+            bytes,
+            fingerprints,
+            asked,
             map,
             now,
             wall,
@@ -131,13 +152,19 @@ impl Pool {
         SEGMENT + u64::from(slot.offset())
     }
 
+    pub fn slot_at(&self, position: u32) -> Slot {
+        Slot::from_bytes(
+            *self.memories[0][Self::cell_offset(position) as usize..].first_chunk().unwrap(),
+        )
+    }
+
     pub fn post(&mut self, version: u64) {
         self.write(region::watermark(0), &Watermarks::post(&self.map, STEWARD, version));
     }
 
     /// One round and its results, which take a millisecond.
     pub fn round_trip(&mut self, reader: &mut Reader) {
-        reader.round(self);
+        reader.round(self, Pace::default());
         self.now.0 += MILLI;
         let away = [self.stuck, self.silent];
         for (server, reads, id) in
@@ -148,6 +175,12 @@ impl Pool {
                 reads.iter().flat_map(|&(at, length)| &memory[at as usize..][..length as usize]);
             reader.received(self, id, Some(&Vec::from_iter(results.copied())));
         }
+        for (id, keys) in std::mem::take(&mut self.asked) {
+            let mut locations = Vec::new();
+            let Some(location) = self.location else { continue };
+            (0..keys).for_each(|_| location.encode(&mut locations));
+            reader.received(self, id, Some(&locations));
+        }
         reader.poll(self);
     }
 
@@ -157,15 +190,15 @@ impl Pool {
         keys: &[&str],
         mut between: impl FnMut(&mut Self, usize),
     ) -> (Lookups, usize) {
-        let (mut reader, mut lookups) = (Reader::default(), Lookups::new());
+        let (mut reader, mut lookups) = (self.reader.take().unwrap(), Lookups::new());
         keys.iter().for_each(|key| lookups.push(key.as_bytes()).unwrap());
-        assert!(reader.takes(self, &lookups));
-        (self.verbs, self.sent) = Default::default();
-        reader.submit(7, lookups, Moment(self.now.0 + 20 * MILLI));
+        (self.verbs, self.bytes, self.fingerprints) = Default::default();
+        assert!(reader.submit(7, lookups, [self.now, Moment(self.now.0 + 20 * MILLI)]).is_none());
         for trips in 1.. {
             self.round_trip(&mut reader);
             if let Some(finished) = reader.finished.pop() {
                 assert!(finished.ticket == 7 && reader.is_empty());
+                self.reader = Some(reader);
                 return (finished.lookups, trips);
             }
             between(self, trips);
@@ -191,8 +224,30 @@ impl Host for Pool {
         &self.checksums
     }
 
-    fn is_leased(&self, _: Incarnation, _: ServerId) -> bool {
+    fn time_missed(&self) -> Duration {
+        self.missed
+    }
+
+    fn lease(&self, _: Incarnation) -> Option<Lease> {
+        self.is_leased.then(Lease::default)
+    }
+
+    fn upholds(&self, _: Lease, _: ServerId) -> bool {
         self.is_leased
+    }
+
+    fn window(&self) -> usize {
+        10_000
+    }
+
+    fn seat_of(&self, _: Incarnation) -> Option<Seat> {
+        Some(Seat(1))
+    }
+
+    fn ask(&mut self, _: Incarnation, fingerprints: &[u8], parcel: ParcelId) -> bool {
+        self.fingerprints += fingerprints.len() / 8;
+        self.asked.push((parcel, fingerprints.len() / 8));
+        true
     }
 
     fn doubted_from(&self) -> NotAhead {
@@ -205,6 +260,7 @@ impl Host for Pool {
 
     fn send(&mut self, server: ServerId, reads: &[Verb<'_>], parcel: ParcelId) -> bool {
         self.verbs += reads.len();
+        self.bytes += reads.iter().map(|read| read.range().1).sum::<u32>();
         self.sent.push((server, reads.iter().map(Verb::range).collect(), parcel));
         true
     }

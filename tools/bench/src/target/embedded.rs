@@ -10,6 +10,7 @@ use hotshard_client::{Config, Done, Job, Pipeline, Secret, Store, Tuning, less_h
 use serde::{Deserialize, Serialize};
 
 use super::Target;
+use crate::args::LookupRoute;
 
 /// How a generator calls the library.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -41,7 +42,7 @@ pub struct NodeSetup {
     pub unbatched_invalidations: bool,
     pub bulk_bytes_per_second: Option<u64>,
     pub gather: Duration,
-    pub reads_tables: bool,
+    pub route: LookupRoute,
     /// Without one, a process with a single core drives and any other has a pipeline.
     pub caller: Option<Caller>,
 }
@@ -66,10 +67,10 @@ impl NodeSetup {
         config.tuning = Tuning {
             guest: false,
             no_copies: self.no_copies,
-            reads_tables: self.reads_tables,
             unbatched_invalidations: self.unbatched_invalidations,
             bulk_bytes_per_second: self.bulk_bytes_per_second,
             gather: self.gather,
+            ..self.route.tuning()
         };
         hotshard_link::prefault_heap(self.memory_budget.min(self.most_prefaulted));
         let store = Store::join(config)?;

@@ -69,6 +69,12 @@ impl Stage {
             flags: shape.flags.clone(),
             ..Spec::new(program, dir)
         };
+        // A light load would take only one route, so the nodes take each in turn.
+        if !shape.flags.values().flatten().any(|flag| flag == "--route") {
+            for (node, route) in (0..spec.nodes).zip(["auto", "owner", "table"].iter().cycle()) {
+                spec.setup(Role::Node, node).flags.push(format!("--route={route}"));
+            }
+        }
         let all: Vec<Id> = [Role::Node, Role::MemoryServer, Role::Coordinator, Role::Ledger]
             .into_iter()
             .flat_map(|role| (0..spec.count(role)).map(move |index| (role, index)))

@@ -15,7 +15,7 @@ use crate::figures::Figures;
 const POLL: Duration = Duration::from_millis(250);
 const TOTALS: [&str; 5] =
     ["moves", "evictions", "segments_repaired", "segments_cleaned", "pool_bytes"];
-const COUNTERS: [&str; 14] = [
+const COUNTERS: [&str; 13] = [
     "catch_ups",
     "lookups_local",
     "lookups_direct",
@@ -26,7 +26,6 @@ const COUNTERS: [&str; 14] = [
     "repaired_bytes",
     "expirations",
     "hedges",
-    "lookups_handed_off",
     "lookups_shed",
     "peer_datagrams",
     "peer_frames",

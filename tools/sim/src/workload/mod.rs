@@ -19,7 +19,6 @@ use crate::world::{Event, World};
 /// The checker's work grows fast with the writes that are in doubt on one key at one time.
 const MOST_OPEN_WRITES: u32 = 5;
 const MOST_DOUBTFUL_WRITES: u32 = 8;
-/// Enough keys for a batch to be worth handing to a fetcher.
 const WIDE_BATCH: u64 = 60;
 const FLOOD_GAP: Nanos = 40 * MICRO;
 const BURST_GAP: Nanos = 150 * MICRO;
@@ -260,7 +259,7 @@ impl World {
                 false => self.begin_scan(n),
             };
         }
-        let job = match self.setup.fetchers && self.dice.percent(2) {
+        let job = match self.setup.wide_batches && self.dice.percent(2) {
             true => self.workload.random_job((5, 0), WIDE_BATCH, now, &mut self.dice),
             false => self.workload.usual_job(now, &mut self.dice),
         };

@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, assert_reaches, at, crash, cut, on, plan, server};
+use crate::script::{assert_passes, assert_reaches, at, by_tables, crash, cut, on, plan, server};
 
 /// The last node has no shards, and all nodes read the tables.
 fn pooled(seed: u64, servers: usize) -> (Plan, Host) {
@@ -21,18 +21,15 @@ fn island(hosts: &[Host], millis: u64) -> Vec<(Nanos, Who, Fault)> {
 }
 
 /// A guest hears late that a drain has replaced a table. It reads the old one, and has the new map before
-/// that server's replies.
+/// the circle's replies.
 pub fn reads_of_a_replaced_table(seed: u64) -> Plan {
     let (mut plan, guest) = pooled(seed, 4);
     let drained = Host::Server(seed as usize % 4);
     let hold = |others, millis| Fault::Hold { others, way: Way::In, span: millis * MILLI };
-    let acts = [
-        (0, Who::Subject, hold(Hosts::COORDINATORS, 250)),
-        (0, Who::Host(drained), Fault::Drain),
-        (200 * MILLI, Who::Subject, hold(Hosts::only(drained), 52)),
-    ];
-    plan.scenes = vec![at(300, Who::Host(guest), &acts)];
-    plan
+    let acts =
+        [(0, Who::Subject, hold(Hosts::COORDINATORS, 250)), (0, Who::Host(drained), Fault::Drain)];
+    (plan.setup.latency, plan.scenes) = (MILLI, vec![at(300, Who::Host(guest), &acts)]);
+    by_tables(plan)
 }
 
 /// A guest's direct reads are held up while tables grow, and the old ones' memory is used again.

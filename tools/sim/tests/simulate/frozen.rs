@@ -247,7 +247,11 @@ fn writes_that_come_while_no_server_answers_are_refused_in_time() {
         plan
     });
     // Only those that were under way when the servers stopped, or when they woke, may be unknown.
-    assert!(tally.counts["UNKNOWN"] * 10 < tally.counts["TRYAGAIN"], "{:#?}", tally.counts);
+    assert!(
+        tally.counts.get("UNKNOWN").unwrap_or(&0) * 10 < tally.counts["TRYAGAIN"],
+        "{:#?}",
+        tally.counts
+    );
 }
 
 #[test]
@@ -260,7 +264,7 @@ fn coordinators_that_restart_or_are_frozen_too_hide_no_freeze() {
 /// server left, they cannot delete what has expired.
 pub fn frozen_reader_of_expired_keys(seed: u64) -> Plan {
     let mut plan = plan(seed);
-    (plan.setup.guest, plan.setup.fetchers) = (true, seed.is_multiple_of(2));
+    (plan.setup.guest, plan.setup.wide_batches) = (true, seed.is_multiple_of(2));
     (plan.load.keys, plan.load.rate, plan.load.expiring_percent) = (100, 1500, 100);
     (plan.setup.servers, plan.load.write_percent, plan.load.span) = (2, 40, 1500 * MILLI);
     let stops = [(0, Who::Subject, Fault::Freeze(220 * MILLI))];
@@ -342,7 +346,7 @@ fn frozen_with_the_pool(mut plan: Plan, node: Host) -> Plan {
 /// Its leases for the tables still hold when it wakes.
 pub fn guest_frozen_with_the_pool(seed: u64) -> Plan {
     let mut plan = frozen(seed, Policy::Pooled, &[], Hosts(0), LONG);
-    (plan.setup.guest, plan.setup.fetchers) = (true, seed.is_multiple_of(2));
+    (plan.setup.guest, plan.setup.wide_batches) = (true, seed.is_multiple_of(2));
     frozen_with_the_pool(plan, Host::Node(3))
 }
 

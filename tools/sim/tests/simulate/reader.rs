@@ -1,25 +1,62 @@
-//! Lookups through the reader, which is off in all other scripts.
+//! What a lookup costs in calm times. The node answers whatever the reader leaves open, so only counts can show
+//! that the reader works.
 
+use hotshard_node::{Route, Tuning};
 use hotshard_sim::*;
 
-use crate::floors::{evicted_reader_of_a_stale_table, reads_of_a_replaced_table};
-use crate::script::assert_passes;
+use crate::script::{assert_passes, at, by_tables, plan, server};
 
-#[test]
-fn random_plans_pass_with_freezes_and_damaged_tables_too() {
-    let tally = assert_passes(9 * Theme::TURNS.len() as u64, |seed| {
-        let plan = Plan::random(seed).with_reader();
-        match seed / Theme::TURNS.len() as u64 % 3 {
-            0 => plan,
-            1 => plan.with_freezes(),
-            _ => plan.with_damaged_tables(),
-        }
+/// Each count for a lookup that the reader answered.
+fn calm(route: Route, write_percent: u64) -> impl Fn(&str) -> f64 {
+    let tally = assert_passes(4, |seed| {
+        let mut plan = plan(seed);
+        plan.setup.tuning = Tuning { route, ..Tuning::default() };
+        (plan.setup.shards, plan.setup.servers, plan.setup.first_buckets) = (4, 6, 64);
+        plan.load = Load { keys: 400, rate: 2000, write_percent, ..plan.load };
+        plan
     });
-    assert!(tally.counts["lookups_direct"] > tally.counts["lookups_referred"]);
+    let count = move |name: &str| {
+        tally.counts.get(&*format!("{name} under load")).map_or(0.0, |it| *it as f64)
+    };
+    let answered = count("lookups_direct") + count("lookups_owner") + count("lookups_local");
+    assert!(answered > 10_000.0);
+    move |name| count(name) / answered
 }
 
 #[test]
-fn an_old_map_gives_no_old_value() {
-    assert_passes(24, |seed| evicted_reader_of_a_stale_table(seed).with_reader());
-    assert_passes(24, |seed| reads_of_a_replaced_table(seed).with_reader());
+fn the_table_route_asks_no_steward_and_keeps_copies() {
+    let share = calm(Route::Table, 0);
+    assert!(share("lookups_referred") < 0.001 && share("lookups_served") < 0.001);
+    assert!(share("lookups_local") > 0.5);
+    // At so low a rate, most are for clocks and floor words.
+    assert!(share("pool_verbs") < 5.5);
+}
+
+#[test]
+fn the_owner_route_reads_no_table() {
+    let share = calm(Route::Owner, 0);
+    assert!(share("lookups_referred") < 0.001 && share("lookups_direct") < 0.001);
+    assert!(share("lookups_served") < 0.5);
+}
+
+#[test]
+fn writes_send_hardly_a_lookup_to_its_steward() {
+    for route in [Route::Auto, Route::Table, Route::Owner] {
+        assert!(calm(route, 30)("lookups_referred") < 0.01);
+    }
+}
+
+/// Both replicas of some records are damaged while readers have copies, and their keys are then put again.
+pub fn copies_of_lost_records(seed: u64) -> Plan {
+    let mut plan = by_tables(plan(seed));
+    plan.load = Load { rate: 1000, write_percent: 10, ..plan.load };
+    let damage = Fault::DamageLogs { harm: Harm::Zero(Which::First, 1 << 16), both: true };
+    let acts = [0, 1, 2].map(|nth| (0, server(nth), damage));
+    plan.scenes = vec![at(800, Who::Owner, &acts)];
+    plan
+}
+
+#[test]
+fn no_copy_outlives_a_lost_record_that_is_replaced() {
+    assert_passes(8, copies_of_lost_records);
 }

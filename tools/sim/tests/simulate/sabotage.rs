@@ -20,6 +20,7 @@ use crate::ids::{
     busy_counters, death_before_a_chunk_has_its_slot, records_lost_while_ids_spill,
     records_with_ids_lost, steward_in_the_past,
 };
+use crate::reader::copies_of_lost_records;
 use crate::script::{SEGMENT, assert_reaches, at, crash, cut, on, plan, run_without};
 use crate::watermarks::{
     late_word_of_a_catch_up, uneven_tables, uneven_tables_after_a_recovery,
@@ -223,6 +224,7 @@ rules! {
     deal_after_eviction: DealAfterEviction, steward_alone_with_a_circle;
     deal_after_retabling: DealAfterRetabling, table_lost_in_a_replay;
     report_when_done: ReportWhenDone, late_replay_of_a_pooled_shard;
+    one_slot_for_copies: OneSlotForCopies, copies_of_lost_records;
     voucher_in_order: VoucherInOrder, lost_invalidation;
     flush_before_reshape: FlushBeforeReshape, themed(Theme::Calm);
     keep_for_heir: KeepForHeir, last_index::moved;

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use hotshard_control::Policy;
 use hotshard_format::rules::{Rule, switch_off};
+use hotshard_node::{Route, Tuning};
 use hotshard_sim::*;
 
 pub const SEGMENT: u64 = 16 << 10;
@@ -23,7 +24,11 @@ pub fn plan(seed: u64) -> Plan {
         node_memory: 4 << 20,
         guest: false,
         policy: Policy::Static,
-        tuning: Default::default(),
+        tuning: Tuning {
+            route: [Route::Auto, Route::Table, Route::Owner][seed as usize % 3],
+            no_reader: seed % 5 == 4,
+            ..Tuning::default()
+        },
         id_memory: 60 * SECOND,
         latency: 100 * MICRO,
         commit: 2 * MILLI,
@@ -32,7 +37,7 @@ pub fn plan(seed: u64) -> Plan {
         work: 0,
         bandwidth: None,
         datagrams: None,
-        fetchers: false,
+        wide_batches: false,
         drift: false,
         old_servers: 0,
         reckless: false,
@@ -153,4 +158,10 @@ pub fn assert_reaches(paths: &[&str], times: u64, script: impl Fn(u64) -> Plan +
     });
     let (reached, counts) = (reached.into_inner(), tally.counts);
     assert!(reached >= times, "only {reached} of {most} runs reached {paths:?}: {counts:#?}");
+}
+
+/// The same plan, with readers that ask no owner. Otherwise its seed picks their route.
+pub fn by_tables(mut plan: Plan) -> Plan {
+    (plan.setup.tuning.route, plan.setup.tuning.no_reader) = (Route::Table, false);
+    plan
 }

@@ -4,12 +4,11 @@ use hotshard_sim::{Plan, Theme, run};
 
 use crate::script::{assert_passes, assert_reaches};
 
-const UNDER_LOAD: [&str; 9] = [
-    "batches that a fetcher gave back",
+const UNDER_LOAD: [&str; 8] = [
     "jobs queued for admission",
     "large reads queued",
     "shedding batches",
-    "lookups_handed_off",
+    "lookups_referred",
     "moves for load",
     "pool links congested",
     "pacing rounds",

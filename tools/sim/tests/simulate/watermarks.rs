@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, at, crash, on, plan, server};
+use crate::script::{assert_passes, at, by_tables, crash, on, plan, server};
 
 /// All nodes read a few keys from the tables, with no copies.
 fn pooled(seed: u64) -> Plan {
@@ -81,6 +81,7 @@ fn a_write_outlasts_a_table_that_is_paused_or_dead() {
 
 #[test]
 fn watermarks_settle_most_reads_of_keys_that_are_often_written() {
-    let counts = assert_passes(8, pooled).counts;
-    assert!(counts["lookups_owner"] * 8 < counts["lookups_direct"], "{counts:#?}");
+    let counts = assert_passes(8, |seed| by_tables(pooled(seed))).counts;
+    let direct = counts["lookups_direct"];
+    assert!(counts.get("lookups_referred").unwrap_or(&0) * 8 < direct, "{counts:#?}");
 }

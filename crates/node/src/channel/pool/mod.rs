@@ -3,8 +3,6 @@
 mod backlog;
 mod server;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use hotshard_format::MAX_VALUE;
@@ -84,8 +82,6 @@ pub trait Token: Default {
 #[derive(Debug, Default)]
 pub struct Pool<T> {
     servers: Vec<Server<T>>,
-    /// The map's rows for them.
-    rows: Arc<BTreeMap<ServerId, hotshard_map::Server>>,
     seat: Seat,
     me: Incarnation,
     /// Breaks ties between replicas.
@@ -157,6 +153,11 @@ impl<T: Token> Pool<T> {
         server.is_none_or(|server| !server.ready || server.slow && server.has_stopped(now))
     }
 
+    /// For how long a server that is ready has owed a reply and sent none.
+    pub fn silence(&self, id: ServerId, now: Moment) -> Option<Duration> {
+        self.position(id).map(|at| &self.servers[at]).filter(|it| it.ready).map(|it| it.waited(now))
+    }
+
     /// Whether new lookups should wait. One full link is no reason, since the other replicas can be
     /// read, and neither is a server that has stopped.
     pub fn is_congested(&self, now: Moment) -> bool {
@@ -199,7 +200,7 @@ impl<T: Token> Pool<T> {
         length: u32,
         token: T,
     ) -> Result<(), Unreadable> {
-        let (server, offset) = self.best_replica(map, at, |_| 0)?;
+        let (server, offset) = self.best_replica(map, at)?;
         if !self.servers[server].takes(&token)
             || token.refused_at().is_some() && self.lacks_room_for(length)
         {
@@ -219,14 +220,8 @@ impl<T: Token> Pool<T> {
     }
 
     /// The replica that is likely to answer first: its server's place in the pool, and the offset there.
-    /// `planned` gives, by a server's place, the reads that it will get by other links.
     #[inline]
-    pub fn best_replica(
-        &mut self,
-        map: &Map,
-        at: Address,
-        planned: impl Fn(usize) -> usize,
-    ) -> Result<(usize, u64), Unreadable> {
+    fn best_replica(&mut self, map: &Map, at: Address) -> Result<(usize, u64), Unreadable> {
         let segment = map.segment(at.segment).filter(|segment| segment.born == at.born);
         let replicas = &segment.ok_or(Unreadable::ForNow)?.replicas;
         if replicas.is_empty() {
@@ -241,8 +236,7 @@ impl<T: Token> Pool<T> {
             let trouble =
                 trouble + usize::from(server.late) + 4 * usize::from(bad == Some(replica.server));
             let far = usize::from(side.is_some() && side != map.side_of(replica.server));
-            let cost = (trouble << 40 | far << 39 | (server.outstanding + planned(position)) << 1)
-                + (which ^ self.turn);
+            let cost = (trouble << 40 | far << 39 | server.outstanding << 1) + (which ^ self.turn);
             let is_readable = server.ready && !map.owes(at.segment, replica.server);
             is_readable.then_some((cost, position, replica.offset + u64::from(at.offset)))
         });
@@ -260,7 +254,7 @@ impl<T: Token> Pool<T> {
                 break;
             }
             if let Some(at) = token.address()
-                && let Ok((other, offset)) = self.best_replica(map, at, |_| 0)
+                && let Ok((other, offset)) = self.best_replica(map, at)
                 && self.servers[other].is_healthy()
                 && !self.servers[other].is_full(1)
                 && !self.lacks_room_for(*length)
@@ -299,9 +293,6 @@ impl<T: Token> Pool<T> {
             }
         }
         self.servers.iter_mut().for_each(|server| server.version = map.version);
-        if *self.rows != map.servers {
-            self.rows = Arc::new(map.servers.clone());
-        }
     }
 
     #[inline]
@@ -467,16 +458,6 @@ impl<T: Token> Pool<T> {
         self.servers.len()
     }
 
-    pub fn rows(&self) -> Arc<BTreeMap<ServerId, hotshard_map::Server>> {
-        self.rows.clone()
-    }
-
-    /// An empty list for each server, in the order of their places, with room for its share of `reads`.
-    pub fn no_reads<R>(&self, reads: usize) -> Vec<(ServerId, Vec<R>)> {
-        let share = reads * 3 / 2 / self.servers.len().max(1);
-        self.servers.iter().map(|server| (server.id, Vec::with_capacity(share))).collect()
-    }
-
     /// Whether a lookup waits for verbs that have not left.
     pub fn holds_up_lookups(&self) -> bool {
         self.servers.iter().any(|server| server.hurried)
@@ -498,6 +479,16 @@ impl<T: Token> Pool<T> {
     /// The same for one server.
     pub fn queueing_at(&self, id: ServerId) -> Duration {
         self.position(id).map_or(Duration::ZERO, |at| self.servers[at].queueing())
+    }
+
+    /// Among the servers that are not late and have not stopped: the round trip of the farthest with no queue,
+    /// and the age of the oldest frame that has no answer.
+    pub fn waits(&self, now: Moment) -> (Duration, Duration) {
+        let usual = self
+            .servers
+            .iter()
+            .filter(|it| it.ready && !it.late && !(it.slow && it.has_stopped(now)));
+        usual.map(|it| it.waits(now)).fold(Default::default(), |a, b| (b.0.max(a.0), b.1.max(a.1)))
     }
 
     /// The longest that frames have kept standing in the queue of a server that is in use.

@@ -183,6 +183,12 @@ impl<T: Token> Server<T> {
         self.round_trip.saturating_sub(self.least_round_trip.unwrap_or_default())
     }
 
+    /// Its shortest round trip, and the age of its oldest frame.
+    pub fn waits(&self, now: Moment) -> (Duration, Duration) {
+        let oldest = self.sent.front().map_or(Duration::ZERO, |sent| now - sent.at);
+        (self.least_round_trip.unwrap_or_default(), oldest)
+    }
+
     pub fn recycle(&mut self, tokens: Tokens<T>) {
         if self.spare.len() < 16 {
             self.spare.push(tokens);

@@ -72,7 +72,6 @@ pub struct Terms {
     pub grantable: Grantable,
     /// See [`crate::channel::scheduler::Scheduler`].
     pub period: Duration,
-    pub needed_period: Duration,
     pub patience: Duration,
     pub looks_up: bool,
 }
@@ -340,7 +339,6 @@ impl Session {
             answers_lease: given.answers.asked.0.into(),
             tables_lease: given.tables.asked.0.into(),
             period: (terms.period.as_micros() as u16).into(),
-            needed_period: (terms.needed_period.as_micros() as u16).into(),
             flags,
         }
     }
@@ -485,11 +483,10 @@ impl Session {
 
     /// Whether the peer should be sent a cached value, and not only the slot that it can read it by.
     /// A hot steward's values can fill its network link, and the appends and proposals that would
-    /// move its shards away then queue behind them. A copy is worth that, within a bound.
+    /// move its shards away then queue behind them.
     #[inline]
-    pub fn has_room_for_value(&self, bytes: usize, is_copy: bool, now: Moment) -> bool {
-        bytes <= SHORT_VALUE
-            || self.kept_bytes < BACKED_UP.1 && (is_copy || self.lag(now) <= BACKED_UP.0)
+    pub fn has_room_for_value(&self, bytes: usize, now: Moment) -> bool {
+        bytes <= SHORT_VALUE || self.kept_bytes < BACKED_UP.1 && self.lag(now) <= BACKED_UP.0
     }
 
     pub fn audit(&self) {

@@ -56,10 +56,6 @@ impl Log {
         ctx.pool_is_due |= self.get(number.next()).is_none_or(|next| next.at > at);
     }
 
-    pub fn is_swapping(&self) -> bool {
-        self.published < self.committed
-    }
-
     pub(super) fn owes_swap(&mut self, number: BatchNumber) {
         self.get(number).expect("a batch with a missed change is not finished").swaps += 1;
     }

@@ -1,6 +1,7 @@
 //! Answering lookups from the index and the value cache.
 
 pub mod cache;
+mod locate;
 pub mod scan;
 pub mod sketch;
 
@@ -12,6 +13,7 @@ use hotshard_format::record::Record;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
+use hotshard_reader::Copies;
 
 use self::sketch::Sketch;
 use super::log::Log;
@@ -19,7 +21,6 @@ use super::shard::{STRIDE, ShardState, Shards};
 use super::{Asker, Waiter};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::copies::Sharer;
 use crate::owned_record::OwnedRecord;
 use crate::pace::Pace;
 use crate::purpose::Reader;
@@ -43,6 +44,8 @@ pub struct Reads {
     /// The bytes that the value caches may still take.
     room: u64,
     warming: Pace,
+    /// Kept for its memory.
+    locations: Vec<u8>,
 }
 
 impl Reads {
@@ -85,53 +88,27 @@ impl Reads {
         {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
-        // A lookup that gets a copy will not come again, so it is no reason to move the shard.
-        if let Some(granted) = self.answer_from_cache(ctx, shard, asker, of) {
-            shard.load.lookups += u32::from(!granted);
-            ctx.counters.lookups_served += 1;
-        } else {
+        if Self::answer_from_cache(ctx, shard, asker, of).is_none() {
             self.answer_from_index(ctx, shard, asker, of);
         }
     }
 
-    /// If the key is cached, answers and says whether it granted a copy.
     #[inline]
     fn answer_from_cache(
-        &self,
         ctx: &mut Context,
         shard: &mut ShardState,
         Asker { peer, request }: Asker,
         of: Fingerprint,
-    ) -> Option<bool> {
+    ) -> Option<()> {
         let cached = shard.cache.get_mut(of.tag())?;
         cached.requested();
-        let (length, now) = (cached.record.get().value.len(), ctx.now);
-        let link = ctx.peers.session(peer);
-        let [has_room_for_value, has_room_for_copy] = [false, true].map(|is_copy| {
-            link.as_ref().is_none_or(|link| link.has_room_for_value(length, is_copy, now))
-        });
-        let granted = cached.read(ctx, self.horizon)
-            && has_room_for_copy
-            && shard.grants_copies()
-            && ctx.config.tuning.grants_copies()
-            && !shard.is_changing(of.tag());
-        let cached = shard.cache.get_mut(of.tag())?;
-        if granted {
-            cached.share_with(peer.seat);
-            ctx.counters.grants += 1;
-        }
-        if !granted
-            && !has_room_for_value
-            && let Some(&[(_, slot)]) = shard.index.find(of.tag()).as_deref()
-        {
-            ctx.peers.send(peer, &Message::Found(request, slot));
-        } else {
-            let (Record { key, kind, value, expires, .. }, grant) =
-                (cached.record.get(), granted.then_some(of));
-            ctx.peers.send(peer, &Message::Value { request, key, kind, value, expires, grant });
-            ctx.counters.cache_hits += 1;
-        }
-        Some(granted)
+        let (Record { key, kind, value, expires, .. }, now) = (cached.record.get(), ctx.now);
+        ctx.peers.session(peer).filter(|link| link.has_room_for_value(value.len(), now))?;
+        ctx.peers.send(peer, &Message::Value { request, key, kind, value, expires });
+        shard.load.lookups += 1;
+        ctx.counters.lookups_served += 1;
+        ctx.counters.cache_hits += 1;
+        Some(())
     }
 
     #[inline]
@@ -150,9 +127,8 @@ impl Reads {
         let reply = match found[..] {
             [] => Message::Absent(asker.request),
             [(_, slot)] => {
-                if self.sketch.sees(of) && self.may_warm(slot.size(), ctx.now) {
-                    // If the read cannot be made now, the key's next lookups will try again.
-                    let _ = ctx.read_record(slot, Reader::Cache(of, slot));
+                if shard.cache.get(of.tag()).is_none() {
+                    self.warm_if_hot(ctx, of, slot);
                 }
                 Message::Found(asker.request, slot)
             }
@@ -161,6 +137,14 @@ impl Reads {
         ctx.peers.send(asker.peer, &reply);
         shard.load.lookups += 1;
         ctx.counters.lookups_served += 1;
+    }
+
+    #[inline]
+    fn warm_if_hot(&mut self, ctx: &mut Context, of: Fingerprint, slot: Slot) {
+        if self.sketch.sees(of) && self.may_warm(slot.size(), ctx.now) {
+            // If the read cannot be made now, the key's next lookups will try again.
+            let _ = ctx.read_record(slot, Reader::Cache(of, slot));
+        }
     }
 
     fn may_warm(&mut self, bytes: u32, now: Moment) -> bool {
@@ -211,7 +195,7 @@ impl Reads {
     /// Follows the number of shards that this node has.
     pub fn set_horizon(&mut self, ctx: &Context, shards: usize) {
         // Other nodes are taken to have room for as many copies as this one.
-        let lookups = LOOKUPS_FOR_PLACE * Sharer::places(ctx.config.memory_budget);
+        let lookups = LOOKUPS_FOR_PLACE * Copies::places(ctx.config.memory_budget);
         self.horizon = (lookups * shards / ctx.map.shards.len().max(1)) as u32;
     }
 }

@@ -85,7 +85,14 @@ impl WriteStep<'_> {
                 }
                 (State::of(self.ctx, record), Some((position, slot)))
             }
-            _ => (State::default(), self.shard.vacancy(self.id.of.tag())),
+            _ => {
+                // A reader may still have a copy of a record that is lost.
+                let proof = upheld(Rule::OneSlotForCopies).then(|| self.ctx.checksums.of_key(&key));
+                let lost =
+                    all.clone().find(|(_, slot, _)| proof.is_some() && slot.proof() == proof);
+                let place = lost.map(|(position, slot, _)| (position, slot));
+                (State::default(), place.or_else(|| self.shard.vacancy(self.id.of.tag())))
+            }
         };
         state.take_notes(self.ctx, &key);
         self.ctx.counters.expirations += u64::from(state.expire(self.ctx.wall));

@@ -1,6 +1,4 @@
-//! The copies of hot keys on this node, and the sample of requests that shows which keys are hot.
-
-mod sharer;
+//! What callers' threads need of the node's state, and the sample of requests that they take for it.
 
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -9,23 +7,21 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 use hotshard_format::time::{NotAhead, Now, UnixMillis};
 use hotshard_map::Settings;
 
-pub use self::sharer::Sharer;
 use crate::Lookups;
 use crate::hot_keys::Sampler;
 
 /// What callers' threads share with the node's.
 #[derive(Default)]
-pub struct Copies {
+pub struct Mirror {
     settings: OnceLock<Settings>,
     /// By how many milliseconds the node last found its wall clock to be ahead.
     wall_ahead: AtomicI64,
     /// The time that has [passed](hotshard_map::Passed) for every node.
     passed: AtomicU64,
-    doubted_from: AtomicU64,
     pub(crate) sampler: Sampler,
 }
 
-impl Copies {
+impl Mirror {
     /// Samples a batch and works out its fingerprints, which spares the node's thread that work.
     pub fn prepare(&self, lookups: &mut Lookups, now: Now) {
         let Some(settings) = self.settings.get() else { return };
@@ -41,22 +37,12 @@ impl Copies {
         NotAhead(UnixMillis(own.max(self.passed.load(SeqCst))))
     }
 
-    /// The same, or the time of a peer if that is later.
-    #[inline]
-    pub(crate) fn doubted_from(&self, now: Now) -> NotAhead {
-        NotAhead(self.wall(now).0.max(UnixMillis(self.doubted_from.load(Relaxed))))
-    }
-
     pub(crate) fn follow_passed(&self, time: UnixMillis) {
         self.passed.store(time.0, SeqCst);
     }
 
     /// Tells callers' threads what the node has made of this reading of its clocks.
-    pub(crate) fn follow_wall(&self, now: Now, judging: NotAhead, doubted_from: NotAhead) {
-        let later = if doubted_from.0 > judging.0 { doubted_from.0.0 } else { 0 };
-        if self.doubted_from.load(Relaxed) != later {
-            self.doubted_from.store(later, Relaxed);
-        }
+    pub(crate) fn follow_wall(&self, now: Now, judging: NotAhead) {
         let ahead = now.wall.0.wrapping_sub(judging.0.0).cast_signed();
         if self.wall_ahead.load(Relaxed) != ahead {
             self.wall_ahead.store(ahead, Relaxed);

@@ -1,30 +1,24 @@
 //! Drives the real [`Node`] of each bidder, in turns that can be paused or killed at any step.
 
-mod fetcher;
-
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hotshard_format::time::{Moment, Now};
+use hotshard_format::time::Now;
 use hotshard_map::Counters;
-use hotshard_node::{
-    Config, Copies, Deadline, Done, Fetch, Fetcher, Io, Job, LinkId, Node, Phase, Ticket,
-};
+use hotshard_node::{Config, Deadline, Done, Io, Job, LinkId, Mirror, Node, Phase, Ticket};
 use hotshard_wire::{Identity, Role, frame};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-pub use self::fetcher::Parcel;
-use self::fetcher::is_fetchers;
 use crate::dice::{MICRO, MILLI, Nanos};
 use crate::host::{COORDINATORS, Host};
 use crate::net::{Packet, SocketId};
 use crate::world::World;
 
+#[allow(clippy::large_enum_variant)]
 pub enum Input {
     Packet(SocketId, Packet),
     Job(Ticket, Job, Deadline),
-    Fetch(Fetch),
     Leave,
 }
 
@@ -34,9 +28,6 @@ pub enum Output {
     Frame(LinkId, Vec<u8>),
     Datagram(LinkId, Vec<u8>),
     Complete(Ticket, Done),
-    /// Batches for the fetcher, and one that the fetcher is done with.
-    Fetch(Fetch),
-    Fetched(Ticket, Done),
 }
 
 #[derive(Default)]
@@ -62,10 +53,6 @@ impl Io for Outputs {
         self.0.push_back(Output::Datagram(link, body.into()));
     }
 
-    fn fetch(&mut self, fetch: Fetch) {
-        self.0.push_back(Output::Fetch(fetch));
-    }
-
     fn complete(&mut self, ticket: Ticket, done: Done) {
         self.0.push_back(Output::Complete(ticket, done));
     }
@@ -73,10 +60,7 @@ impl Io for Outputs {
 
 pub struct NodeProcess {
     pub node: Node,
-    pub copies: Arc<Copies>,
-    fetcher: Fetcher,
-    /// The deadlines of the fetcher's batches, by their tickets.
-    fetching: FxHashMap<u64, Moment>,
+    pub mirror: Arc<Mirror>,
     inbox: Vec<Input>,
     /// A clock reading from before a pause, and how many inputs had arrived by then.
     stale_reading: Option<(Now, usize)>,
@@ -134,14 +118,12 @@ impl World {
             remember_ids_for: Duration::from_nanos(self.setup.id_memory),
             tuning: self.setup.tuning,
         };
-        let copies = Arc::new(Copies::default());
-        let mut node = Node::new(config, copies.clone(), self.dice.any());
+        let mirror = Arc::new(Mirror::default());
+        let mut node = Node::new(config, mirror.clone(), self.dice.any());
         self.follower_for(n).into_iter().for_each(|follower| node.attach(follower));
         self.nodes[n] = Some(Box::new(NodeProcess {
             node,
-            fetcher: Fetcher::new(copies.clone()),
-            fetching: FxHashMap::default(),
-            copies,
+            mirror,
             inbox: Vec::new(),
             stale_reading: None,
             busy_until: 0,
@@ -186,11 +168,7 @@ impl World {
         }
         let spent = Duration::from_nanos(self.setup.cost * arrived as Nanos);
         process.node.add_busy(spent);
-        process.node.add_socket_time(spent);
-        if self.setup.fetchers && self.dice.percent(5) {
-            process.node.hand_off(self.dice.percent(80));
-        }
-        let next = process.node.poll(now, &mut process.unsent).min(process.poll_fetcher(now));
+        let next = process.node.poll(now, &mut process.unsent);
         let next = self.clocks[host.index()].when(next);
         let next = if inbox.is_empty() { next } else { 0 };
         let steps = arrived + process.unsent.0.len();
@@ -217,17 +195,10 @@ impl World {
     fn feed(&mut self, process: &mut NodeProcess, input: Input, now: Now) {
         let (socket, packet) = match input {
             Input::Job(ticket, job, by) => return process.node.submit(ticket, job, by, now),
-            Input::Fetch(fetch) => {
-                process.fetching.extend(fetch.batches.iter().map(|it| (it.ticket.0, it.deadline)));
-                return process.fetcher.submit(fetch, now);
-            }
             Input::Leave => return process.node.leave(),
             Input::Packet(socket, packet) => (socket, packet),
         };
         match (packet, process.links.get(&socket.0).copied()) {
-            (packet, Some(link)) if is_fetchers(link) => {
-                process.fetcher_receives(link, packet, now)
-            }
             (Packet::Hello(remote), _) => {
                 self.send(socket, Packet::Welcome(process.node.identity()));
                 match process.node.accepted(remote, now) {
@@ -293,8 +264,6 @@ impl World {
                     }
                 }
                 Some(Output::Complete(ticket, done)) => self.job_ended(ticket, done),
-                Some(Output::Fetch(fetch)) => self.hand_off(n, fetch),
-                Some(Output::Fetched(ticket, done)) => self.fetched(n, ticket, done),
             }
         }
     }

@@ -1,0 +1,70 @@
+//! An owner's answers to a reader. They need no proof, since the reader checks its own map afterwards.
+
+use hotshard_format::Fingerprint;
+use hotshard_format::ids::Seat;
+use hotshard_format::location::Location;
+use hotshard_format::peer::Message;
+
+use super::Reads;
+use crate::channel::session::Peer;
+use crate::context::Context;
+use crate::steward::shard::{STRIDE, Shards};
+
+impl Reads {
+    pub fn locate_all(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        (peer, parcel): (Peer, u64),
+        fingerprints: &[u8],
+    ) {
+        for stride in fingerprints.as_chunks().0.chunks(STRIDE) {
+            let stride = stride.iter().map(|bytes| Fingerprint(u64::from_le_bytes(*bytes)));
+            stride.clone().for_each(|of| self.sketch.prefetch(of));
+            shards.prefetch_for_lookups(stride.clone()).prefetch_searches();
+            for of in stride {
+                let location = self.locate(ctx, shards, peer.seat, of);
+                location.unwrap_or(Location::Unknown).encode(&mut self.locations);
+            }
+        }
+        ctx.peers.send(peer, &Message::Located(parcel, &self.locations));
+        self.locations.clear();
+    }
+
+    #[inline]
+    fn locate(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        asker: Seat,
+        of: Fingerprint,
+    ) -> Option<Location> {
+        let shard = shards.get_mut(of.shard()).filter(|_| ctx.may_answer())?;
+        let mut found = shard.index.find(of.tag())?;
+        found.retain(|(_, slot)| slot.is_visible() || slot.is_lost());
+        let may_grant =
+            shard.cache.may_have(of.tag()) && shard.grants_copies() && !shard.is_changing(of.tag());
+        let location = match (&found[..], shard.cache.get_mut(of.tag())) {
+            ([], _) => Location::Absent,
+            (&[(_, slot)], None) if !slot.is_lost() => {
+                self.warm_if_hot(ctx, of, slot);
+                Location::At(slot)
+            }
+            (&[(_, slot)], Some(cached)) if !slot.is_lost() => {
+                cached.requested();
+                if cached.read(ctx, self.horizon) && may_grant {
+                    cached.share_with(asker);
+                    ctx.counters.grants += 1;
+                    Location::Granted(slot)
+                } else {
+                    Location::At(slot)
+                }
+            }
+            _ => return None,
+        };
+        // A lookup that gets a grant will not come again, so it is no reason to move the shard.
+        shard.load.lookups += u32::from(!matches!(location, Location::Granted(_)));
+        ctx.counters.lookups_served += 1;
+        Some(location)
+    }
+}
