@@ -294,7 +294,11 @@ fn may_be_left_over(
     let is_source = |&(position, it): &(u32, Slot)| {
         shape.is_after(it, slot) && could_all_come_from(shape.bucket_of(position))
     };
-    is_extra(&&(own, slot)) && other.iter().any(is_source)
+    // Keys take a bucket's cells in order, so a never-used one before a used one was wiped.
+    let is_gap = other.iter().any(|&(position, it)| {
+        position > own && shape.bucket_of(position) == shape.bucket_of(own) && it != Slot::UNUSED
+    });
+    is_extra(&&(own, slot)) && !is_gap && other.iter().any(is_source)
 }
 
 /// What other slots with a slot's tag say of it, the most telling last.
