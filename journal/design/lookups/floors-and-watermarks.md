@@ -55,7 +55,7 @@ No design without clocks can avoid some such set, since whatever a reader can fi
 
 ## Is the slot published?
 
-With one readable table, a slot is published when that table has it, and the owner holds its answers during the swap. That is how the code stands with this entry. With two tables, one has the slot first.
+With one readable table, a slot is published when that table has it, and the owner holds its answers during the swap. That is how the code stood before. With two tables, one has the slot first.
 
 A slot takes the number of its batch. The steward posts a *watermark*, up to which all its batches are published, and the map gives each shard a *start*. A reader answers only from a slot at or below one of them.
 Swapping the tables in turn would need no watermark, but costs each write a round trip and leaves only one table to read.
@@ -113,3 +113,23 @@ A reader that hears late of an eviction may have had its lease for tables renewe
 its circle and read on by that lease, while a write to the heir ends as unknown. So every change of steward retables the shard.
 
 Nothing was measured on real processes. A direct read still waits for its circle before it reads the record, so it takes three round trips where it took four.
+
+## The watermarks as built
+
+The floor came first (b6acbfed), and the watermarks after it (946de205). The text above was written between the two.
+
+| Choice | Why |
+|---|---|
+| Every write waits for its swaps in all current tables, in owned shards too. | A reader may take either table of any shard. It costs an owned shard's write one more round trip, and no more verbs. |
+| A slot's version is its batch's number plus the steward's *lead*. | One number then covers all of a steward's shards. The lead lets it go on above a new shard's start without a gap in its log. |
+| A takeover's start is the most that the open segments could hold. | The state can work that out alone. The log's true last number is known only to the recoverer, and to nobody if the tail is lost. Versions have 47 bits, so the waste does not matter. |
+| A watermark is a plain write with a check that covers the incarnation. | A late post only lowers it, and a former life's fails the check, so it needs no swap and no fence. |
+| It is posted at once only where a table was changed. | A reader looks for it on the server where it met the fresh slot. The other servers get it with frames that leave anyway. |
+| No write is logged while a current table's server is late. | It could not be published, and one that is not logged can still be refused in time. |
+
+The steward no longer holds lookups or scans during a swap, a pooled shard may have copies, and a shard with one current table stays pooled.
+What is worse: a paused server holds up the writes to all its tables until it is marked down, and one late table keeps its steward's whole watermark back.
+
+Building it added one rule to the model's. A change that waited to be logged for a stale table was already published, so a catch-up must swap those in before it closes, and later ones must wait for it (`PublishAfterCatchUp`).
+
+The heir's wait for a commit was dearer than it seemed, since it is one more sync on a slow disk. [The check](../../measurements/breaking-the-new-protocol.md) took it out, and has the results of the tests.
