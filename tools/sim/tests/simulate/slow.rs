@@ -111,17 +111,25 @@ fn a_late_node_is_not_made_the_recoverer() {
     assert_eq!(count(&tally, "late recoverers"), 0);
 }
 
+fn failover_on_a_slow_disk(seed: u64, disk: Fault) -> Plan {
+    let mut plan = cluster(seed);
+    let [first, second] =
+        [seed / 4 % 3, (seed / 4 + 1) % 3].map(|c| Who::Host(Host::Coordinator(c as usize)));
+    let deaths = [node(3), server(0), second].map(|who| (3 * SECOND, who, crash(3000)));
+    let acts = [&[(0, first, disk)][..], &deaths].concat();
+    plan.scenes = vec![at(200, Who::AnyNode, &acts)];
+    plan
+}
+
 #[test]
 fn a_slow_disk_in_the_majority_that_is_left_gives_no_unknown() {
-    assert_passes(48, |seed| {
-        let mut plan = cluster(seed);
-        let [first, second] =
-            [seed / 4 % 3, (seed / 4 + 1) % 3].map(|c| Who::Host(Host::Coordinator(c as usize)));
-        let deaths = [node(3), server(0), second].map(|who| (3 * SECOND, who, crash(3000)));
-        let acts = [&[(0, first, slow(seed, &[120]))][..], &deaths].concat();
-        plan.scenes = vec![at(200, Who::AnyNode, &acts)];
-        plan
-    });
+    assert_passes(48, |seed| failover_on_a_slow_disk(seed, slow(seed, &[120])));
+}
+
+/// One more would take it past 2 s.
+#[test]
+fn an_heirs_first_write_waits_for_no_sync_of_its_own() {
+    assert_passes(48, |seed| failover_on_a_slow_disk(seed, slow(0, &[180])));
 }
 
 #[test]
