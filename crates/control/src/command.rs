@@ -179,4 +179,9 @@ pub(crate) enum Step {
         copier: Incarnation,
         version: MapVersion,
     },
+    /// Gives a recovery that has just begun a segment for its copy, as if its recoverer had asked.
+    Furnish {
+        evicted: Incarnation,
+        avoid: Vec<ServerId>,
+    },
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hotshard_format::ids::Incarnation;
+use hotshard_format::lateness::DISK_SLACK;
 use hotshard_format::time::REQUEST_LIMIT;
 use hotshard_map::{Map, MemberState, Reach};
 use tracing::warn;
@@ -47,6 +48,18 @@ pub(super) fn settle(view: View) -> Option<Step> {
     let reached = members.keys().map(|id| view.leases.settled(*id)).fold(*version, Ord::min);
     let reached = view.map.settled_by(reached);
     (reached > globals.settled).then_some(Step::Settle(reached))
+}
+
+/// On a slow disk, gives room to the recoveries that these steps begin. Asking for it would cost a sync.
+pub(super) fn furnish(view: View, steps: &[Step]) -> Vec<Step> {
+    let unused = || view.map.servers.keys().filter(|id| view.group.uses(**id) == Some(false));
+    let furnish = |step: &Step| match *step {
+        Step::Evicted(evicted) if view.sync_time >= DISK_SLACK => {
+            Some(Step::Furnish { evicted, avoid: unused().copied().collect() })
+        }
+        _ => None,
+    };
+    steps.iter().filter_map(furnish).collect()
 }
 
 /// Ends the evictions whose leases have run out.

@@ -183,6 +183,7 @@ impl Leader {
         self.batcher.sync_time = view.sync_time;
         if self.batcher.may_decide(view.awake) {
             self.decide(view, &mut decisions);
+            decisions.extend(members::furnish(view, &decisions));
         }
         while let Some(mut command) = self.next_entry(std::mem::take(&mut decisions), view) {
             command.hints = self.hints(&command.steps, view);

@@ -244,6 +244,7 @@ impl State {
             Step::Ration(is_rationed) => self.ration(is_rationed),
             Step::KeepRoomFor(crew) => self.crew = crew,
             Step::Label { incarnation, from, to } => self.label(incarnation, from, to),
+            Step::Furnish { evicted, avoid } => self.furnish(evicted, &avoid, hints),
             Step::WaiveRacks(are_waived) => {
                 (self.racks_are_waived, self.effects.regroups) = (are_waived, true);
             }

@@ -66,6 +66,13 @@ impl State {
         ));
     }
 
+    pub(super) fn furnish(&mut self, evicted: Incarnation, avoid: &[ServerId], hints: &Hints) {
+        self.reassign(evicted, 0, hints);
+        if let Some(Recovery { recoverer: Some(id), attempt: 1, .. }) = self.recovery(evicted) {
+            self.room(id, evicted, 1, 1, avoid);
+        }
+    }
+
     pub(super) fn retire_unused(
         &mut self,
         from: Incarnation,

@@ -126,10 +126,20 @@ fn a_slow_disk_in_the_majority_that_is_left_gives_no_unknown() {
     assert_passes(48, |seed| failover_on_a_slow_disk(seed, slow(seed, &[120])));
 }
 
-/// One more would take it past 2 s.
+/// That is the slowest disk that is promised, and one more sync would take it past 2 s.
 #[test]
-fn an_heirs_first_write_waits_for_no_sync_of_its_own() {
-    assert_passes(48, |seed| failover_on_a_slow_disk(seed, slow(0, &[180])));
+fn a_failover_waits_for_no_sync_that_it_can_do_without() {
+    assert_passes(48, |seed| failover_on_a_slow_disk(seed, slow(0, &[200])));
+}
+
+/// Its recovery is given room, and has nothing to copy there.
+#[test]
+fn an_idle_node_may_die_while_a_disk_is_slow() {
+    assert_passes(12, |seed| {
+        let mut plan = failover_on_a_slow_disk(seed, slow(0, &[50]));
+        plan.load.write_percent = 0;
+        plan
+    });
 }
 
 #[test]
