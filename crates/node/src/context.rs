@@ -62,8 +62,6 @@ pub struct Context {
     pub watermark: u64,
     /// This node has seen a word of at least this version in every circle.
     pub shut: MapVersion,
-    /// The pool's links are full while writes wait for a recovery, so no other write begins.
-    pub yields_to_recovery: bool,
     pub proposals: Vec<Proposal>,
     pub surveys: Vec<Survey>,
     pub counters: Counters,
@@ -111,7 +109,6 @@ impl Context {
             grown: 0,
             watermark: 0,
             shut: MapVersion::default(),
-            yields_to_recovery: false,
             proposals: Vec::new(),
             surveys: Vec::new(),
             counters: Counters::default(),

@@ -11,10 +11,8 @@ mod replay;
 mod survivors;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use hotshard_format::ids::{Incarnation, MapVersion, ServerId};
-use hotshard_format::time::{LEASE, Moment, REQUEST_LIMIT};
+use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_map::{Proposal, Recovery};
 
 pub use self::changes::Changes;
@@ -27,9 +25,6 @@ use self::survivors::Survivors;
 use crate::context::Context;
 use crate::pace::Every;
 use crate::purpose::Step;
-
-/// A recovery takes some twenty round trips in a row, so it cannot afford longer queues than this.
-const MOST_BACKLOG: Duration = Duration::from_millis(10);
 
 enum Stage {
     Reading(Reading),
@@ -48,8 +43,6 @@ struct Task {
 pub struct Recoverer {
     tasks: BTreeMap<Incarnation, Task>,
     payer: Payer,
-    /// The last eviction, and when the writes that it left in doubt will have ended.
-    in_doubt: (MapVersion, Moment),
 }
 
 impl Recoverer {
@@ -57,18 +50,7 @@ impl Recoverer {
         !self.tasks.is_empty()
     }
 
-    /// Every steward makes way, since all share the servers' links with the recoverer.
-    fn make_way(&mut self, ctx: &mut Context) {
-        if self.in_doubt.0 != ctx.map.globals.last_eviction {
-            self.in_doubt = (ctx.map.globals.last_eviction, ctx.now + (REQUEST_LIMIT - LEASE));
-        }
-        ctx.yields_to_recovery = ctx.now < self.in_doubt.1
-            && ctx.map.recoveries.values().any(|row| !row.done)
-            && ctx.pool.backlog() > MOST_BACKLOG;
-    }
-
     pub fn poll(&mut self, ctx: &mut Context) {
-        self.make_way(ctx);
         self.payer.poll(ctx);
         let is_own = |row: &Recovery| !row.done && row.recoverer == Some(ctx.me);
         let own: Vec<_> = ctx

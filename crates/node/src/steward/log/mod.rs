@@ -309,7 +309,6 @@ impl Log {
             }
         }
         let waits = !all_placed
-            || ctx.yields_to_recovery
             || self.segments.are_too_many()
             || self.bytes > 0 && self.bytes as u64 > most_unfinished(&ctx.map);
         self.room = if all_placed { self.segments.most_room(ctx) } else { 0 };
