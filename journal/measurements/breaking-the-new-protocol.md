@@ -10,7 +10,7 @@ It came before the reader on callers' threads, and says nothing of that, nor of 
 
 | Promise | Check | Result |
 |---|---|---|
-| Each key is linearizable, no read is older than an acknowledged put, and a cut-off node stops in time. | The new scenario `pooled-chaos-in-racks`, 3 runs with 2.2M operations. `overload-and-double-failure`, 16 runs with 4.3M. 3,300 random seeds. | No wrong answer |
+| Each key is linearizable, no read is older than an acknowledged put, and a cut-off node stops in time. | The new scenario `pooled-chaos-in-racks`, 3 runs with 2.2M operations. `overload-and-double-failure`, 16 runs with 4.3M. 3,700 random seeds. | No wrong answer |
 | A write survives a node with a server, or a rack. It applies once, ids repeat safely, and no spend overdraws. | The same histories | Held |
 | `UNKNOWN` is final if one of two clocks ran. | The same, the scripts of freezes, and reading | **Broken** by a freeze that was noticed late. [Fixed](../design/clocks/one-running-clock.md#what-an-independent-check-found). |
 | Expiry is for good, and a frozen host answers nothing stale. | A node frozen with the whole pool | **Broken**. Fixed in the same place. The fix that lost is 4ed01c81. |
@@ -40,7 +40,7 @@ The first change is safe because the map takes any member's word for the floor, 
 
 In three simulated cases, the write had waited 0.62 to 0.76 s when its steward died. The eviction took 0.5 to 0.6 s, and reading the tail 0.42 s or more, in about a dozen round trips behind other stewards' reads. Two of the three tails were decided in time, and not replayed in time.
 
-So we had every steward hold its writes back during a recovery, while a server's queue was over 10 ms.
+So we had every steward hold its writes back during a recovery, while a server's queue was over 10 ms (1d349bcd, which has the simulator's script too).
 
 | | Without | With |
 |---|---|---|
@@ -58,6 +58,7 @@ None gave a wrong answer or lost data. None was fixed.
 |---|---|---|---|
 | `--racks --freeze --slow` | 1,500 from 100000, on 4ed01c81's change | 100833 | A refusal, with a server 424 ms late in two racks of two |
 | `--freeze` | 600 from 200000 | None | |
+| `--slow` | 400 from 500000, with the last fix | None | |
 | `--racks --slow` | 600 from 400000 | 400334, 400386 | A refusal, with a rack lost and another server up to 536 or 346 ms late |
 | | | 400553 | Cuts settled late. |
 | `--racks --damage-tables` | 600 from 300000 | 300459 | A server's drain never ended, when an upgrade followed the loss of a rack. |
