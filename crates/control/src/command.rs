@@ -184,4 +184,6 @@ pub(crate) enum Step {
         evicted: Incarnation,
         avoid: Vec<ServerId>,
     },
+    /// Notes that these keys have their ids back, if the era that began in this version goes on.
+    Restored(hotshard_format::feed::Selection, MapVersion),
 }

@@ -149,6 +149,8 @@ pub enum Request {
     ConfirmServers { waited: Duration },
     /// Done when the map has the server at this address in this rack.
     LabelServer { address: String, rack: Rack },
+    /// Says that a restore has given these keys their ids back, in the era that began in this version.
+    Restored(hotshard_format::feed::Selection, hotshard_format::ids::MapVersion),
 }
 
 /// How far a [`Request`] has come.

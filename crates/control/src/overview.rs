@@ -53,6 +53,7 @@ pub(crate) fn status(view: View, leader: Option<&Leader>) -> Status {
         restorable_prefixes: (map.feed.ledgers.values())
             .filter(|ledger| ledger.has_past || ledger.since < map.last_forfeit)
             .flat_map(|ledger| &ledger.prefixes)
+            .chain(map.feed.restored.iter().flat_map(|keys| &keys.prefixes))
             .map(|prefix| String::from_utf8_lossy(prefix).into())
             .collect(),
         shards_stale: state.census.count(|kind, _| kind == Kind::Stale),

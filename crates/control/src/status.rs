@@ -49,7 +49,7 @@ pub struct Status {
     pub era_began: MapVersion,
     /// The ledgers for which changes are kept, whether or not they run.
     pub ledgers: u32,
-    /// The prefixes of those that may have values from before this era.
+    /// The prefixes of those that may have values from before this era, and of those that were restored.
     pub restorable_prefixes: Vec<String>,
     /// Shards with a table that fell behind while its server was down.
     pub shards_stale: u64,

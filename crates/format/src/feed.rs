@@ -5,8 +5,10 @@
 //! log has the notes of every change that counts. Ledgers keep groups on disk as they are.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use crate::encoding::append;
@@ -16,6 +18,22 @@ use crate::record::{Content, Kind};
 use crate::seen::Seen;
 use crate::time::{NotBehind, UnixMillis};
 use crate::write::{Error, Expiry, Outcome, Write};
+
+/// The keys that a ledger follows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    pub prefixes: Vec<Vec<u8>>,
+    /// It takes this one, from 1, of so many parts of those keys.
+    pub part: (NonZeroU32, NonZeroU32),
+}
+
+impl Selection {
+    pub fn has(&self, key: &[u8]) -> bool {
+        let [part, parts] = [self.part.0, self.part.1].map(|it| u64::from(it.get()));
+        self.prefixes.iter().any(|prefix| key.starts_with(prefix))
+            && xxh3_64(key) % parts + 1 == part
+    }
+}
 
 /// How far a steward's feed has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -212,8 +230,7 @@ impl<'a> Asked<'a> {
             | Write::GetFields(_)
             | Write::Atomic(_)
             | Write::ReturnAtMost(_)
-            | Write::Outline(_)
-            | Write::Regain => return None,
+            | Write::Outline(_) => return None,
         })
     }
 }

@@ -102,9 +102,6 @@ pub enum Write {
     /// Gives the key an id back that it once had, unless it knows that id.
     #[doc(hidden)]
     Remember([u8; size_of::<Seen>()]),
-    /// As the first step of a list, lets a key that has lost its ids take ids again.
-    #[doc(hidden)]
-    Regain,
 }
 
 /// What [`Write::ExpireFields`] did to one field.

@@ -1,18 +1,16 @@
 //! `feed.db`: the numbered blocks of changes, and the position in the cluster's feed that they end at.
 
 use std::fs::{self, File};
-use std::num::NonZeroU32;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hotshard_format::feed::{Page, Position};
+use hotshard_format::feed::{Page, Position, Selection};
 use hotshard_format::time::UnixMillis;
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
 
@@ -23,22 +21,6 @@ const TABLE: &str = "blocks (number INTEGER PRIMARY KEY, time INTEGER, body BLOB
 const WITNESS: &str = "synced";
 /// At most this much more is deleted than is added in one commit, so that none takes long.
 const PRUNED_AT_ONCE: u64 = 16 << 20;
-
-/// The keys that a ledger follows.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Selection {
-    pub prefixes: Vec<Vec<u8>>,
-    /// It takes this one, from 1, of so many parts of those keys.
-    pub part: (NonZeroU32, NonZeroU32),
-}
-
-impl Selection {
-    pub(crate) fn has(&self, key: &[u8]) -> bool {
-        let [part, parts] = [self.part.0, self.part.1].map(|it| u64::from(it.get()));
-        self.prefixes.iter().any(|prefix| key.starts_with(prefix))
-            && xxh3_64(key) % parts + 1 == part
-    }
-}
 
 /// Blocks are deleted once they pass either limit, and are folded.
 #[derive(Clone, Copy, Debug)]

@@ -15,7 +15,8 @@ mod tail;
 mod tests;
 mod values;
 
-pub use feed::{Retention, Selection};
+pub use feed::Retention;
+pub use hotshard_format::feed::Selection;
 pub use run::{Ledger, Watch};
 pub use saved::Saved;
 pub use tail::Tail;

@@ -19,7 +19,8 @@ use hotshard_metrics::{Samples, Subject};
 use hotshard_node::{Delivery, Follower, Keeper};
 use parking_lot::Mutex;
 
-use crate::feed::{Block, Reader, Retention, Selection, Writer};
+use crate::Selection;
+use crate::feed::{Block, Reader, Retention, Writer};
 use crate::scan::{Need, Scan};
 use crate::values::{Present, Stamp, Values};
 

@@ -8,12 +8,13 @@ use anyhow::Result;
 use hotshard_format::feed::Group;
 use hotshard_format::time::UnixMillis;
 
-use crate::feed::{Reader, Selection};
+use crate::Selection;
+use crate::feed::Reader;
 use crate::values::{Present, Row, Stamp, Value, Values};
 
 pub struct Saved {
     feed: Reader,
-    selection: Selection,
+    pub selection: Selection,
     values: Values,
     unfolded: HashMap<Vec<u8>, Row>,
     /// The block after those.

@@ -9,7 +9,7 @@ use anyhow::Result;
 use hotshard_client::{Entry, Page, REQUEST_LIMIT, Store};
 use hotshard_format::time::plus_drift;
 
-use crate::feed::Selection;
+use crate::Selection;
 use crate::values::{Present, Row, Stamp, Values};
 
 const PAGES_AT_ONCE: usize = 16;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hotshard_format::checksum::Address;
-use hotshard_format::feed::Progress;
+use hotshard_format::feed::{Progress, Selection};
 use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ pub struct Feed {
     /// The cleaned segments that are still items. No slot points at them, so nothing waits for them
     /// or repairs them.
     pub retained: BTreeMap<SegmentId, Segment>,
+    /// The keys that have been given their ids back since the last loss, including those that had none.
+    pub restored: Vec<Selection>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +71,7 @@ pub enum FeedChange {
     Ledger(LedgerId, Option<Ledger>),
     Item(Topic, Option<Item>),
     Retained(SegmentId, Option<Segment>),
+    Restored(Vec<Selection>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +105,7 @@ impl Feed {
             FeedChange::Ledger(id, row) => set(&mut self.ledgers, id, row),
             FeedChange::Item(topic, row) => set(&mut self.items, topic, row),
             FeedChange::Retained(id, row) => set(&mut self.retained, id, row),
+            FeedChange::Restored(all) => self.restored = all,
         }
     }
 }

@@ -64,7 +64,7 @@ SQLite has no checksums, and takes a flipped bit in the middle of its write-ahea
 A ledger that follows a cluster through a loss sees every key vanish. If its scan believed that, it would erase the last copy. So each value has the version of the map at which it was true, and absence counts only within an era.
 For the same reason a refused spend changes no value in the ledger, while a delete of an absent key is logged just for it.
 
-The 76 s came from the mark that a key's ids may be lost. A restore's first step takes that mark off the key, and the next ones give the ids back, through the same gate and chunks as new ids.
+The 76 s came from the mark that a key's ids may be lost. A restore gives the ids back through the same gate and chunks as new ids. At first a step of its own took the mark off each key, but budgets that the ledger had not heard of then still refused spends. So the map now says which keys are restored.
 
 Nothing tells a value from an old dump from a newer live one. A flag on loaded records was considered, but a dump can also be newer than a stopped ledger. So `load` leaves a ledger's keys out of a dump from an earlier era, and `restore --replace` is for the case where it could not know.
 

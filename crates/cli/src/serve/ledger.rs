@@ -61,6 +61,8 @@ pub fn run(mut args: Args) -> Result<()> {
     let listen =
         args.listen.map_or_else(|| facing(&access.coordinators).map(|ip| (ip, 0).into()), Ok)?;
     let mut process = Process::start(&args.common, listen)?;
+    // A limit on the size of files then gives an error, as a full disk does.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, process.stop.flag())?;
     let config = Config {
         listen,
         advertise: args.advertise,

@@ -4,8 +4,9 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use hotshard_control::{Request, Status};
+use hotshard_control::{Progress, Request, Status};
 use hotshard_coordinator::admin::Client;
+use hotshard_ledger::Selection;
 
 use super::{Membership, PATIENCE, PAUSE};
 
@@ -24,6 +25,18 @@ impl Outset {
     /// Whether no key can have vanished since, so that a scan which met no loss has missed none.
     pub fn is_same_era(&self) -> Result<bool> {
         Ok(status(&self.client)?.era == self.status.era)
+    }
+
+    /// Lets all of these keys take ids again, even those that the ledger has never heard of.
+    pub fn report_restored(&self, keys: Selection) -> Result<()> {
+        let request = Request::Restored(keys, self.status.era_began);
+        persist(|| {
+            ensure!(
+                self.client.request(request.clone())? == Progress::Done,
+                "the map does not change"
+            );
+            Ok(())
+        })
     }
 
     /// Whether all that was stored since can be read, by what the servers show from now on.

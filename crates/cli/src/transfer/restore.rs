@@ -67,6 +67,7 @@ pub fn run(mut args: Args) -> Result<()> {
     let mut restorer =
         Restorer { pipeline: pipeline(&guests.0[0]), open, last_token, bytes, summary };
     let span = Duration::from_secs(args.remember_ids.into()) + SLACK;
+    let keys = saved.selection.clone();
     let ended = saved.each(present, span, |key, value, ids| {
         let last = value.map(|value| last_step(value, args.replace));
         restorer.add(Key { key: key.into(), ids, last, steps: Vec::new(), failing_since: None })
@@ -75,6 +76,7 @@ pub fn run(mut args: Args) -> Result<()> {
         ended.and_then(|ended| restorer.wait_until(|it| it.open.is_empty()).map(|()| ended));
     let last_change_ms =
         ended.context("the restore is incomplete; it is safe to run it again")?.map(|it| it.0);
+    outset.report_restored(keys)?;
     ensure!(
         outset.has_kept_writes()?,
         "data is lost or out of reach; see `hotshard status`, and then run this again"
@@ -127,14 +129,14 @@ struct Key {
 impl Key {
     /// Makes the next list, unless all is sent.
     fn go_on(&mut self) -> bool {
-        self.steps = vec![Write::Regain];
-        while let Some(&seen) = self.ids.last_chunk().filter(|_| self.steps.len() <= IDS_IN_LIST) {
+        self.steps.clear();
+        while let Some(&seen) = self.ids.last_chunk().filter(|_| self.steps.len() < IDS_IN_LIST) {
             self.steps.push(Write::Remember(seen));
             self.ids.truncate(self.ids.len() - seen.len());
         }
         self.steps.extend(self.last.take_if(|_| self.ids.is_empty()));
         self.failing_since = None;
-        self.steps.len() > 1
+        !self.steps.is_empty()
     }
 
     fn bytes(&self) -> usize {
@@ -188,7 +190,6 @@ impl Restorer {
                 let summary = &mut self.summary;
                 for step in &key.steps {
                     match step {
-                        Write::Regain => {}
                         Write::Remember(_) => summary.ids += 1,
                         Write::Delete { .. } => summary.deleted += 1,
                         _ if last.applied => summary.restored += 1,

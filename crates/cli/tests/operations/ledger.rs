@@ -156,15 +156,46 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     let summary = local.json("restore ledger-0");
     assert_eq!(["restored", "deleted", "ids"].map(|it| summary[it].clone()), [3, 1, 9004]);
     check(&local, 5000);
+    // A key that the ledger has not heard of had no ids, but any other may have had some.
+    let redis = &mut local.redis(2);
+    ask::<()>(redis, "MSET budget:new 9 unfollowed 9");
+    assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND budget:new 1 bid-1"), (1, 8));
+    let refused = redis::cmd("HS.SPEND").arg(("unfollowed", 1, "bid-1")).exec(redis);
+    assert_eq!(refused.unwrap_err().code(), Some("DATALOSS"));
 
     // The ledger has followed the restore, and now serves a new cluster that was loaded first.
     tail(&local, "ledger-0", 6);
     let Local { cluster, dir: _dir } = local;
     drop(cluster);
     let new = Local::start();
-    succeeds(new.command("load").arg(dump));
+    succeeds(new.command("load").arg(&dump));
+    assert!(succeeds(new.command("restore").arg(&data)).contains("4 keys keep their live values"));
     succeeds(new.command("restore --replace").arg(data));
+    succeeds(new.command("load").arg(dump));
     check(&new, 5000);
+}
+
+#[test]
+fn a_ledger_with_an_old_disk_has_a_gap_and_its_consumer_is_told() {
+    let mut local = with_ledger();
+    let copy = |local: &mut Local, from: &str, to: &str| {
+        local.cluster.kill(Role::Ledger, 0).unwrap();
+        let _ = std::fs::remove_dir_all(local.path(to));
+        succeeds(std::process::Command::new("cp").args(["-a", from, to]).current_dir(&local.dir));
+        local.cluster.restart(Role::Ledger, 0).unwrap();
+    };
+    copy(&mut local, "ledger-0", "old");
+    // Segments are filled, read and let go.
+    let (redis, large) = (&mut local.redis(0), format!("SET budget:1 {}", "x".repeat(500_000)));
+    for _ in 0..20 {
+        ask::<()>(redis, &large);
+        tail(&local, "ledger-0", 1);
+    }
+    copy(&mut local, "old", "ledger-0");
+    let mut command = hotshard(["tail", "ledger-0", "--cursor=ledger-0.cursor"]);
+    fails(command.current_dir(&local.dir), "gone back to an older state");
+    std::fs::remove_file(local.path("ledger-0.cursor")).unwrap();
+    assert_eq!(tail(&local, "ledger-0", 1), [json!({"key": "", "op": "gap"})]);
 }
 
 /// Starts a ledger, and waits until its scan has ended.

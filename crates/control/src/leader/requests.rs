@@ -27,6 +27,11 @@ impl Leader {
                 self.servers.probes.confirm(waited, view).map(|()| Progress::Done)
             }
             Request::LabelServer { address, rack } => self.label_server(&address, rack, view),
+            Request::Restored(keys, began) if view.state.is_newly_restored(&keys, began) => {
+                self.batcher.push(Step::Restored(keys, began));
+                Ok(Progress::Pending(0))
+            }
+            Request::Restored(..) => Ok(Progress::Done),
             Request::DrainNode(node) => self.drain_node(node, view),
         }
     }

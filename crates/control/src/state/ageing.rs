@@ -41,11 +41,13 @@ impl State {
     }
 
     pub(super) fn note_loss(&mut self) {
+        self.forget_restored();
         self.edit_ageing(|it| it.last_loss = Some(it.uptime));
     }
 
     /// A loss that an older release saw counts from when the uptime began.
     pub(super) fn note_accepted_loss(&mut self) {
+        self.forget_restored();
         self.edit_ageing(|it| it.accepted_loss = Some(*it.last_loss.get_or_insert_default()));
     }
 

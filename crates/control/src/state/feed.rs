@@ -1,7 +1,7 @@
 //! Keeps the [feed](hotshard_map::Feed) for the ledgers, in room that nothing else needs.
 
-use hotshard_format::feed::Progress;
-use hotshard_format::ids::{Incarnation, LedgerId, SegmentId, ServerId, ShardId};
+use hotshard_format::feed::{Progress, Selection};
+use hotshard_format::ids::{Incarnation, LedgerId, MapVersion, SegmentId, ServerId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{
     Border, Change, FeedChange, FeedProposal, Item, Ledger, SegmentState, Space, Topic,
@@ -124,6 +124,25 @@ impl State {
                 self.release_item(id, topic);
             }
             self.change(Change::Feed(FeedChange::Ledger(id, None)));
+        }
+    }
+
+    pub(crate) fn is_newly_restored(&self, keys: &Selection, era_began: MapVersion) -> bool {
+        era_began == self.map.last_forfeit
+            && self.census.lost() == 0
+            && !self.map.feed.restored.contains(keys)
+    }
+
+    pub(super) fn note_restored(&mut self, keys: Selection, era_began: MapVersion) {
+        if self.is_newly_restored(&keys, era_began) {
+            let all = [&self.map.feed.restored[..], &[keys]].concat();
+            self.change(Change::Feed(FeedChange::Restored(all)));
+        }
+    }
+
+    pub(super) fn forget_restored(&mut self) {
+        if !self.map.feed.restored.is_empty() {
+            self.change(Change::Feed(FeedChange::Restored(Vec::new())));
         }
     }
 

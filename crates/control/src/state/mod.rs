@@ -250,6 +250,7 @@ impl State {
             }
             Step::BeginTwins { orders, least } => self.begin_twins(&orders, least),
             Step::RelieveCopier { copier, version } => self.relieve_copier(copier, version),
+            Step::Restored(keys, began) => self.note_restored(keys, began),
             Step::Unkeep => self.unkeep(),
             Step::Favour { server, turns } => self.pool.favour(server, turns),
             Step::SetSite { server, range } => {

@@ -70,6 +70,8 @@ pub struct Follower {
     keeper: Box<dyn Keeper>,
     /// As it was last delivered.
     position: Position,
+    /// The number that it started with. A former process may yet be heard to have stored that.
+    first_number: u64,
     next_id: LedgerId,
     sources: BTreeMap<Incarnation, Source>,
     /// The items that the position needs no more.
@@ -95,6 +97,7 @@ impl Follower {
         Self {
             prefixes,
             keeper,
+            first_number: position.number,
             position,
             next_id,
             sources,
@@ -214,7 +217,8 @@ impl Follower {
             }
         }
         // Only a ledger with a copy of this one's folder can have let go of any other.
-        let is_alone = trackers.keys().all(|topic| self.past.binary_search(topic).is_ok());
+        let is_alone = ctx.map.feed.ledgers[&self.position.id].stored <= self.first_number
+            || trackers.keys().all(|topic| self.past.binary_search(topic).is_ok());
         is_alone.then_some(()).ok_or(Gap::Twin)
     }
 

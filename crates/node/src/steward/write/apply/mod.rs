@@ -374,8 +374,6 @@ impl<'a> State<'a> {
             Write::Remember(seen) => {
                 self.ids.restore(Seen::all_in(&seen)[0].kept_until(terms.until))
             }
-            // The gate has taken the mark of the loss away.
-            Write::Regain => true,
             Write::Outline(outline) => self.outline(&outline, out).map(|()| false)?,
         })
     }

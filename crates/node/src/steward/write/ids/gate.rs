@@ -11,7 +11,7 @@ use super::filter::MOST_CHUNKS;
 use super::history::{History, Verdict};
 use super::recent::Recent;
 use super::search::Search;
-use super::{Histories, Ids, forgetting_time, most_in_list, most_recent};
+use super::{Histories, Ids, forgetting_time, lost_until, most_in_list, most_recent};
 use crate::context::Context;
 
 /// What writing a chunk and deleting it costs, in ids that are written once more with their record.
@@ -39,6 +39,8 @@ pub struct Gate<'a> {
     search: Option<Box<Search>>,
     /// A write waits for room in the record.
     is_full: bool,
+    /// The present write is one of a restore.
+    is_restoring: bool,
 }
 
 impl<'a> Gate<'a> {
@@ -52,8 +54,15 @@ impl<'a> Gate<'a> {
         (histories, ids): (&mut Histories, &mut Ids),
         closed: BatchNumber,
     ) -> (Self, bool) {
-        let mut gate =
-            Self { shard, key, history: None, unloaded: None, search: None, is_full: false };
+        let mut gate = Self {
+            shard,
+            key,
+            history: None,
+            unloaded: None,
+            search: None,
+            is_full: false,
+            is_restoring: false,
+        };
         if histories.bytes() == 0 {
             return (gate, false);
         }
@@ -77,14 +86,18 @@ impl<'a> Gate<'a> {
     ) -> Passage {
         let own = || write.steps().iter().flat_map(Write::sought_ids);
         let (count, most) = (own().count(), most_recent(&ctx.map.settings));
-        if let [Write::Regain, ..] = write.steps() {
-            recent.regain();
-        }
         if count == 0 {
             return Passage::Apply;
         }
+        self.is_restoring = matches!(write.steps()[0], Write::Remember(_));
         if recent.chunks().are_lost() {
-            return Passage::Refuse(Error::DataLoss);
+            // A record that was damaged since has a later mark.
+            let is_accepted =
+                Some(recent.chunks().until()) <= lost_until(ctx, ctx.map.ageing.accepted_loss);
+            if !is_accepted || !self.has_ids_back(ctx) {
+                return Passage::Refuse(Error::DataLoss);
+            }
+            recent.regain();
         }
         if count > most_in_list(&ctx.map.settings) {
             return Passage::Refuse(Error::ListTooLong);
@@ -165,7 +178,7 @@ impl<'a> Gate<'a> {
         let is_open = recall(verdicts, recent);
         history.awaited |= is_open;
         let has_gaps = history.is_loaded() && history.gaps.hide_ids(forgetting_time(ctx));
-        obstacle(history.lost || has_gaps, is_open)
+        obstacle(history.lost || has_gaps && !self.has_ids_back(ctx), is_open)
     }
 
     /// The same, for a key whose history does not fit. [`Self::look_ahead`] begins the search.
@@ -180,8 +193,14 @@ impl<'a> Gate<'a> {
         let Some(search) = &mut self.search else { return Some(Passage::Wait) };
         search.used = ctx.now;
         let is_open = recall(own.map(|id| search.check(id)), recent);
-        let is_lost = search.lost || search.gaps.hide_ids(forgetting_time(ctx));
+        let is_lost =
+            search.lost || search.gaps.hide_ids(forgetting_time(ctx)) && !self.has_ids_back(ctx);
         obstacle(is_lost && !is_open, is_open)
+    }
+
+    /// Whether a ledger makes up for the ids that went with the last accepted loss.
+    fn has_ids_back(&self, ctx: &Context) -> bool {
+        self.is_restoring || ctx.map.feed.restored.iter().any(|keys| keys.has(self.key))
     }
 
     /// Whether the key may have another chunk.

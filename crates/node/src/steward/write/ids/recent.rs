@@ -50,11 +50,9 @@ impl Recent {
         }
     }
 
-    /// Undoes [`Self::lose`], since a ledger is about to give the ids back.
+    /// Undoes [`Self::lose`].
     pub fn regain(&mut self) {
-        if self.chunks().are_lost() {
-            (self.bytes, self.mark) = Default::default();
-        }
+        (self.bytes, self.mark) = Default::default();
     }
 
     /// Adds an id unless it is known, and says whether it did.
