@@ -65,7 +65,7 @@ impl<'a> Fields<'a> {
     /// The value of one field.
     #[inline]
     pub fn get(self, name: impl AsRef<[u8]>) -> Option<&'a [u8]> {
-        self.iter().find(|(found, _)| *found == name.as_ref()).map(|(_, value)| value)
+        self.iter().find(|(found, _)| is_same_name(found, name.as_ref())).map(|(_, value)| value)
     }
 
     /// The value of each of these fields. However many they are, the time is linear.
@@ -83,10 +83,27 @@ impl<'a> Fields<'a> {
     ) -> impl ExactSizeIterator<Item = Option<Field<'a>>> {
         let by_name = || self.entries().map(|it| (it.name, it)).collect::<HashMap<_, _>>();
         let table = (names.len() > FEW_NAMES).then(by_name);
+        let mut rest = self;
         names.map(move |name| match &table {
             Some(table) => table.get(name.as_ref()).copied(),
-            None => self.entries().find(|field| field.name == name.as_ref()),
+            None => self.find_from(&mut rest, name.as_ref()),
         })
+    }
+
+    /// Goes round once from `rest`, since fields tend to be asked for in their order.
+    #[inline]
+    fn find_from(self, rest: &mut Self, name: &[u8]) -> Option<Field<'a>> {
+        for (mut from, stop) in [(*rest, 0), (self, rest.0.len())] {
+            while from.0.len() > stop
+                && let Some((field, _)) = from.take_first()
+            {
+                if is_same_name(field.name, name) {
+                    *rest = from;
+                    return Some(field);
+                }
+            }
+        }
+        None
     }
 
     /// Counts the fields.
@@ -145,6 +162,12 @@ impl<'a> Fields<'a> {
     }
 }
 
+/// Names tend to differ at their ends, and that test needs no call.
+#[inline]
+pub fn is_same_name(one: &[u8], other: &[u8]) -> bool {
+    one.last() == other.last() && one == other
+}
+
 #[inline]
 fn take_mark(bytes: &mut &[u8], mark: [u8; 2]) -> Option<UnixMillis> {
     let time;
@@ -152,11 +175,15 @@ fn take_mark(bytes: &mut &[u8], mark: [u8; 2]) -> Option<UnixMillis> {
     Some(UnixMillis(u64::from_le_bytes(*time)))
 }
 
-#[inline]
+#[inline(always)]
 fn take_part<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    #[inline(never)]
+    fn split_long(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+        postcard::take_from_bytes(bytes).ok()
+    }
     let (part, rest) = match bytes.split_first()? {
         (&short @ ..0x80, rest) => rest.split_at_checked(short.into())?,
-        _ => postcard::take_from_bytes(bytes).ok()?,
+        _ => split_long(bytes)?,
     };
     *bytes = rest;
     Some(part)

@@ -1,7 +1,7 @@
 //! Every command, with what dispatch and `COMMAND` need to know of it.
 
 use super::{
-    Context, Handled, Time, about, clients, field_expiry, hashes, is, probes, reads, session,
+    Context, Handled, Time, about, clients, field_expiry, hashes, probes, reads, session,
     transaction, writes,
 };
 use crate::replies::{HashView, Shape, View};
@@ -11,6 +11,7 @@ type Handler = fn(&mut Context<'_>, Words<'_>) -> Handled;
 
 pub struct Command {
     pub name: &'static str,
+    code: u128,
     /// The number of words with the name. If negative, at least that many.
     pub arity: i8,
     pub access: Access,
@@ -43,7 +44,7 @@ const PAIRS: Keys = Keys { first: 1, last: -1, step: 2 };
 const AFTER_ONE: Keys = Keys { first: 2, last: -1, step: 1 };
 
 const fn row(name: &'static str, arity: i8, access: Access, keys: Keys, run: Handler) -> Command {
-    Command { name, arity, access, keys, run }
+    Command { name, code: code(name.as_bytes()), arity, access, keys, run }
 }
 
 /// The commands, those of an auction first.
@@ -149,7 +150,18 @@ pub static COMMANDS: &[Command] = {
 };
 
 pub fn find(name: &[u8]) -> Option<&'static Command> {
-    COMMANDS.iter().find(|command| is(name, command.name))
+    let code = code(name);
+    COMMANDS.iter().find(|command| command.code == code)
+}
+
+/// A number that only this name has, in any case, unless it is longer than every command's.
+const fn code(name: &[u8]) -> u128 {
+    let (mut code, mut at) = (1, 0);
+    while at < name.len() && name.len() < size_of::<u128>() {
+        code = code << 8 | name[at].to_ascii_lowercase() as u128;
+        at += 1;
+    }
+    code
 }
 
 impl Command {

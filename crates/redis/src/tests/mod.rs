@@ -3,6 +3,7 @@
 
 mod bytes;
 mod client;
+mod cost;
 mod counting;
 mod failures;
 mod fake;

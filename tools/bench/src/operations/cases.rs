@@ -142,6 +142,8 @@ pub fn all() -> Vec<Case> {
             &["SETEX", "K", "3600", "V"],
         ),
         write("expire", Values, |_| expire(HOUR), &["EXPIRE", "K", "3600"]),
+        write("GETSET", Values, |v| put(v, Always, Never, true), &["GETSET", "K", "V"]),
+        write("GETEX", Values, |_| Write::GetAndExpire(later()), &["GETEX", "K", "EX", "3600"]),
         write("delete", ValuesOnce, |_| Write::Delete { return_old: false }, &["DEL", "K"]),
         write(
             "get and delete",
@@ -149,8 +151,6 @@ pub fn all() -> Vec<Case> {
             |_| Write::Delete { return_old: true },
             &["GETDEL", "K"],
         ),
-        write("GETSET", Values, |v| put(v, Always, Never, true), &["GETSET", "K", "V"]),
-        write("GETEX", Values, |_| Write::GetAndExpire(later()), &["GETEX", "K", "EX", "3600"]),
         port("HGET", &["HGET", "K", "last"]),
         port("HMGET", &["HMGET", "K", "0", "1", "last", "none"]),
         port("HGETALL", &["HGETALL", "K"]),

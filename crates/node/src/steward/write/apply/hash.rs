@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use arrayvec::ArrayVec;
-use hotshard_format::fields::{Field, Fields, FieldsBuf};
+use hotshard_format::fields::{Field, Fields, FieldsBuf, is_same_name};
 use hotshard_format::record::Kind;
 use hotshard_format::time::{NotBehind, UnixMillis};
 use hotshard_format::write::{Error, Expiry, Outcome, Outline, parse_counter};
 
-use super::table::{Table, is_same_name};
+use super::table::Table;
 use super::value::Value;
 use super::{State, TABLE_WORK, Terms, float, resolve};
 

@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use hotshard_format::fields::{Field, Fields, FieldsBuf, MARK_BYTES};
+use hotshard_format::fields::{Field, Fields, FieldsBuf, MARK_BYTES, is_same_name};
 use hotshard_format::time::{NotAhead, UnixMillis};
 
 /// Making the index takes about as long as this many searches without it.
@@ -51,12 +51,6 @@ const REMOVED: Span = Span { start: 0, end: 0 };
 
 /// What a place holds: a field, and its expiry time.
 type Version = (Span, Option<UnixMillis>);
-
-/// Names tend to differ at their ends, and that test needs no call.
-#[inline]
-pub fn is_same_name(one: &[u8], other: &[u8]) -> bool {
-    one.last() == other.last() && one == other
-}
 
 impl List {
     #[inline]
