@@ -41,7 +41,7 @@ const MOST_KEPT: usize = 256 << 10;
 /// The most that a reply takes in a batch, apart from an old value.
 pub const MOST_REPLY: usize = 48;
 /// The most that a change takes in a batch, apart from its key, a value that it puts, and replies.
-pub const MOST_FRAMING: usize = 120;
+pub const MOST_FRAMING: usize = 128;
 /// About what a reply usually takes in a batch, and an update with its record's padding.
 pub const USUAL_REPLY: usize = 14;
 pub const USUAL_UPDATE: usize = 36;

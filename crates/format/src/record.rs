@@ -1,5 +1,8 @@
 //! A record: a 24-byte head, the key, the value, the [ids](crate::seen) that the key has seen
 //! with their length before them if it has any, and zeros up to a multiple of 8 bytes.
+//!
+//! A long value has the *digest* of itself and the ids before it. The checksum then covers only the
+//! record's *start*, up to the value's first bytes, so that this can be read and checked alone.
 
 use std::num::NonZeroU16;
 
@@ -8,7 +11,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::{Address, Checksums};
-use crate::fields::Fields;
+use crate::fields::{Fields, MARK_BYTES};
 use crate::rules::{Rule, upheld};
 use crate::seen::LossMark;
 use crate::slot::Slot;
@@ -18,14 +21,27 @@ use crate::write::Error;
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct Head {
-    /// Covers the rest of the head, and all that follows it.
+    /// Covers the rest of the head, and all that follows it or else the record's start.
     checksum: U64,
     /// Zero for never.
     expires: U64,
+    /// With [`DIGESTED`].
     key_length: U16,
     flags: U16,
     value_length: U32,
 }
+
+impl Head {
+    /// Whether these bytes, which begin with it, have its checksum.
+    #[inline]
+    fn covers(&self, bytes: &[u8], at: Address, checksums: &Checksums) -> bool {
+        self.checksum == checksums.of_content(&bytes[8..]) ^ checksums.of_address(at)
+    }
+}
+
+const DIGESTED: u16 = 1 << 15;
+/// The shortest value that has a digest.
+const LONG: usize = 4 << 10;
 
 const HASH: u16 = 1;
 const HAS_IDS: u16 = 2;
@@ -112,36 +128,68 @@ pub struct Record<'a> {
     pub ids: &'a [u8],
     /// It has no ids, because they went with this loss.
     pub loss: Option<LossMark>,
+    /// Its value is long, but is from a pool format that had no digests.
+    pub lacks_digest: bool,
 }
 
 impl<'a> Record<'a> {
     /// The record of a key that holds `content` and has no ids.
     #[inline]
     pub fn new(key: &'a [u8], Content { kind, value, expires }: Content<'a>) -> Self {
-        Self { key, role: Role::Value, kind, value, expires, ids: &[], loss: None }
+        Self { key, role: Role::Value, kind, value, expires, ..Self::default() }
     }
 
     /// Reads the record at the start of `bytes`, if one was written at that address.
     #[inline]
     pub fn decode(bytes: &'a [u8], at: Address, checksums: &Checksums) -> Option<Self> {
-        let (head, mut record, rest) = Self::decode_head(bytes)?;
+        let (head, mut record, digest, rest) = Self::decode_head(bytes)?;
         let (value, rest) = rest.split_at_checked(head.value_length.get() as usize)?;
-        record.value = value;
+        (record.value, record.lacks_digest) = (value, value.len() >= LONG && digest.is_none());
         if head.flags.get() & HAS_IDS != 0 {
             let (length, rest) = U32::ref_from_prefix(rest).ok()?;
             record.ids = rest.get(..length.get() as usize)?;
         }
-        let content = checksums.of_content(&bytes[8..record.length()]);
-        (head.checksum == content ^ checksums.of_address(at)).then_some(record)
+        let whole = &bytes[..record.length()];
+        let is_intact = match digest {
+            None => head.covers(whole, at, checksums),
+            Some(digest) => {
+                Self::decode_start(whole, at, checksums).is_some()
+                    && digest == checksums.of_content(&whole[record.value_at()..])
+            }
+        };
+        is_intact.then_some(record)
     }
 
-    /// Also gives what follows the key.
+    /// The length of the start of a record with this key.
     #[inline]
-    fn decode_head(bytes: &'a [u8]) -> Option<(&'a Head, Self, &'a [u8])> {
+    pub fn start_length(key: &[u8]) -> usize {
+        size_of::<Head>() + key.len() + size_of::<U64>() + MARK_BYTES
+    }
+
+    /// Reads the start of a record that has a digest, and gives its value's length too. The record has no ids,
+    /// and only as much of its value as [`Self::first_expiry`] needs.
+    pub fn decode_start(
+        bytes: &'a [u8],
+        at: Address,
+        checksums: &Checksums,
+    ) -> Option<(Self, usize)> {
+        let (head, record, digest, rest) = Self::decode_head(bytes)?;
+        let record = Self { value: digest.and(rest.get(..MARK_BYTES))?, ..record };
+        head.covers(&bytes[..Self::start_length(record.key)], at, checksums)
+            .then_some((record, head.value_length.get() as usize))
+    }
+
+    /// Also gives the digest if there is one, and all from the value on.
+    #[inline]
+    fn decode_head(bytes: &'a [u8]) -> Option<(&'a Head, Self, Option<u64>, &'a [u8])> {
         let (head, rest) = Head::ref_from_prefix(bytes).ok()?;
-        let (key, rest) = rest.split_at_checked(head.key_length.get().into())?;
+        let (key, rest) = rest.split_at_checked((head.key_length.get() & !DIGESTED).into())?;
+        let (digest, rest) = match head.key_length.get() & DIGESTED {
+            0 => (None, rest),
+            _ => U64::ref_from_prefix(rest).map(|(it, rest)| (Some(it.get()), rest)).ok()?,
+        };
         let expires = (head.expires != 0).then_some(UnixMillis(head.expires.get()));
-        Some((head, Self { key, expires, ..Flags(head.flags.get()).record() }, rest))
+        Some((head, Self { key, expires, ..Flags(head.flags.get()).record() }, digest, rest))
     }
 
     /// What readers see of it.
@@ -170,7 +218,17 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn length(&self) -> usize {
         let ids = if self.ids.is_empty() { 0 } else { size_of::<U32>() + self.ids.len() };
-        size_of::<Head>() + self.key.len() + self.value.len() + ids
+        self.value_at() + self.value.len() + ids
+    }
+
+    #[inline]
+    fn has_digest(&self) -> bool {
+        self.value.len() >= LONG && !self.lacks_digest
+    }
+
+    #[inline]
+    fn value_at(&self) -> usize {
+        size_of::<Head>() + self.key.len() + usize::from(self.has_digest()) * size_of::<U64>()
     }
 
     /// A slot for it at `offset` in a batch that has no place yet.
@@ -186,19 +244,64 @@ impl<'a> Record<'a> {
         let head = Head {
             checksum: 0.into(),
             expires: self.expires.unwrap_or_default().0.into(),
-            key_length: (self.key.len() as u16).into(),
+            key_length: (self.key.len() as u16 | (u16::from(self.has_digest()) * DIGESTED)).into(),
             flags: Flags::of(self).0.into(),
             value_length: (self.value.len() as u32).into(),
         };
         out.extend_from_slice(head.as_bytes());
         out.extend_from_slice(self.key);
+        let value_at = start + self.value_at();
+        out.resize(value_at, 0);
         out.extend_from_slice(self.value);
         if !self.ids.is_empty() {
             out.extend_from_slice(U32::new(self.ids.len() as u32).as_bytes());
             out.extend_from_slice(self.ids);
         }
-        let content = checksums.of_content(&out[start + 8..]);
+        let mut covered = out.len();
+        if self.has_digest() {
+            let digest = checksums.of_content(&out[value_at..]);
+            out[value_at - 8..value_at].copy_from_slice(&digest.to_le_bytes());
+            covered = value_at + MARK_BYTES;
+        }
+        let content = checksums.of_content(&out[start + 8..covered]);
         out[start..start + 8].copy_from_slice(&content.to_le_bytes());
         out.resize(out.len().next_multiple_of(8), 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{MapVersion, SegmentId};
+
+    #[test]
+    fn any_flipped_bit_in_what_is_read_of_a_long_record_is_noticed() {
+        let (sums, at) =
+            (Checksums::new(7), Address { segment: SegmentId(1), born: MapVersion(2), offset: 8 });
+        for lacks_digest in [false, true] {
+            let record = Record {
+                key: b"key",
+                value: &[5; LONG],
+                ids: &[6; 9],
+                lacks_digest,
+                ..Record::default()
+            };
+            let (mut bytes, start) = (Vec::new(), Record::start_length(record.key));
+            record.encode(&mut bytes, &sums);
+            *U64::mut_from_prefix(&mut bytes).unwrap().0 ^= sums.of_address(at);
+            let length =
+                |bytes: &[u8], at| Record::decode_start(&bytes[..start], at, &sums).map(|it| it.1);
+            assert_eq!(Record::decode(&bytes[..record.length()], at, &sums), Some(record));
+            assert_eq!(
+                [at, at.plus(8)].map(|at| length(&bytes, at)),
+                [(!lacks_digest).then_some(LONG), None]
+            );
+            for bit in 0..8 * record.length() {
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                assert_eq!(Record::decode(&bytes, at, &sums), None, "bit {bit}");
+                assert!(bit >= 8 * start || length(&bytes, at).is_none(), "bit {bit}");
+                bytes[bit / 8] ^= 1 << (bit % 8);
+            }
+        }
     }
 }
