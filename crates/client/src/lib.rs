@@ -69,4 +69,7 @@ pub use pending::Pending;
 pub use pipeline::Pipeline;
 pub use store::Store;
 #[doc(hidden)]
-pub use {hotshard_format::write::most_returned, hotshard_node::Account, hotshard_node::Credit};
+pub use {
+    hotshard_format::write::most_returned, hotshard_node::Account, hotshard_node::Credit,
+    hotshard_node::Version,
+};

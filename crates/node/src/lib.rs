@@ -38,7 +38,7 @@ pub use channel::io::{Io, LinkId};
 pub use channel::scheduler::start_by;
 pub use config::{Config, Phase, Status, Tuning};
 pub use follower::{Delivery, Follower, Keeper};
-pub use hotshard_reader::{Account, Answer, Credit, Lookups, Route};
+pub use hotshard_reader::{Account, Answer, Credit, Lookups, Route, Version};
 pub use job::{Deadline, Done, Entry, Job, Page, Ticket};
 pub use mirror::Mirror;
 pub use node::Node;

@@ -9,7 +9,7 @@ use hotshard_format::time::Moment;
 use hotshard_map::Map;
 
 use crate::circles::{CheckNumber, Circles};
-use crate::{Host, Lookups};
+use crate::{Host, Lookups, Version};
 
 /// A batch waits only for watermarks for this long, and for this many readings of them. A steward that is later
 /// may have a table out of reach, and can then still answer with the value from before.
@@ -38,6 +38,8 @@ pub(crate) struct Claim {
     pub check: CheckNumber,
     /// Its shard's slots are settled up to this version.
     pub version: u64,
+    /// That of the slot which it was last led to.
+    pub of_slot: Version,
     pub way: Way,
     pub has_copy: bool,
 }
@@ -86,9 +88,36 @@ impl Batch {
     /// Answers a key from a record, unless that is another's or may have expired.
     #[inline]
     pub fn answer(&mut self, host: &impl Host, key: Key, record: Record<'_>) -> Option<()> {
+        self.for_answer(host, key, record)?
+            .set_content(key.part.into(), Ok(Some(record.content())));
+        Some(())
+    }
+
+    /// The same from the start of a record, if the key's value is not wanted.
+    pub fn answer_length(
+        &mut self,
+        host: &impl Host,
+        key: Key,
+        start: Record<'_>,
+        length: usize,
+    ) -> Option<()> {
+        self.lookups.as_ref().filter(|lookups| lookups.is_for_length(key.part.into()))?;
+        self.for_answer(host, key, start)?.set_length(key.part.into(), start.content(), length);
+        Some(())
+    }
+
+    #[inline]
+    fn for_answer(
+        &mut self,
+        host: &impl Host,
+        key: Key,
+        record: Record<'_>,
+    ) -> Option<&mut Lookups> {
         let (lookups, part) = (self.lookups.as_mut()?, key.part.into());
         (record.key == lookups.key(part) && !record.has_expired(host.doubted_from()))
-            .then(|| lookups.set_content(part, Ok(Some(record.content()))))
+            .then_some(())?;
+        lookups.set_version(part, self.claims[part].of_slot);
+        Some(lookups)
     }
 
     /// Whether a batch that has all its results must wait for more readings of a circle.

@@ -12,6 +12,8 @@ use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::record::{Content, Kind, Record};
 use hotshard_format::time::{Moment, UnixMillis};
 
+use crate::Version;
+
 /// The places that one fingerprint's copy may take.
 const WAYS: usize = 4;
 /// There is a place for each so many bytes of the node's budget, within these bounds.
@@ -38,6 +40,7 @@ pub(crate) struct Grant {
     pub owner: Incarnation,
     /// Where the record was. It may have been moved since, with the same value.
     pub record: (Address, u32),
+    pub version: Version,
     pub uses: u32,
 }
 

@@ -27,6 +27,7 @@ mod lookups;
 mod parcels;
 mod reader;
 mod routes;
+mod version;
 mod waiting;
 
 pub use copies::Copies;
@@ -36,4 +37,6 @@ pub use lookups::{Answer, Asked, Lookups};
 pub use parcels::ParcelId;
 pub use reader::{Finished, Held, Reader, Tally};
 pub use routes::{Pace, Route};
+#[doc(hidden)]
+pub use version::Version;
 pub use waiting::SHALLOW;

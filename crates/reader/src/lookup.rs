@@ -18,7 +18,7 @@ use crate::copies::Grant;
 use crate::lookups::LARGE;
 use crate::parcels::{Parcels, Want};
 use crate::routes::Routes;
-use crate::{Copies, Host};
+use crate::{Copies, Host, Version};
 
 /// What all keys' steps share.
 pub(crate) struct Means {
@@ -133,7 +133,8 @@ impl<'a, H: Host> Lookup<'a, H> {
             && let Some(copy) = self.means.copies.get(self.of)
         {
             let record = self.host.map().known_record(slot, self.batch.asked)?;
-            copy.grant = Some(Grant { owner, record, uses: 0 });
+            copy.grant =
+                Some(Grant { owner, record, version: Version::of(slot, self.shard), uses: 0 });
         }
         match location {
             Location::Unknown => self.read_home(),
@@ -148,7 +149,8 @@ impl<'a, H: Host> Lookup<'a, H> {
         let grant = self.means.copies.get(self.of).and_then(|copy| copy.grant.as_mut());
         let Some(grant) = grant.filter(|grant| grant.owner == owner) else { return self.begin() };
         grant.uses = grant.uses.saturating_add(1);
-        let record = grant.record;
+        let Grant { record, version, .. } = *grant;
+        self.own_claim().of_slot = version;
         self.told().fetch(record)
     }
 
@@ -184,6 +186,7 @@ impl<'a, H: Host> Lookup<'a, H> {
     fn found(&mut self, slot: Slot) -> Option<()> {
         // If the record of any other slot is lost, its key may get a second one.
         self.own_claim().has_copy &= slot.proof().is_some();
+        self.own_claim().of_slot = Version::of(slot, self.shard);
         self.fetch(self.host.map().known_record(slot, self.batch.asked)?)
     }
 
@@ -192,6 +195,10 @@ impl<'a, H: Host> Lookup<'a, H> {
         let large = if length as usize >= LARGE { length as usize } else { 0 };
         let (has_copy, means) = (self.own_claim().has_copy, &mut *self.means);
         let lookups = self.batch.lookups.as_mut()?;
+        if large > 0 && lookups.is_for_length(self.key.part.into()) {
+            let start = Record::start_length(lookups.key(self.key.part.into()));
+            return self.read_record(at, length.min(start as u32));
+        }
         if has_copy
             && large <= means.may_copy
             && let Some(record) = means.copies.get(self.of).and_then(|copy| copy.record(at))
@@ -223,7 +230,10 @@ impl<'a, H: Host> Lookup<'a, H> {
 
     #[inline]
     pub fn record_read(&mut self, at: Address, bytes: &[u8]) -> Option<()> {
-        let record = Record::decode(bytes, at, self.host.checksums())?;
+        let Some(record) = Record::decode(bytes, at, self.host.checksums()) else {
+            let (start, length) = Record::decode_start(bytes, at, self.host.checksums())?;
+            return self.batch.answer_length(self.host, self.key, start, length);
+        };
         self.batch.answer(self.host, self.key, record)?;
         self.own_claim().has_copy.then(|| self.means.copies.keep(self.of, at, record));
         Some(())

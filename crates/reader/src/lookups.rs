@@ -12,6 +12,7 @@ use hotshard_format::{Fingerprint, MAX_KEY, MAX_KEYS};
 use hotshard_map::{Map, Settings};
 use hotshard_wire::prefetch::{claim, prefetch, prefetch_at};
 
+use crate::Version;
 use crate::credit::{Account, Loan};
 
 /// The most bytes to prefetch at once.
@@ -64,6 +65,10 @@ pub struct Contents {
     items: Vec<Item>,
     /// The keys that copies answered.
     copied: Vec<u16>,
+    /// The keys whose values are not wanted, in order.
+    for_length: Vec<u16>,
+    /// By key, if its caller wants them.
+    versions: Vec<Version>,
     open: usize,
     last_key_length: usize,
     /// How much of `bytes` the node's core has asked for.
@@ -126,6 +131,8 @@ pub struct Asked {
 enum State {
     Open(Asked),
     Value(Stored),
+    /// All but the value's bytes.
+    Length(Stored),
     Absent,
     Failed(Error),
     /// The value, of about this many bytes, is past the allowance.
@@ -169,11 +176,63 @@ impl Lookups {
         Ok(())
     }
 
+    /// Says that only the kind, the expiry time and the [length](Self::value_length) of the last key's value are
+    /// wanted. Its answer may then have none of the value's bytes.
+    #[doc(hidden)]
+    pub fn spare_last_value(&mut self) {
+        let last = self.len() as u16 - 1;
+        self.for_length.push(last);
+    }
+
+    #[inline]
+    pub(crate) fn is_for_length(&self, index: usize) -> bool {
+        self.for_length.binary_search(&(index as u16)).is_ok()
+    }
+
+    /// The length of the value at `index`, or zero.
+    #[doc(hidden)]
+    #[inline]
+    pub fn value_length(&self, index: usize) -> usize {
+        match self.items[index].state {
+            State::Value(stored) | State::Length(stored) => stored.length as usize,
+            _ => 0,
+        }
+    }
+
+    /// Answers a key whose value is not wanted.
+    pub(crate) fn set_length(&mut self, index: usize, content: Content<'_>, length: usize) {
+        let (kind, expires) = (content.kind, content.expires.unwrap_or_default());
+        self.open -= 1;
+        self.items[index].state =
+            State::Length(Stored { at: 0, length: length as u32, kind, expires });
+    }
+
+    /// Has the answers for the keys so far come with their [versions](Self::version).
+    #[doc(hidden)]
+    pub fn keep_versions(&mut self) {
+        let keys = self.len();
+        self.versions.resize(keys, Version::default());
+    }
+
+    #[doc(hidden)]
+    #[inline]
+    pub fn version(&self, index: usize) -> Version {
+        self.versions.get(index).copied().unwrap_or_default()
+    }
+
+    #[doc(hidden)]
+    #[inline]
+    pub fn set_version(&mut self, index: usize, version: Version) {
+        self.versions.get_mut(index).into_iter().for_each(|kept| *kept = version);
+    }
+
     /// Forgets keys and answers, and keeps the memory.
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.large.clear();
         self.items.clear();
+        self.for_length.clear();
+        self.versions.clear();
         self.copied.clear();
         self.reserved.clear();
         (self.was_begun, self.large_bytes, self.ahead) = (false, 0, 0);
@@ -193,6 +252,7 @@ impl Lookups {
 
     #[cold]
     fn reopen(&mut self, keeps_answers: bool) {
+        self.versions.fill(Version::default());
         self.copied.clear();
         for item in &mut self.items {
             let is_final = !matches!(
@@ -265,7 +325,10 @@ impl Lookups {
             Ok(_) => 0,
             Err(_) => found.map_or(0, |content| content.value.len()),
         };
-        if self.key(earlier) == self.key(later) && unpaid <= *spare {
+        let has_enough =
+            !matches!(self.items[earlier].state, State::Length(_)) || self.is_for_length(later);
+        if self.key(earlier) == self.key(later) && unpaid <= *spare && has_enough {
+            self.set_version(later, self.version(earlier));
             *spare -= unpaid;
             self.items[later].state = self.items[earlier].state;
         }
@@ -346,6 +409,9 @@ impl Lookups {
             State::Open(_) | State::PutOff(_) => Err(Error::TryAgain),
             State::Failed(error) => Err(error),
             State::Absent => Ok(None),
+            State::Length(Stored { kind, expires, .. }) => {
+                Ok(Some(Content { kind, value: &[], expires: (expires.0 != 0).then_some(expires) }))
+            }
             State::Value(Stored { at, length, kind, expires }) => Ok(Some(Content {
                 kind,
                 value: match length as usize {
@@ -427,6 +493,7 @@ impl Lookups {
 
     /// Opens the key at `index` again, since its answer turned out not to count.
     pub(crate) fn take_back(&mut self, index: usize) {
+        self.set_version(index, Version::default());
         self.open += usize::from(!self.is_open(index));
         self.items[index].state = State::Open(Asked::default());
     }

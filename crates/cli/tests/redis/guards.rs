@@ -36,6 +36,23 @@ fn commands_work_at_each_limit_and_are_refused_past_it() -> RedisResult<()> {
 }
 
 #[test]
+fn a_long_value_and_its_length_may_be_asked_for_together() -> RedisResult<()> {
+    let rig = Rig::new();
+    let (mut client, value) = (rig.redis(0), "v".repeat(5000));
+    let () = client.set_ex("a", &value, 1000)?;
+    for _ in 0..20 {
+        let mut pipeline = redis::pipe();
+        pipeline.strlen("a").get("a").key_type("a").ttl("a").get("a");
+        let (length, first, kind, left, last): (usize, String, String, u64, String) =
+            pipeline.query(&mut client)?;
+        assert!(
+            (length, &*kind) == (5000, "string") && left > 900 && first == value && last == value
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn clients_that_ask_for_gigabytes_do_not_cost_the_node_its_service() -> RedisResult<()> {
     let rig = Rig::new();
     let mut modest = rig.redis(0);

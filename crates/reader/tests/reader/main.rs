@@ -208,3 +208,35 @@ fn a_deadline_takes_back_the_answers_that_no_circle_has_borne_out() {
     pool.silent = Some(ServerId(2));
     assert_eq!(calmly(&mut pool, &["a", "c"]), (vec!["open"; 2], 20));
 }
+
+#[test]
+fn an_answer_has_its_slots_version_by_either_route() {
+    for route in [Route::Table, Route::Owner] {
+        let mut pool = pool_by(route, START + 1);
+        pool.post(START + 2);
+        let [old, new] = [1, 2].map(|step| {
+            pool.put("a", record("a"), Pool::places("a")[0], START + step);
+            pool.location = Some(Location::At(pool.slot_at(Pool::places("a")[0])));
+            pool.look_up(&["a"], |_, _| {}).0.version(0)
+        });
+        let taken_back = pool.look_up(&["a"], |pool, _| pool.is_leased = false).0.version(0);
+        assert!(old != new && old.later(new) == Some(new) && old.later(taken_back).is_none());
+    }
+}
+
+#[test]
+fn the_length_of_a_long_value_takes_only_the_start_of_its_record() {
+    let (mut pool, at) = (pool(START), Pool::places("a")[0]);
+    let long = Record { value: &[7; 9000], expires: Some(UnixMillis(9)), ..record("a") };
+    let offset = pool.put("a", long, at, START);
+    let (lookups, trips) = pool.look_up(&["#a", "#b"], |_, _| {});
+    assert_eq!(([0, 1].map(|part| lookups.value_length(part)), trips), ([9000, 5], 2));
+    assert!(pool.bytes < 1000 && lookups.content(0).unwrap().unwrap().expires == long.expires);
+    pool.write(offset + 20, b"x");
+    assert_eq!(calmly(&mut pool, &["#a"]).0, ["open"], "damaged");
+    pool.put("a", Record { key: b"c", ..long }, at, START);
+    assert_eq!(calmly(&mut pool, &["#a"]).0, ["open"], "another key's");
+    pool.put("a", long, at, START);
+    pool.wall = UnixMillis(9);
+    assert_eq!(calmly(&mut pool, &["#a"]).0, ["open"], "expired");
+}

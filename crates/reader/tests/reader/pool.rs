@@ -185,13 +185,18 @@ impl Pool {
     }
 
     /// Looks keys up with 20 ms of time, and calls `between` after each round trip with their number so far.
+    /// A `#` before a key asks only for its length.
     pub fn look_up(
         &mut self,
         keys: &[&str],
         mut between: impl FnMut(&mut Self, usize),
     ) -> (Lookups, usize) {
         let (mut reader, mut lookups) = (self.reader.take().unwrap(), Lookups::new());
-        keys.iter().for_each(|key| lookups.push(key.as_bytes()).unwrap());
+        for key in keys {
+            lookups.push(key.trim_start_matches('#').as_bytes()).unwrap();
+            key.starts_with('#').then(|| lookups.spare_last_value());
+        }
+        lookups.keep_versions();
         (self.verbs, self.bytes, self.fingerprints) = Default::default();
         assert!(reader.submit(7, lookups, [self.now, Moment(self.now.0 + 20 * MILLI)]).is_none());
         for trips in 1.. {

@@ -189,7 +189,7 @@ impl Context<'_> {
     fn read_by(&mut self, keys: Words<'_>, view: View, due: Due) -> Handled {
         match self.recording() {
             Some(transaction) => keys.iter().for_each(|_| transaction.add_step(view.step())),
-            None => self.schedule.look_up(keys.iter(), due, self.spares),
+            None => self.schedule.look_up(keys.iter(), (due, view.shows_value()), self.spares),
         }
         self.expect(Shape::Read(view), keys.len());
         Ok(())

@@ -79,11 +79,11 @@ impl Replies {
         self.write_ready();
     }
 
-    /// Takes the answer of the next lookup.
+    /// Takes the answer of the next lookup, with its value's length.
     #[inline]
-    pub fn take_found(&mut self, found: Found<'_>, wall: impl Fn() -> UnixMillis) {
+    pub fn take_found(&mut self, found: Found<'_>, length: usize, wall: impl Fn() -> UnixMillis) {
         self.add(|shape, out| match shape {
-            Shape::Read(view) => view.part(found, wall, out),
+            Shape::Read(view) => view.part(found, length, wall, out),
             _ => unreachable!("only reads look keys up"),
         });
     }
@@ -95,7 +95,7 @@ impl Replies {
                 self.open_transaction();
                 outcome.steps().for_each(|step| match &self.waiting[0].shape {
                     Shape::Read(view) if !view.is_number() => {
-                        self.take_found(found_by(&step), &wall)
+                        self.take_found(found_by(&step), 0, &wall)
                     }
                     _ => self.take_outcome(&step),
                 });

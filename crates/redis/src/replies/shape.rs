@@ -152,6 +152,12 @@ impl View {
         }
     }
 
+    /// Whether it needs a value's bytes.
+    #[inline]
+    pub fn shows_value(&self) -> bool {
+        matches!(self, Self::Value | Self::Values | Self::Answers | Self::Hash(_))
+    }
+
     /// Whether that step's number is the reply.
     pub(super) fn is_number(&self) -> bool {
         matches!(
@@ -166,6 +172,7 @@ impl View {
     pub(super) fn part(
         &self,
         found: Found<'_>,
+        length: usize,
         wall: impl Fn() -> UnixMillis,
         out: &mut Encoder<'_>,
     ) -> Result<bool, Failure> {
@@ -188,14 +195,14 @@ impl View {
             Self::Answers if string.is_err() => HashView::All.part(fields()?, wall, out)?,
             Self::Values | Self::Answers => out.bulk_or_null(string.unwrap_or(None)),
             Self::Existing => {}
-            Self::Length => out.integer(string?.map_or(0, <[u8]>::len)),
+            Self::Length => out.integer(string.map(|_| length)?),
             Self::Type => out.status(content.map_or("none", |content| type_name(content.kind))),
             Self::Encoding => out.bulk_or_null(content.map(|content| match content.kind {
                 Kind::String => &b"raw"[..],
                 Kind::Hash => b"listpack",
             })),
             Self::Bytes(key) => match content {
-                Some(content) => out.integer(KEY_OVERHEAD + key + content.value.len()),
+                Some(_) => out.integer(KEY_OVERHEAD + key + length),
                 None => out.null(),
             },
             Self::Expiry(time) => show_expiry(content.map(|it| it.expires), *time, wall, out),

@@ -120,7 +120,8 @@ enum Work {
 
 /// The next result, in the order of the commands.
 pub enum Taken<'a> {
-    Found(Found<'a>),
+    /// With its value's length, since the bytes may have been spared.
+    Found(Found<'a>, usize),
     Done(&'a Done),
 }
 
@@ -129,7 +130,7 @@ impl Taken<'_> {
     #[inline]
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Found(Ok(Some(content))) => content.value.len(),
+            Self::Found(Ok(Some(content)), _) => content.value.len(),
             Self::Done(Done::Write(Ok(outcome))) => outcome.old.as_ref().map_or(0, Vec::len),
             Self::Done(Done::Scan(Ok(page))) => page.entries.iter().map(|it| it.key.len()).sum(),
             _ => 0,
@@ -195,7 +196,7 @@ impl Schedule {
     pub fn look_up<'k>(
         &mut self,
         keys: impl ExactSizeIterator<Item = &'k [u8]>,
-        due: Due,
+        (due, shows_values): (Due, bool),
         spares: &mut Spares,
     ) {
         let batch_keys = (BATCH_WEIGHT / self.key_weight()).clamp(1, BATCH_KEYS);
@@ -208,6 +209,9 @@ impl Schedule {
             }
             let (batch, _) = self.gathering.get_or_insert_with(|| (spares.take(), due));
             batch.push(key).expect("commands check their keys");
+            if !shows_values {
+                batch.spare_last_value();
+            }
         }
     }
 
@@ -277,7 +281,9 @@ impl Schedule {
     pub fn pop(&mut self, spares: &mut Spares, mut take: impl FnMut(Taken<'_>) -> bool) {
         match &self.steps[0].done {
             Some(done) => _ = take(Taken::Done(done)),
-            None if self.reads.deliver(spares, |found| take(Taken::Found(found))) => {}
+            None if self
+                .reads
+                .deliver(spares, |found, length| take(Taken::Found(found, length))) => {}
             None => return,
         }
         let step = self.steps.pop_front().expect("it was there a moment ago");

@@ -2,8 +2,8 @@
 //!
 //! Batches run side by side, and so do the keys of one batch. That leaves two kinds of read unsettled:
 //!
-//! - One that *repeats* a read of its key which was still under way. Either may have run first. If
-//!   they agree it does not matter, but if they differ, the later answer may be the older one.
+//! - One that *repeats* a read of its key which was still under way. Either may have run first. That
+//!   does not matter if they agree, or if their versions show that the later answer is the newer.
 //!   Within one batch, both just get the first answer.
 //! - One whose value was *put off*, because it was past its batch's allowance of bytes.
 //!
@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use foldhash::HashMap;
-use hotshard_client::{Content, Error, Lookups};
+use hotshard_client::{Content, Error, Lookups, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::latest::{Latest, Number};
@@ -63,8 +63,8 @@ struct Read {
     precedes_write: bool,
     /// How far on the read that repeats this one is, or zero.
     next: u32,
-    /// The digest of the last answer that its key was given, if it repeats a read.
-    earlier: Option<u64>,
+    /// The last answer that its key was given, if it repeats a read.
+    earlier: Option<Shown>,
     /// What its value needs if that was put off, or zero.
     put_off: u32,
     source: Source,
@@ -221,9 +221,11 @@ impl Reads {
             let Read { next, earlier, put_off, source, .. } = self.reads[at];
             let mut shown = None;
             if next > 0 || earlier.is_some() {
-                shown = digest(self.found(self.settled_batches, self.settled));
+                shown = self.answer(self.settled_batches, self.settled).ok().and_then(Shown::of);
             }
-            if put_off > 0 || earlier.zip(shown).is_some_and(|(earlier, now)| earlier != now) {
+            let in_order =
+                earlier.zip(shown.as_mut()).is_none_or(|(earlier, now)| now.follow(earlier));
+            if put_off > 0 || !in_order {
                 let error = match source {
                     Source::Batch if self.settled >= self.wanted_from => return None,
                     Source::Batch => Some(Error::TryAgain),
@@ -283,6 +285,7 @@ impl Reads {
             running.bytes += bytes;
         }
         lookups.allow(running.bytes);
+        lookups.keep_versions();
         self.bytes += running.bytes;
         self.running = Some(running);
         lookups
@@ -337,11 +340,14 @@ impl Reads {
     pub fn deliver(
         &mut self,
         spares: &mut Spares,
-        mut take: impl FnMut(Found<'_>) -> bool,
+        mut take: impl FnMut(Found<'_>, usize) -> bool,
     ) -> bool {
         let (end, mut goes_on) = (self.batches[0].end, true);
         while goes_on && self.first < end.min(self.settled) {
-            goes_on = take(self.found(0, self.first));
+            goes_on = match self.answer(0, self.first) {
+                Ok((lookups, index)) => take(lookups.content(index), lookups.value_length(index)),
+                Err(error) => take(Err(error), 0),
+            };
             self.reads.pop_front();
             self.first += 1;
         }
@@ -373,16 +379,16 @@ impl Reads {
         self.batches.partition_point(|batch| batch.place < place)
     }
 
-    /// The answer so far of a read of the batch at `at`, which has ended.
+    /// Where the answer so far lies, for a read of the batch at `at`, which has ended.
     #[inline]
-    fn found(&self, at: usize, number: Number) -> Found<'_> {
+    fn answer(&self, at: usize, number: Number) -> Result<(&Lookups, usize), Error> {
         match self.reads[number - self.first].source {
             Source::Batch | Source::BatchOr(_) => {
                 let Batch { first, lookups, .. } = &self.batches[at];
-                lookups.as_ref().expect("the batch has ended").content(number - first)
+                Ok((lookups.as_ref().expect("the batch has ended"), number - first))
             }
             Source::Round(round, index) => {
-                self.rounds[round - self.first_round].lookups.content(index as usize)
+                Ok((&self.rounds[round - self.first_round].lookups, index as usize))
             }
             Source::Failed(error) => Err(error),
         }
@@ -392,7 +398,8 @@ impl Reads {
     /// key too, and rounds up.
     fn needs(&self, at: usize, number: Number) -> Option<usize> {
         let (read, batch) = (&self.reads[number - self.first], &self.batches[at]);
-        let bytes = match (read.source, self.found(at, number)) {
+        let found = self.answer(at, number).and_then(|(lookups, index)| lookups.content(index));
+        let bytes = match (read.source, found) {
             (Source::Batch, _) if read.put_off > 0 => read.put_off as usize,
             (Source::Batch, found @ Ok(_)) if read.repeats => length(found),
             _ => return None,
@@ -406,9 +413,31 @@ fn length(found: Found<'_>) -> usize {
     found.ok().flatten().map_or(0, |content| content.value.len())
 }
 
-/// Stands for all that a reply can show of a key. An error shows nothing.
-fn digest(found: Found<'_>) -> Option<u64> {
-    Some(found.ok()?.map_or(0, |Content { kind, value, expires }| {
-        xxh3_64(value) ^ (expires.unwrap_or_default().0 << 1 | kind as u64)
-    }))
+/// An answer, as far as its order goes.
+#[derive(Clone, Copy)]
+struct Shown {
+    /// Stands for all that a reply can show of it.
+    digest: u64,
+    /// No earlier answer for its key was newer than this.
+    version: Version,
+}
+
+impl Shown {
+    /// An error shows nothing.
+    fn of((lookups, index): (&Lookups, usize)) -> Option<Self> {
+        let digest = lookups.content(index).ok()?.map_or(0, |Content { kind, value, expires }| {
+            let length = (lookups.value_length(index) as u64).reverse_bits();
+            xxh3_64(value) ^ length ^ (expires.unwrap_or_default().0 << 1 | kind as u64)
+        });
+        Some(Self { digest, version: lookups.version(index) })
+    }
+
+    /// Says whether it may come after `earlier`. One that only agrees with that may be older.
+    fn follow(&mut self, earlier: Self) -> bool {
+        let later = self.version.later(earlier.version);
+        if self.digest == earlier.digest {
+            self.version = later.unwrap_or_default();
+        }
+        self.digest == earlier.digest || later == Some(self.version)
+    }
 }

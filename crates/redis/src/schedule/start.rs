@@ -130,6 +130,7 @@ impl Schedule {
                 lookups.follow(self.started - charge);
                 let allowance = self.expected(keys).max(share.spare).min(share.room);
                 lookups.allow(allowance);
+                lookups.keep_versions();
                 let most = if next.due.firm { share.room - allowance } else { 0 };
                 lookups.lend(account, most, self.is_behind_write(place));
                 if self.reads.start(place, allowance) {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 use hotshard_client::{
     Answer, Condition, Done, Entry, Error, IdDigest, Job, Kind, Lookups, MAX_VALUE, Outcome, Page,
-    UnixMillis, Write, most_returned, parse_counter,
+    UnixMillis, Version, Write, most_returned, parse_counter,
 };
 
 use super::client::Client;
@@ -44,6 +44,8 @@ pub struct State {
     pub may_return: usize,
     /// While set, each lookup of this counter adds one to it, as another client might.
     pub rising: Option<Vec<u8>>,
+    /// While set, an answer for a counter has that as its version.
+    pub has_versions: bool,
     /// The deadline of each batch comes just before the answer for this place in it.
     pub unanswered: Option<usize>,
     /// The front end's thread stands still for this long at its next turn.
@@ -220,6 +222,8 @@ impl State {
             lookups.set(index, answer);
             if let Answer::Value { value, .. } = lookups.answer(index) {
                 self.fetched += value.len();
+                let version = parse_counter(value).filter(|_| self.has_versions).unwrap_or(0);
+                lookups.set_version(index, Version(version as u64));
             }
         }
         lookups

@@ -54,7 +54,10 @@ fn reads_of_one_key_never_go_backwards_and_still_run_side_by_side() {
     let commands = ["GET n", "MGET n other n", "HS.MGET 1800000 n", "GETEX n", "SET other x"];
     let mut rng = Rng::with_seed(1);
     let mut draw = |kinds| commands[rng.usize(..kinds)].to_owned() + "\n";
-    for (kinds, most_jobs) in [(1, READS / 50), (5, 2 * READS)] {
+    for (kinds, most_jobs, has_versions) in
+        [(1, READS / 50, false), (5, 2 * READS, false), (5, 2 * READS, true)]
+    {
+        rig.state().has_versions = has_versions;
         let (jobs, mut last) = (rig.state().jobs, 0);
         client.send((0..READS).map(|_| draw(kinds)).collect::<String>());
         for reply in client.replies(READS) {
@@ -67,6 +70,26 @@ fn reads_of_one_key_never_go_backwards_and_still_run_side_by_side() {
         let jobs = rig.state().jobs - jobs;
         assert!(last > 0u64 && jobs <= most_jobs, "{jobs} jobs");
     }
+}
+
+#[test]
+fn a_read_runs_again_only_if_it_found_an_older_version() {
+    const PAIRS: usize = 60;
+    let rig = Rig::new();
+    let mut client = rig.client();
+    rig.state().rising = Some(b"n".into());
+    rig.state().has_versions = true;
+    for _ in 0..PAIRS {
+        let replies = client.send("MGET n\nHS.MGET 1800000 n\n").replies(2);
+        assert!(
+            replies
+                .iter()
+                .map(|it| it.trim_matches(['[', ']']).parse::<u64>().unwrap())
+                .is_sorted()
+        );
+    }
+    let again = rig.state().lookups - 2 * PAIRS;
+    assert!((1..PAIRS).contains(&again), "{again} ran again");
 }
 
 #[test]
