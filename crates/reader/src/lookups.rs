@@ -403,7 +403,7 @@ impl Lookups {
     }
 
     /// What the key at `index` holds, of either kind, or `None` if it is absent.
-    #[inline]
+    #[inline(always)]
     pub fn content(&self, index: usize) -> Result<Option<Content<'_>>, Error> {
         match self.items[index].state {
             State::Open(_) | State::PutOff(_) => Err(Error::TryAgain),

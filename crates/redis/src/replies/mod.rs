@@ -9,7 +9,7 @@ mod shape;
 
 use std::collections::VecDeque;
 
-use hotshard_client::{Done, Error, Outcome, UnixMillis};
+use hotshard_client::{Content, Done, Error, Kind, Outcome, UnixMillis};
 
 use self::hashes::MAX_FIELDS_REPLY;
 pub use self::hashes::{HashView, Names};
@@ -82,6 +82,17 @@ impl Replies {
     /// Takes the answer of the next lookup, with its value's length.
     #[inline]
     pub fn take_found(&mut self, found: Found<'_>, length: usize, wall: impl Fn() -> UnixMillis) {
+        // Most results are strings in the middle of a list.
+        let (reply, progress) = (&self.waiting[0], &mut self.progress);
+        if let Ok(Some(Content { kind: Kind::String, value, .. })) = found
+            && let Shape::Read(View::Values | View::Answers) = reply.shape
+            && (1..reply.results - 1).contains(&progress.results)
+            && progress.failure.is_none()
+            && self.output.partial() + value.len() < MAX_REPLY
+        {
+            progress.results += 1;
+            return Encoder { bytes: self.output.end(), protocol: reply.protocol }.bulk(value);
+        }
         self.add(|shape, out| match shape {
             Shape::Read(view) => view.part(found, length, wall, out),
             _ => unreachable!("only reads look keys up"),

@@ -46,6 +46,10 @@ impl Encoder<'_> {
                 let line = [b'$', digit(short / 10), digit(short % 10), b'\r', b'\n'];
                 self.bytes.extend_from_slice(&line);
             }
+            usual @ ..1000 => {
+                let [hundreds, tens, ones] = [usual / 100, usual / 10 % 10, usual % 10].map(digit);
+                self.bytes.extend_from_slice(&[b'$', hundreds, tens, ones, b'\r', b'\n']);
+            }
             long => self.header(b'$', long),
         }
         self.bytes.extend_from_slice(value);

@@ -6,6 +6,8 @@
 use std::ops::{Index, Range};
 
 use hotshard_client::MAX_VALUE;
+/// Valkey reads a number as the store reads a counter.
+pub use hotshard_client::parse_counter as integer;
 
 use super::inline;
 use crate::limits::{MAX_COMMAND, MAX_INLINE, MAX_WORDS, STRANGER_BYTES, STRANGER_WORDS};
@@ -197,8 +199,19 @@ fn bulk_header(input: &[u8]) -> Result<Option<(usize, usize)>, Malformed> {
 }
 
 /// The number on a line that starts with a type byte, and the length of that line.
-#[inline]
+#[inline(always)]
 fn header(input: &[u8], invalid: Malformed) -> Result<Option<(i64, usize)>, Malformed> {
+    // Nearly every number is the length of a key.
+    match *input {
+        [_, ones @ b'0'..=b'9', b'\r', b'\n', ..] => Ok(Some(((ones - b'0').into(), 4))),
+        [_, tens @ b'1'..=b'9', ones @ b'0'..=b'9', b'\r', b'\n', ..] => {
+            Ok(Some((((tens - b'0') * 10 + (ones - b'0')).into(), 5)))
+        }
+        _ => any_header(input, invalid),
+    }
+}
+
+fn any_header(input: &[u8], invalid: Malformed) -> Result<Option<(i64, usize)>, Malformed> {
     let digits = input[1..].iter().take(MAX_DIGITS + 1).take_while(|&&byte| byte != b'\r').count();
     if digits > MAX_DIGITS {
         return Err(invalid);
@@ -207,19 +220,6 @@ fn header(input: &[u8], invalid: Malformed) -> Result<Option<(i64, usize)>, Malf
         None => Ok(None),
         Some(b'\n') => Ok(Some((integer(&input[1..=digits]).ok_or(invalid)?, digits + 3))),
         Some(_) => Err(Malformed::LineEnd),
-    }
-}
-
-/// Reads a number as Valkey does, which is also how the store reads a counter.
-#[inline]
-pub fn integer(word: &[u8]) -> Option<i64> {
-    // Nearly every number is the length of a key.
-    match *word {
-        [ones @ b'0'..=b'9'] => Some((ones - b'0').into()),
-        [tens @ b'1'..=b'9', ones @ b'0'..=b'9'] => {
-            Some(((tens - b'0') * 10 + (ones - b'0')).into())
-        }
-        _ => hotshard_client::parse_counter(word),
     }
 }
 

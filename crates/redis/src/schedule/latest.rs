@@ -27,6 +27,13 @@ struct Link {
 }
 
 impl Latest {
+    /// Loads the buckets of these hashes side by side. A search would wait for each in turn.
+    #[inline]
+    pub fn load(&self, hashes: &[u64]) {
+        let buckets = hashes.iter().filter_map(|&hash| self.newest.get(self.bucket(hash)));
+        std::hint::black_box(buckets.fold(0, |all, bucket| all ^ bucket));
+    }
+
     /// The latest read of this hash from `oldest` on.
     #[inline]
     pub fn find(&self, hash: u64, oldest: Number) -> Option<Number> {
@@ -43,7 +50,7 @@ impl Latest {
     }
 
     /// Adds the next read. Those before `oldest` may be forgotten.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, hash: u64, oldest: Number) {
         if self.end - oldest >= self.links.len() {
             self.resize((2 * self.links.len()).max(16), oldest);
@@ -68,7 +75,7 @@ impl Latest {
 
     #[inline]
     fn bucket(&self, hash: u64) -> usize {
-        hash as usize & (self.newest.len() - 1)
+        hash as usize & self.newest.len().wrapping_sub(1)
     }
 
     #[cold]

@@ -54,6 +54,8 @@ pub struct Schedule {
     /// Steps that wait for nothing but room.
     ready: BinaryHeap<Reverse<Place>>,
     hasher: RandomState,
+    /// Those of the last batch.
+    hashes: Vec<u64>,
     /// The latest unfinished write of each key.
     writers: HashMap<u64, Place>,
     /// The unfinished commands that have several writes, by their first places.
@@ -180,6 +182,7 @@ impl Schedule {
         self.ready.shrink_to(2 * self.ready.len());
         self.writers.shrink_to(2 * self.writers.len());
         self.parts.shrink_to(2 * self.parts.len());
+        self.hashes = Vec::new();
         self.reads.shrink();
     }
 
@@ -195,22 +198,24 @@ impl Schedule {
     #[inline]
     pub fn look_up<'k>(
         &mut self,
-        keys: impl ExactSizeIterator<Item = &'k [u8]>,
+        mut keys: impl ExactSizeIterator<Item = &'k [u8]>,
         (due, shows_values): (Due, bool),
         spares: &mut Spares,
     ) {
         let batch_keys = (BATCH_WEIGHT / self.key_weight()).clamp(1, BATCH_KEYS);
-        let together = if due.firm { keys.len() } else { 1 };
-        for (index, key) in keys.enumerate() {
+        while keys.len() > 0 {
+            let together = if due.firm { keys.len() } else { 1 };
             let apart =
                 |(batch, its): &(Lookups, Due)| batch.len() + together > batch_keys || *its != due;
-            if (index == 0 || !due.firm) && self.gathering.as_ref().is_some_and(apart) {
+            if self.gathering.as_ref().is_some_and(apart) {
                 self.close_batch();
             }
             let (batch, _) = self.gathering.get_or_insert_with(|| (spares.take(), due));
-            batch.push(key).expect("commands check their keys");
-            if !shows_values {
-                batch.spare_last_value();
+            for key in keys.by_ref().take(together.max(batch_keys - batch.len())) {
+                batch.push(key).expect("commands check their keys");
+                if !shows_values {
+                    batch.spare_last_value();
+                }
             }
         }
     }
@@ -324,9 +329,11 @@ impl Schedule {
         let Some((lookups, due)) = self.gathering.take() else { return };
         let (place, keys) = (self.end(), lookups.len());
         self.flow.look_up(keys);
-        let mut blockers = Vec::<Place>::new();
-        let hashes = (0..keys).map(|index| self.hasher.hash_one(lookups.key(index)));
-        self.reads.add(place, due, hashes.inspect(|hash| blockers.extend(self.writers.get(hash))));
+        self.hashes.clear();
+        self.hashes.extend((0..keys).map(|index| self.hasher.hash_one(lookups.key(index))));
+        self.reads.add(place, due, &self.hashes);
+        let blockers: Vec<_> =
+            self.hashes.iter().filter_map(|it| self.writers.get(it)).copied().collect();
         let weight = keys * self.key_weight();
         self.push(Job::Lookups(lookups), Work::Lookups { keys }, due, weight, blockers);
     }

@@ -147,9 +147,10 @@ impl Reads {
 
     /// Adds a batch, by the hashes of its keys.
     #[inline]
-    pub fn add(&mut self, place: Place, due: Due, hashes: impl Iterator<Item = u64>) {
+    pub fn add(&mut self, place: Place, due: Due, hashes: &[u64]) {
+        self.latest.load(hashes);
         let (first, mut any) = (self.end(), false);
-        for hash in hashes {
+        for &hash in hashes {
             let number = self.end();
             let earlier = self.open_read(hash);
             self.latest.push(hash, self.settled);
@@ -195,14 +196,14 @@ impl Reads {
         let (mut held, mut put_off, mut spare) = (0, 0, LEAST_SHARE);
         // The budget counts what it holds from here on, borrowed or not.
         lookups.allow(0);
-        for index in 0..lookups.len() {
-            if batch.repeats {
-                let later = index + self.reads[batch.first - self.first + index].next as usize;
-                (later < lookups.len()).then(|| lookups.repeat(index, later, &mut spare));
+        let reads = self.reads.range_mut(batch.first - self.first..batch.end - self.first);
+        for (index, read) in reads.enumerate() {
+            if read.next > 0 && index + (read.next as usize) < lookups.len() {
+                lookups.repeat(index, index + read.next as usize, &mut spare);
             }
             held += length(lookups.content(index));
             if let Some(bytes) = lookups.put_off(index) {
-                self.reads[batch.first - self.first + index].put_off = bytes as u32;
+                read.put_off = bytes as u32;
                 put_off += bytes;
             }
         }
@@ -216,7 +217,13 @@ impl Reads {
     pub fn settle(&mut self) -> Option<Place> {
         let batch = self.batches.get(self.settled_batches).filter(|_| self.running.is_none())?;
         let (place, end) = batch.lookups.as_ref().map(|_| (batch.place, batch.end))?;
-        while self.settled < end {
+        loop {
+            let unsettled = self.reads.range(self.settled - self.first..end - self.first);
+            let is_plain = |read: &&Read| !read.repeats && read.next == 0 && read.put_off == 0;
+            self.settled += unsettled.take_while(is_plain).count();
+            if self.settled == end {
+                break;
+            }
             let at = self.settled - self.first;
             let Read { next, earlier, put_off, source, .. } = self.reads[at];
             let mut shown = None;
