@@ -52,6 +52,8 @@ pub enum Kind {
     /// The runner's own loading, filling and auditing.
     #[serde(skip)]
     Bulk,
+    /// Uses fields that expire, budgets in fields, and caps. Only a scenario that names it has it.
+    Campaigns,
 }
 
 impl Kind {
@@ -147,6 +149,7 @@ impl Mix {
                 (self.key("profile", draw % PROFILES), Action::Atomic(steps))
             }
             Kind::Profiles => (self.key("profile", draw % PROFILES), self.profile_step()),
+            Kind::Campaigns => self.campaign(draw % COUNTERS),
             Kind::Pipelines => (self.key("counter", 0), Action::Increment(1)),
             Kind::Cold => self.cold(draw % COLD_KEYS),
             Kind::Inserts | Kind::Bulk => {
@@ -171,6 +174,30 @@ impl Mix {
             4 => (counter, repeats.once(Action::Increment(1), now)),
             _ => (budget, repeats.once(Action::Spend(1), now)),
         }
+    }
+
+    fn campaign(&mut self, number: u64) -> Request {
+        let (repeats, now) = (&self.site.repeats, self.site.now());
+        let expiry = Expiry::After(self.rng.u64(1..200) * 1_000_000);
+        let segment = Vec::from(format!("segment{}", self.rng.u8(..3)));
+        let action = match self.rng.u8(..16) {
+            0 if let Some(request) = repeats.take(&mut self.rng, now) => return request,
+            1 => {
+                let cap = repeats.once(Action::IncrementUpTo { by: 1, most: 5 }, now);
+                return (self.key("cap", now / SHIFT * COUNTERS + number), cap);
+            }
+            2 => {
+                let budgets = [("total", now), ("today", 9)];
+                let fields = budgets.map(|(name, sum)| (name.into(), sum.to_string().into()));
+                Action::PutFields(fields.into(), Expiry::Never)
+            }
+            3 => Action::PutFields(vec![(segment, self.value(SMALL))], expiry),
+            4 => Action::ExpireFields { names: vec![segment], expiry, return_old: false },
+            5..10 => repeats
+                .once(Action::SpendFields(vec![("total".into(), 1), ("today".into(), 1)]), now),
+            _ => Action::GetFields,
+        };
+        (self.key("profile", PROFILES + number), action)
     }
 
     fn profile_step(&mut self) -> Action {

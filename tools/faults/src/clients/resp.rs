@@ -55,7 +55,10 @@ fn name(action: &Action) -> &'static str {
         Action::Increment(_) => "INCRBY",
         Action::Expire(_) => "PEXPIRE",
         Action::Once { action, .. } if matches!(**action, Action::Spend(_)) => "HS.SPEND",
+        Action::Once { action, .. } if matches!(**action, Action::SpendFields(_)) => "HS.HSPEND",
         Action::Once { .. } => "HS.INCRBY",
+        Action::PutFields(..) => "HSETEX",
+        Action::ExpireFields { return_old: false, .. } => "HPEXPIRE",
         Action::GetFields => "HGETALL",
         Action::SetFields { replace: true, .. } => "HSET",
         Action::SetFields { replace: false, .. } => "HSETNX",
@@ -68,6 +71,11 @@ fn name(action: &Action) -> &'static str {
 fn command(key: &str, action: &Action) -> Cmd {
     let mut command = cmd(name(action));
     add_arguments(command.arg(key), action);
+    if let Action::Once { action, .. } = action
+        && let Action::IncrementUpTo { most, .. } = **action
+    {
+        command.arg(("MAX", most));
+    }
     command
 }
 
@@ -93,13 +101,25 @@ fn add_arguments<'a>(command: &'a mut Cmd, action: &Action) -> &'a mut Cmd {
         Action::Spend(amount) => command.arg(amount),
         Action::Expire(expiry) => command.arg(millis(*expiry)),
         Action::DeleteIfEquals(value) => command.arg(expand(value)),
+        Action::Once { id, action } if matches!(**action, Action::SpendFields(_)) => {
+            add_arguments(command.arg(id), action)
+        }
         Action::Once { id, action } => add_arguments(command, action).arg(id),
         Action::SetFields { fields, .. } => fields
             .iter()
             .fold(command, |command, (name, value)| command.arg(name).arg(expand(value))),
         Action::DeleteField(name) => command.arg(name),
         Action::IncrementField(name, by) => command.arg(name).arg(by),
-        _ => unreachable!("no client sends {action}"),
+        Action::PutFields(fields, expiry) => {
+            command.arg((*expiry != Expiry::Never).then(|| ("PX", millis(*expiry))));
+            let pairs = Action::SetFields { fields: fields.clone(), replace: true };
+            add_arguments(command.arg(("FIELDS", fields.len())), &pairs)
+        }
+        Action::ExpireFields { names, expiry, .. } => {
+            command.arg((millis(*expiry), "FIELDS", names.len())).arg(names)
+        }
+        Action::SpendFields(amounts) => command.arg(amounts),
+        Action::IncrementUpTo { by, .. } => command.arg(by),
     }
 }
 
@@ -175,7 +195,15 @@ pub fn reply(action: &Action, value: &Value) -> Option<(Reply, Fate)> {
             | Action::IncrementField(..),
             Value::Int(number),
         ) => Reply::Number(*number),
-        (Action::Spend(_), Value::Array(pair)) => match pair[..] {
+        (Action::PutFields(..), Value::Int(1)) => Reply::Applied(true),
+        (Action::ExpireFields { .. }, Value::Array(codes)) => {
+            Reply::Number(codes.iter().filter(|code| **code != Value::Int(-2)).count() as i64)
+        }
+        (Action::SpendFields(_), Value::Array(all)) if let [taken, left @ ..] = &all[..] => {
+            let pairs = left.iter().map(|left| Value::Array(vec![taken.clone(), left.clone()]));
+            return list_reply(&vec![Action::Spend(0); left.len()], &Vec::from_iter(pairs));
+        }
+        (Action::Spend(_) | Action::IncrementUpTo { .. }, Value::Array(pair)) => match pair[..] {
             [Value::Int(taken @ 0..2), Value::Int(left)] => {
                 Reply::Spent { applied: taken == 1, left }
             }
