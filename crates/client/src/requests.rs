@@ -68,7 +68,7 @@ impl Store {
         within: Duration,
     ) -> Pending<Lookups> {
         let mut lookups = Lookups::new();
-        match keys.into_iter().try_for_each(|key| lookups.push(key.as_ref())) {
+        match lookups.push_all(keys.into_iter()) {
             Ok(()) => self.look_up(lookups, within),
             Err(error) => Pending::ready(Err(error)),
         }

@@ -10,13 +10,15 @@ use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Error;
 use hotshard_format::{Fingerprint, MAX_KEY, MAX_KEYS};
 use hotshard_map::{Map, Settings};
-use hotshard_wire::prefetch::{claim, prefetch, prefetch_at};
+use hotshard_wire::prefetch::{claim, prefetch, prefetch_at, prefetch_span};
 
 use crate::Version;
 use crate::credit::{Account, Loan};
 
 /// The most bytes to prefetch at once.
 const CLAIM: usize = 1024;
+/// The most bytes of values to make room for, or to load, ahead of need.
+const FORESEEN: usize = 16 << 10;
 /// A value this long is kept apart. In the one buffer, it would be copied each time that grew.
 pub(crate) const LARGE: usize = 4 << 10;
 
@@ -224,6 +226,22 @@ impl Lookups {
     #[inline]
     pub fn set_version(&mut self, index: usize, version: Version) {
         self.versions.get_mut(index).into_iter().for_each(|kept| *kept = version);
+    }
+
+    /// Adds many keys, and stops at the first that [`push`](Self::push) refuses.
+    #[doc(hidden)]
+    #[inline]
+    pub fn push_all(
+        &mut self,
+        mut keys: impl Iterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<(), Error> {
+        let (count, Some(first)) = (keys.size_hint().0.min(MAX_KEYS), keys.next()) else {
+            return Ok(());
+        };
+        self.items.reserve(count);
+        self.bytes.reserve(count.saturating_mul(first.as_ref().len()).min(FORESEEN));
+        self.push(first.as_ref())?;
+        keys.try_for_each(|key| self.push(key.as_ref()))
     }
 
     /// Forgets keys and answers, and keeps the memory.
@@ -478,6 +496,11 @@ impl Lookups {
                     self.large_bytes += value.len();
                     self.large.len() - 1
                 } else {
+                    if self.bytes.spare_capacity_mut().len() < value.len() {
+                        // The values to come may well be as long, and each growth copies all so far.
+                        let others = (self.open * value.len()).min(FORESEEN);
+                        self.bytes.reserve(value.len() + others);
+                    }
                     self.bytes.extend_from_slice(value);
                     self.bytes.len() - value.len()
                 };
@@ -522,6 +545,21 @@ impl Lookups {
     pub fn claim(&self) {
         claim(self.items.as_ptr(), size_of_val(&self.items[..]).min(CLAIM));
         claim(self.bytes.as_ptr(), self.bytes.len().min(CLAIM));
+    }
+
+    /// Starts to move the keys' states back to the caller's core.
+    #[doc(hidden)]
+    #[inline]
+    pub fn prefetch_states(&self) {
+        claim(self.items.as_ptr(), size_of_val(&self.items[..]).min(CLAIM));
+    }
+
+    /// Starts to move the values to the caller's core, and the keys so that it can write new ones.
+    #[doc(hidden)]
+    #[inline]
+    pub fn prefetch_answers(&self) {
+        claim(self.bytes.as_ptr(), (self.len() * self.last_key_length).min(CLAIM));
+        prefetch_span(self.bytes.as_ptr(), self.bytes.len().min(FORESEEN));
     }
 
     /// Starts to load the map's rows for the first keys' shards.

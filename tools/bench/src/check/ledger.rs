@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::AtomicU32;
 
-use hotshard_wire::prefetch::prefetch;
+use hotshard_wire::prefetch::{claim, prefetch};
 
 use super::words::Words;
 use crate::traffic::{Key, Keyspace, Kind};
@@ -108,6 +108,14 @@ impl Ledger {
     pub fn prefetch(&self, key: Key) {
         if let Some(entry) = self.entry(key) {
             prefetch(&entry[FLOOR]);
+        }
+    }
+
+    /// The same for words that are about to be changed.
+    #[inline]
+    pub fn claim(&self, key: Key) {
+        if let Some(entry) = self.entry(key) {
+            claim(entry.as_ptr(), 1);
         }
     }
 

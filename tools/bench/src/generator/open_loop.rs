@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use hotshard_client::{Done, Error, Job, Lookups};
 use hotshard_format::time::REQUEST_LIMIT;
-use hotshard_wire::prefetch::prefetch;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
@@ -187,7 +186,7 @@ impl<T: Target> Loop<'_, T> {
         }
         let (heat, ledger) = (self.run.heats[self.shifts_passed].wait(), self.run.judge.ledger());
         if let Some(pick) = self.run.arrivals.next_update(heat) {
-            ledger.prefetch(pick.key);
+            ledger.claim(pick.key);
             return Drawn::Update(pick);
         }
         if Duration::from_nanos(now - self.next_at) > self.run.plan.deadline / 2 {
@@ -208,7 +207,6 @@ impl<T: Target> Loop<'_, T> {
         match request {
             Drawn::Auction(mut asked) if has_room => {
                 let mut lookups = self.spare_lookups.pop().unwrap_or_default();
-                lookups.clear();
                 for pick in &asked.picks {
                     lookups.push(&pick.key.name()).expect("the workload's batch was checked");
                 }
@@ -239,22 +237,33 @@ impl<T: Target> Loop<'_, T> {
 
     fn finish_all(&mut self, ended: &mut Vec<(u64, Done)>) {
         let now = self.now();
+        // Another core wrote the answers. Each step asks for what the next one needs.
         for (token, done) in &*ended {
             if let Cargo::Update(ticket, ..) = &self.flights[*token as usize].cargo {
-                self.run.judge.ledger().prefetch(ticket.key);
+                self.run.judge.ledger().claim(ticket.key);
             } else if let Done::Lookups(lookups) = done {
-                prefetch_values(lookups);
+                lookups.prefetch_states();
             }
         }
-        ended.iter_mut().for_each(|(token, done)| self.finish(*token, done, now));
-        ended.clear();
+        let mut loading = None;
+        for (token, done) in ended.drain(..) {
+            let loaded = match &done {
+                Done::Lookups(lookups) => {
+                    lookups.prefetch_answers();
+                    loading.replace((token, done))
+                }
+                _ => Some((token, done)),
+            };
+            loaded.into_iter().for_each(|end| self.finish(end, now));
+        }
+        loading.into_iter().for_each(|end| self.finish(end, now));
     }
 
     #[inline]
-    fn finish(&mut self, token: u64, done: &mut Done, now: u64) {
+    fn finish(&mut self, (token, done): (u64, Done), now: u64) {
         let Flight { at, cargo } = self.flights.remove(token as usize);
         match (cargo, done) {
-            (Cargo::Auction(asked), Done::Lookups(lookups)) => {
+            (Cargo::Auction(asked), Done::Lookups(mut lookups)) => {
                 let mut answered = 0;
                 for (index, (&pick, &floor)) in asked.picks.iter().zip(&asked.floors).enumerate() {
                     let verdict = self.run.judge.read(pick.key, floor, lookups.content(index));
@@ -269,13 +278,14 @@ impl<T: Target> Loop<'_, T> {
                 self.ticks.at(now).counts.lookups_answered += answered as u64;
                 self.keys_under_way -= asked.picks.len();
                 self.spare_asked.push(asked);
-                self.spare_lookups.push(std::mem::take(lookups));
+                lookups.clear();
+                self.spare_lookups.push(lookups);
             }
             (Cargo::Update(ticket, pick, began), Done::Write(end)) => {
-                let verdict = self.run.judge.end(ticket, end);
+                let verdict = self.run.judge.end(ticket, &end);
                 let acknowledged = self.enter(pick, verdict, began, Some(now));
                 self.ticks.at(at).end(false, now - at, !acknowledged);
-                self.ticks.at(at).counts.unknown_updates += u64::from(*end == Err(Error::Unknown));
+                self.ticks.at(at).counts.unknown_updates += u64::from(end == Err(Error::Unknown));
                 self.ticks.at(now).counts.updates_acknowledged += u64::from(acknowledged);
                 self.keys_under_way -= 1;
             }
@@ -302,18 +312,6 @@ impl<T: Target> Loop<'_, T> {
             events.push(Event { key: pick.key, seen, began: began / 1000, acknowledged });
         }
         true
-    }
-}
-
-/// Values were written on another core, so their first lines are asked for before they are checked.
-#[inline]
-fn prefetch_values(lookups: &Lookups) {
-    for index in 0..lookups.len() {
-        if let Ok(Some(content)) = lookups.content(index) {
-            (0..content.value.len().min(512))
-                .step_by(64)
-                .for_each(|at| prefetch(&content.value[at]));
-        }
     }
 }
 

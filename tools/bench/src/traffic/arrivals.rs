@@ -160,8 +160,8 @@ impl Arrivals {
     #[inline]
     fn ranked(&mut self, kind: Kind, heat: &Heat) -> Pick {
         let (ranks, ids) = match kind {
-            Kind::Budget => (&self.hot_budgets, &heat.budgets),
-            _ => (&self.hot_features, &heat.features),
+            Kind::Budget => (&mut self.hot_budgets, &heat.budgets),
+            _ => (&mut self.hot_features, &heat.features),
         };
         let rank = ranks.draw(&mut self.rng);
         let sampled = in_sample(rank) || ids.len() == 1;
@@ -185,7 +185,7 @@ impl Arrivals {
     #[inline]
     fn anywhere(&mut self, kind: Kind) -> Pick {
         let count = self.space.count(kind);
-        let (id, position) = match &self.cold_features {
+        let (id, position) = match &mut self.cold_features {
             Some(ranks) if kind != Kind::Budget => {
                 let rank = ranks.draw(&mut self.rng);
                 ((u64::from(rank) * SCATTER % u64::from(count)) as u32, rank)

@@ -5,11 +5,14 @@ use rand_distr::weighted::WeightedAliasIndex;
 
 /// A bin spans at most this fraction of its first rank, and is uniform inside.
 const FINENESS: u32 = 512;
+/// A wake finds the tables out of the cache, so this many ranks are drawn at once.
+const AT_ONCE: usize = 1024;
 
 pub struct Zipf {
     bins: WeightedAliasIndex<f32>,
     /// Each bin's first rank and width.
     spans: Vec<(u32, u32)>,
+    drawn: Vec<u32>,
 }
 
 impl Zipf {
@@ -24,11 +27,23 @@ impl Zipf {
             weights.push((f64::from(width) * middle.powf(-exponent)) as f32);
             first += width;
         }
-        Self { bins: WeightedAliasIndex::new(weights).expect("rank zero has weight 1"), spans }
+        let bins = WeightedAliasIndex::new(weights).expect("rank zero has weight 1");
+        Self { bins, spans, drawn: Vec::new() }
     }
 
     #[inline]
-    pub fn draw(&self, rng: &mut impl Rng) -> u32 {
+    pub fn draw(&mut self, rng: &mut impl Rng) -> u32 {
+        self.drawn.pop().unwrap_or_else(|| self.draw_many(rng))
+    }
+
+    #[inline(never)]
+    fn draw_many(&mut self, rng: &mut impl Rng) -> u32 {
+        (1..AT_ONCE).for_each(|_| self.drawn.push(self.draw_one(rng)));
+        self.draw_one(rng)
+    }
+
+    #[inline]
+    fn draw_one(&self, rng: &mut impl Rng) -> u32 {
         let bin = rng.sample(&self.bins);
         // The first bins have one rank each, and take most draws.
         if bin < 2 * FINENESS as usize {
@@ -48,7 +63,7 @@ mod tests {
     #[test]
     fn ranks_follow_the_exact_distribution() {
         let (count, draws) = (1_000_000, 400_000);
-        let zipf = Zipf::new(count, 0.99);
+        let mut zipf = Zipf::new(count, 0.99);
         let mut rng = rand::rngs::Xoshiro256PlusPlus::seed_from_u64(1);
         let ranks: Vec<u32> = (0..draws).map(|_| zipf.draw(&mut rng)).collect();
         let weight = |below: u32| (1..=below).map(|rank| f64::from(rank).powf(-0.99)).sum::<f64>();
