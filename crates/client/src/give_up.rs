@@ -100,7 +100,7 @@ pub(crate) struct Flights {
     /// With its caller's token. One that was given up keeps its place until the node ends it too.
     all: Slab<Option<(u64, GiveUp)>>,
     /// Each place with its time. A job that ends leaves its entry behind, since to find it would cost
-    /// more than all else here, but the first entry is always that of a job that is awaited.
+    /// more than all else here.
     by_time: BinaryHeap<Reverse<(Moment, usize)>>,
     /// The number of entries at which those that were left behind are cleared away.
     tidy_at: usize,
@@ -145,33 +145,40 @@ impl Flights {
             false
         };
         out.extract_if(first.., is_given_up).for_each(drop);
-        if self.all.is_empty() && self.all.capacity() > KEPT_PLACES {
-            *self = Self::default();
+        if self.all.is_empty() {
+            self.by_time.clear();
+            if self.all.capacity() > KEPT_PLACES {
+                *self = Self::default();
+            }
         }
-        self.skip_ended();
     }
 
     #[inline]
-    fn skip_ended(&mut self) {
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    #[inline]
+    pub fn next_due(&mut self) -> Option<Moment> {
         while self.by_time.peek().is_some_and(|entry| !is_awaited(&self.all, entry)) {
             self.by_time.pop();
         }
-    }
-
-    #[inline]
-    pub fn next_due(&self) -> Option<Moment> {
         self.by_time.peek().map(|Reverse((at, _))| *at)
     }
 
     #[inline]
     pub fn give_up(&mut self, now: Moment, out: &mut Vec<(u64, Done)>) {
-        while let Some(&Reverse((_, place))) = self.by_time.peek().filter(|it| it.0.0 <= now) {
+        while let Some(&entry @ Reverse((_, place))) =
+            self.by_time.peek().filter(|it| it.0.0 <= now)
+        {
             self.by_time.pop();
+            if !is_awaited(&self.all, &entry) {
+                continue;
+            }
             let ended = self.all[place].take_if(|(_, give_up)| give_up.is_due(now));
             out.extend(ended.map(|(token, give_up)| (token, give_up.end())));
             let later = self.all[place].as_ref().map(|(_, give_up)| Reverse((give_up.at, place)));
             self.by_time.extend(later);
-            self.skip_ended();
         }
     }
 }

@@ -209,7 +209,7 @@ impl Pipeline {
     #[inline]
     fn collect(flights: &mut Flights, mailbox: &Mailbox, out: &mut Vec<(u64, Done)>) {
         // The clock is read first, so that a result which came before then always counts.
-        let now = flights.next_due().map(|_| Moment(clock::boot_nanos()));
+        let now = (!flights.is_empty()).then(|| Moment(clock::boot_nanos()));
         let deliveries = mailbox.take_deliveries();
         // A draft comes before its result, so in this order none is left for a later job with that token.
         mailbox.drafts.take().for_each(|(token, draft)| flights.keep(token, draft));
@@ -228,8 +228,8 @@ impl Pipeline {
         self.flush();
         self.drove = true;
         let waits = !self.answered.is_empty() || self.mailbox.is_filled();
-        let left = || self.flights.next_due().map(|due| due - Moment(clock::boot_nanos()));
-        let most = || left().unwrap_or(Duration::MAX).min(crate::REQUEST_LIMIT);
+        let mut left = || self.flights.next_due().map(|due| due - Moment(clock::boot_nanos()));
+        let mut most = || left().unwrap_or(Duration::MAX).min(crate::REQUEST_LIMIT);
         self.store.drive(if waits || wait.is_zero() { Duration::ZERO } else { wait.min(most()) });
     }
 
@@ -240,7 +240,7 @@ impl Pipeline {
         out.append(&mut self.answered);
         Self::collect(&mut self.flights, &self.mailbox, out);
         self.is_armed &= out.len() == before;
-        if out.len() == before + 1 && self.flights.len() == 0 {
+        if out.len() == before + 1 && self.flights.is_empty() {
             self.spin.worked(clock::boot_nanos());
         }
         if let Some(flow) = &mut self.flow {

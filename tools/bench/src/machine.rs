@@ -51,8 +51,11 @@ pub fn process_seconds(pid: u32) -> Option<f64> {
 pub fn thread_seconds() -> BTreeMap<String, f64> {
     let mut threads = BTreeMap::new();
     let tasks = Process::myself().and_then(|process| process.tasks()).into_iter().flatten();
-    for stat in tasks.flatten().flat_map(|task| task.stat()) {
-        *threads.entry(stat.comm.clone()).or_default() += seconds(&stat);
+    for task in tasks.flatten() {
+        let Ok(stat) = task.stat() else { continue };
+        // Whole ticks would lose most of the time of hundreds of threads. Some kernels count no finer.
+        let exact = task.schedstat().map_or(0.0, |it| it.sum_exec_runtime as f64 / 1e9);
+        *threads.entry(stat.comm.clone()).or_default() += seconds(&stat).max(exact);
     }
     threads
 }

@@ -97,11 +97,13 @@ impl<D: Dispatch> Target for Callers<D> {
 pub struct Threads {
     inboxes: Vec<Sender<Vec<Call>>>,
     idle: (Sender<usize>, Receiver<usize>),
+    /// The last to have become idle is used first, since it is still in the processor's cache.
+    waiting: Vec<usize>,
 }
 
 impl Threads {
     pub fn new() -> Self {
-        Self { inboxes: Vec::new(), idle: mpsc::channel() }
+        Self { inboxes: Vec::new(), idle: mpsc::channel(), waiting: Vec::new() }
     }
 
     fn spawn(&mut self, store: &Store, ends: &Sender<End>) -> Option<usize> {
@@ -127,7 +129,8 @@ impl Threads {
 
 impl Dispatch for Threads {
     fn dispatch(&mut self, calls: &mut Vec<Call>, store: &Store, ends: &Sender<End>) {
-        if let Some(index) = self.idle.1.try_recv().ok().or_else(|| self.spawn(store, ends)) {
+        self.waiting.extend(self.idle.1.try_iter());
+        if let Some(index) = self.waiting.pop().or_else(|| self.spawn(store, ends)) {
             self.inboxes[index].send(std::mem::take(calls)).expect("an idle thread is alive");
         }
     }
@@ -144,12 +147,16 @@ impl Tasks {
 
 impl Dispatch for Tasks {
     fn dispatch(&mut self, calls: &mut Vec<Call>, store: &Store, ends: &Sender<End>) {
-        for (token, job, within) in calls.drain(..) {
-            let (store, ends) = (store.clone(), ends.clone());
-            self.0.spawn(async move {
-                // Nobody listens once the run has given the call up.
-                let _ = ends.send((token, Started::new(&store, job, within).end().await));
-            });
-        }
+        let (calls, store, ends) = (std::mem::take(calls), store.clone(), ends.clone());
+        // As in a server, the tasks are spawned on the runtime's own thread.
+        self.0.spawn(async move {
+            for (token, job, within) in calls {
+                let (store, ends) = (store.clone(), ends.clone());
+                tokio::spawn(async move {
+                    // Nobody listens once the run has given the call up.
+                    let _ = ends.send((token, Started::new(&store, job, within).end().await));
+                });
+            }
+        });
     }
 }

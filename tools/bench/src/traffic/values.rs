@@ -26,6 +26,8 @@ const LENGTHS: usize = 1 << 12;
 const TAILED_LENGTHS: usize = 1 << 16;
 /// It leaves room for the names of fields, or for a mark.
 const LONGEST: usize = MAX_VALUE - 1024;
+/// Values of one capacity come from the same few pages of the allocator, which stay in the cache.
+const LEAST_CAPACITY: usize = 1024;
 
 pub fn field_name(nth: u8) -> [u8; 2] {
     [b'f', b'a' + nth]
@@ -74,7 +76,7 @@ impl Values {
     pub fn make(&self, id: u32, stamp: Stamp) -> Vec<u8> {
         let choice = xxh3_64_with_seed(&id.to_le_bytes(), stamp.serial.into());
         let length = self.lengths[choice as usize & (self.lengths.len() - 1)];
-        let mut value = Vec::with_capacity(length as usize + MARK_BYTES);
+        let mut value = Vec::with_capacity(LEAST_CAPACITY.max(length as usize + MARK_BYTES));
         for word in [id, stamp.version, stamp.writer, stamp.serial, length] {
             value.extend_from_slice(&word.to_le_bytes());
         }
