@@ -103,7 +103,7 @@ pub struct Load {
     /// Threads that share each generator's load
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=32))]
     pub generator_threads: u32,
-    /// Least microseconds between two wakes of a generator. With 0 it wakes for every request and
+    /// Microseconds between two wakes of a busy generator. With 0 it wakes for every request and
     /// every answer [default: a twentieth of the auctions' limit]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(..=10_000))]
     pub cadence_us: Option<u64>,

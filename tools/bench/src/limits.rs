@@ -33,7 +33,7 @@ impl Limits {
     }
 
     /// How often a generator may wake. It delays a request's start and the collection of its answer
-    /// by at most this each, which is a tenth of the limit in all.
+    /// by at most this each, which is a tenth of the limit in all. An update may wait as large a part of its own.
     pub fn cadence(&self) -> Duration {
         duration(self.auction_ms / 20.0)
     }

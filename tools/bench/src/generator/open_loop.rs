@@ -1,7 +1,7 @@
 //! The measured loop. Requests start when their time comes, whatever became of earlier ones.
 //!
-//! It never spins. After a turn with work it sleeps out the plan's cadence, and otherwise until the
-//! next request or answer. Both waits count as latency.
+//! It never spins. While requests or answers are dense it wakes once in the plan's cadence, and otherwise
+//! for each. An update may wait a little longer, for a wake that comes anyway. All waits count as latency.
 
 use std::num::NonZero;
 use std::sync::OnceLock;
@@ -136,7 +136,7 @@ impl<T: Target> Loop<'_, T> {
         let cadence = self.run.plan.cadence.as_nanos() as u64;
         let mut ended = Vec::new();
         std::thread::sleep(self.run.start - Instant::now());
-        let mut now = self.now();
+        let (mut last_turn, mut now) = (0, self.now());
         while self.next_at < end
             || now < end
             || (!self.flights.is_empty() && now < end + DRAIN_NANOS)
@@ -147,12 +147,14 @@ impl<T: Target> Loop<'_, T> {
             self.finish_all(&mut ended);
             self.ticks.close_before(now.min(self.next_at));
             let left = |until: u64| Duration::from_nanos(until.saturating_sub(self.now()));
-            if !worked {
-                let next = if self.next_at < end { self.next_at } else { u64::MAX };
-                self.target.sleep(left(next.min((now + 1).next_multiple_of(Ticks::NANOS))));
+            let due = self.next_wake(end).min((now + 1).next_multiple_of(Ticks::NANOS));
+            let is_dense = due < now + cadence || now < last_turn + cadence;
+            if !(worked && is_dense) {
+                self.target.sleep(left(due));
             } else if started < MOST_IN_A_TURN {
                 self.target.nap(left(now + cadence), &mut ended);
             }
+            last_turn = now;
             now = self.now();
         }
         self.finish_all(&mut ended);
@@ -163,6 +165,17 @@ impl<T: Target> Loop<'_, T> {
             tick.end(auction, now - at, true);
         }
         self.ticks.close_before(now);
+    }
+
+    /// When the requests that are not drawn yet need a turn.
+    fn next_wake(&self, end: u64) -> u64 {
+        let Plan { cadence, limits, .. } = self.run.plan;
+        let patience = cadence.as_nanos() as f64 * limits.update_ms / limits.auction_ms;
+        match self.run.arrivals.auction_after_update() {
+            _ if self.next_at >= end => u64::MAX,
+            Some(auction) => auction.min(self.next_at + patience as u64),
+            None => self.next_at,
+        }
     }
 
     /// Returns how many requests it started.

@@ -27,7 +27,7 @@ pub struct Plan {
     pub deadline: Duration,
     /// Whether a Redis port is told of it too.
     pub tight_deadline: bool,
-    /// The least time between two wakes of a generator.
+    /// The time between two wakes of a busy generator.
     pub cadence: Duration,
     pub limits: Limits,
     pub incident: Option<Incident>,

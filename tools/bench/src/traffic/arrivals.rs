@@ -1,4 +1,4 @@
-//! One generator's Poisson stream of auctions and updates.
+//! One generator's Poisson streams of auctions and of updates.
 
 use rand::distr::Bernoulli;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -31,14 +31,35 @@ struct FleetingChances {
     delete: Bernoulli,
 }
 
+struct Stream {
+    /// The first time that has not been given out.
+    nanos: f64,
+    mean_gap_nanos: f64,
+}
+
+impl Stream {
+    fn new(per_second: f64, profile: &Profile, rng: &mut Xoshiro256PlusPlus) -> Self {
+        let mut stream = Self { nanos: 0.0, mean_gap_nanos: 1e9 / per_second };
+        stream.take(profile, rng);
+        stream
+    }
+
+    #[inline]
+    fn take(&mut self, profile: &Profile, rng: &mut Xoshiro256PlusPlus) -> u64 {
+        let next = profile.after(self.nanos, rng.sample::<f64, _>(Exp1) * self.mean_gap_nanos);
+        std::mem::replace(&mut self.nanos, next) as u64
+    }
+}
+
 pub struct Arrivals {
     rng: Xoshiro256PlusPlus,
     space: Keyspace,
     batch: [(Kind, u32); 2],
     profile: Profile,
-    nanos: f64,
-    mean_gap_nanos: f64,
-    update: Bernoulli,
+    auctions: Stream,
+    updates: Stream,
+    /// What the last time that was given out is for.
+    is_update: bool,
     hot: Bernoulli,
     increment: Bernoulli,
     absent: Bernoulli,
@@ -63,17 +84,18 @@ impl Arrivals {
         let updates = lookups_per_s * workload.updates_per_lookup;
         let hot = workload.hot_keys;
         let skew = hot.map_or(0.0, |hot| hot.zipf);
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         Self {
-            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            auctions: Stream::new(auctions, &profile, &mut rng),
+            updates: Stream::new(updates, &profile, &mut rng),
+            is_update: false,
+            rng,
             space,
             batch: [
                 (Kind::Budget, workload.batch.budgets),
                 (Kind::Feature, workload.batch.features),
             ],
             profile,
-            nanos: 0.0,
-            mean_gap_nanos: 1e9 / (auctions + updates),
-            update: chance(updates / (auctions + updates)),
             hot: chance(hot.map_or(0.0, |hot| hot.share)),
             increment: chance(hot.map_or(0.0, |hot| hot.increment_share)),
             absent: chance(workload.data.absent_share),
@@ -94,15 +116,21 @@ impl Arrivals {
     /// When the next request is to start, in nanoseconds from the start of the run.
     #[inline]
     pub fn next_time(&mut self) -> u64 {
-        let gap = self.rng.sample::<f64, _>(Exp1) * self.mean_gap_nanos;
-        self.nanos = self.profile.after(self.nanos, gap);
-        self.nanos as u64
+        self.is_update = self.updates.nanos < self.auctions.nanos;
+        let stream = if self.is_update { &mut self.updates } else { &mut self.auctions };
+        stream.take(&self.profile, &mut self.rng)
     }
 
-    /// Draws whether the next request is an update, and if so its key.
+    /// If that request is an update, when the first auction after it is to start.
+    #[inline]
+    pub fn auction_after_update(&self) -> Option<u64> {
+        self.is_update.then_some(self.auctions.nanos as u64)
+    }
+
+    /// Draws the key of the next request, if that is an update.
     #[inline]
     pub fn next_update(&mut self, heat: &Heat) -> Option<Pick> {
-        self.rng.sample(self.update).then(|| {
+        self.is_update.then(|| {
             if !self.rng.sample(self.hot) {
                 self.cold_update(heat)
             } else if self.rng.sample(self.increment) {
