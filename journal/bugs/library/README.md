@@ -5,7 +5,7 @@ These bugs are about the Rust library.
 | Entry | Date | Subject |
 |---|---|---|
 | [armed-pipeline-not-woken](armed-pipeline-not-woken.md) | 2027-01-07 | An armed pipeline was not woken for a job that ended at once. |
-| [await-misses-deadline](await-misses-deadline.md) | 2027-01-07 | Only `.wait()` on a batch kept its deadline when the node's thread was held up (partly open). |
+| [await-misses-deadline](await-misses-deadline.md) | 2027-01-07 | Only `.wait()` on a batch kept its deadline when the node's thread was held up. |
 | [batch-lost-its-keys](batch-lost-its-keys.md) | 2027-01-07 | A batch that outlived its node read the empty key. |
 | [batch-used-again](batch-used-again.md) | 2027-01-07 | A batch that was used again kept too much. |
 | [no-trouble-without-stewards](no-trouble-without-stewards.md) | 2027-01-07 | A node reported no trouble while no shard had a steward. |

@@ -1,4 +1,4 @@
-# Only `.wait()` on a batch kept its deadline when the node's thread was held up (partly open)
+# Only `.wait()` on a batch kept its deadline when the node's thread was held up
 
 Date: 2027-01-07
 
@@ -34,7 +34,18 @@ an ordinary busy turn, `HS.MGET` lost its healthy keys too: 42 and 21 replies of
 A pipeline, and so the Redis port, keeps a copy of each batch's keys and an ordered entry for each job. If the node is more than 30 ms late, or for `.await` late at all, a batch comes back with no new answers,
 where it used to come late with some. There is one more thread.
 
-## What is left
+## Drafts in place of the grace (2027-01-08)
 
-That grace breaks the promise that a batch ends by its deadline, so it is a known issue, with the case `pipeline_ends_after_its_deadline`: a batch with 10 ms takes 40 ms while the node's thread is stopped.
-To end on time and keep its answers, a batch would have to be readable by its caller while the node fills it.
+That grace broke the promise that a batch ends by its deadline: one with 10 ms took 40 ms while the node's thread was stopped. To end on time and keep its answers, a caller needs them before the batch ends.
+
+| Option | Verdict |
+|---|---|
+| No grace, and nothing else | It loses healthy keys, as above. |
+| The caller reads the batch while the node fills it. | Not built. Every answer would pay for atomics and a buffer that cannot move. |
+| The node ends the batch at half time, and takes the rest again. | Not built. Reads under way would start again, and overload is judged by deadlines. |
+| **The node sends a copy when the deadline is near.** | Chosen (aec36d6e). A batch that ends in the first half of its time pays one comparison. |
+
+The node sends at most two such *drafts*, in the second half of a batch's time and in its last 30 ms. A pipeline gives up at most 1 ms after the node's own deadline, and ends the batch with its last draft.
+Only the origin's batches have drafts, since the reader's answers do not count until their claims are checked. A batch that the reader holds until its deadline can so still lose its answers to a busy turn.
+
+The batch of `pipeline_ends_after_its_deadline` now takes 10 ms, and that case must pass. `jobs/drafts.rs` tests that answers are kept.

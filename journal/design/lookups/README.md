@@ -22,3 +22,4 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [speed](speed.md) | 2027-01-05 | How the rate with 10 nodes was raised, step by step. |
 | [floors-and-watermarks](floors-and-watermarks.md) | 2027-01-08 | How any table can be read with no clock and no steward, and why gates lost. |
 | [reader](reader.md) | 2027-01-08 | Lookups in two round trips, copies that need no coherence, and the choice of route. |
+| [cheaper-frames](cheaper-frames.md) | 2027-01-08 | What a frame costs a memory server, and when it should spin. |
