@@ -146,6 +146,18 @@ fn a_record_with_no_good_replica_is_lost_until_that_is_accepted() {
     assert!(!problems(&local).contains("no good replica"));
 }
 
+/// The record has an expiry time, so the put tries to read it.
+#[test]
+fn a_key_that_is_put_over_its_lost_record_and_deleted_is_absent() {
+    let local = two_servers();
+    let mut redis = local.redis(0);
+    let () = redis.set_ex("budget", "has no good replica", 1000).unwrap();
+    assert!((0..2).all(|server| damage(&local, server, "has no good replica")));
+    let () = redis.set("budget", 1).unwrap();
+    assert_eq!([(); 2].map(|()| redis.del("budget")), [Ok(1), Ok(0)]);
+    assert_eq!(redis.get("budget"), Ok(None::<String>));
+}
+
 #[test]
 fn damage_to_the_last_batch_of_a_log_at_rest_holds_up_no_other_key() {
     let mut local = Local::with(|spec| {

@@ -50,6 +50,8 @@ pub enum Waiter {
     Lookup(Asker),
     Scan(Asker, Cursor, u32),
     KeyQueue,
+    /// A key queue that needs only the tag's home, if its key is there.
+    BlindWrite,
     Load,
     Cleaner,
     Reaper,

@@ -254,7 +254,7 @@ impl Steward {
             Waiter::Lookup(asker) | Waiter::Scan(asker, ..) => {
                 asker.turn_away(ctx, Unreadable::ForNow)
             }
-            Waiter::KeyQueue => {
+            Waiter::KeyQueue | Waiter::BlindWrite => {
                 if let Some(id) = self.writes.queues.find(of) {
                     self.resume(ctx, id, installed.then_some(Fresh::Nothing));
                 }

@@ -18,6 +18,7 @@ use hotshard_format::table::Cell;
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 use hotshard_map::Extent;
 use hotshard_wire::verb::Verb;
+use smallvec::SmallVec;
 
 use super::ShardState;
 use super::reconcile::Reconciling;
@@ -119,9 +120,16 @@ impl ShardState {
     }
 
     fn runs(&self, fetch: &Fetch) -> ArrayVec<Range<u32>, 3> {
+        let most = if matches!(fetch.waiter, Waiter::BlindWrite) { 1 } else { usize::MAX };
         match fetch.page {
             Some(page) => ArrayVec::from_iter([self.index.page_range(page)]),
-            None => self.index.shape().buckets_of(fetch.of.tag()).map(|at| at..at + 1).collect(),
+            None => self
+                .index
+                .shape()
+                .buckets_of(fetch.of.tag())
+                .take(most)
+                .map(|at| at..at + 1)
+                .collect(),
         }
     }
 
@@ -166,7 +174,7 @@ impl ShardState {
         if let Some(checks) = checks.filter(|_| first.is_none() && !needs_both)
             && let buckets = runs.iter().cloned().flatten().zip(bytes.chunks(BUCKET_BYTES as usize))
             && let Some(plain) =
-                Option::<Vec<_>>::from_iter(buckets.map(|(at, it)| checks.bucket(at, it)))
+                Option::<SmallVec<[_; 3]>>::from_iter(buckets.map(|(at, it)| checks.bucket(at, it)))
         {
             self.install(&fetch, plain.as_flattened());
             return Some(Fetched::Installed { flaws: 0 });

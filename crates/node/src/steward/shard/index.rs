@@ -259,21 +259,29 @@ impl Index {
     #[inline]
     pub fn find(&self, tag: u32) -> Option<Candidates> {
         let mut found = Candidates::new();
-        self.gather(tag, &mut found, |slot| slot.tag() == tag)?;
+        let buckets = self.shape.buckets_of(tag);
+        self.gather(buckets.clone(), &mut found, |slot| slot.tag() == tag)?;
         if self.has_lost_slots() {
-            self.gather(tag, &mut found, |slot| slot.is_lost() && slot.tag() != tag);
+            self.gather(buckets, &mut found, |slot| slot.is_lost() && slot.tag() != tag);
         }
         Some(found)
+    }
+
+    /// The slots with this tag in its home, if that is here.
+    #[inline]
+    pub fn find_at_home(&self, tag: u32) -> Option<Candidates> {
+        let (mut found, home) = (Candidates::new(), self.shape.choices(tag).0);
+        self.gather(home.into_iter(), &mut found, |slot| slot.tag() == tag).map(|()| found)
     }
 
     #[inline]
     fn gather(
         &self,
-        tag: u32,
+        buckets: impl Iterator<Item = u32>,
         found: &mut Candidates,
         is_wanted: impl Fn(Slot) -> bool,
     ) -> Option<()> {
-        for bucket in self.shape.buckets_of(tag) {
+        for bucket in buckets {
             let positions = self.positions(bucket);
             let (mask, slots) = self.run(bucket)?.bucket(positions.clone());
             for (place, &slot) in bits(mask).zip(slots) {

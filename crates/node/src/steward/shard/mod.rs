@@ -66,6 +66,8 @@ pub struct ShardState {
     stage: Stage,
     /// The previous steward has said that it answers no more.
     released: bool,
+    /// Its last change could not have done with its home bucket alone, and so the next is unlikely to.
+    pub needs_all_buckets: bool,
     rebuild: Option<Box<Rebuild>>,
     unpublished: Unpublished,
     pub histories: Histories,
@@ -134,6 +136,7 @@ impl ShardState {
             epoch: row.epoch,
             stage: Stage::Serving,
             released,
+            needs_all_buckets: false,
             born: row.tables.born,
             index: Index::new(row.tables.shape()),
             loading: Loading::default(),
@@ -253,6 +256,7 @@ impl ShardState {
         let earlier = self.unpublished.stamps.insert(tag, stamp);
         assert!(earlier.is_none(), "a fingerprint has one change in the log at a time");
         self.index.pin(position, batch);
+        self.needs_all_buckets = old.proof().is_none() || old.is_expiring();
         self.unpublished.needed = self.unpublished.needed.max(batch.next());
         if old.is_empty() {
             self.unpublished.reserved.insert(position);

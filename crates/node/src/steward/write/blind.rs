@@ -27,7 +27,7 @@ pub fn needs_no_value(write: &Write) -> bool {
 /// The key's slot, or a vacancy if it has none, provided that the slots `found` under its tag leave
 /// no doubt, and that its record has nothing to carry over.
 ///
-/// A key whose record was lost may have a second slot. And only a record says whether it has expired.
+/// Only a record says whether it has expired.
 #[inline]
 pub fn place(
     ctx: &Context,
@@ -75,7 +75,9 @@ impl Logger<'_> {
         let is_cached = self.shard.cache.get_mut(of.tag()).map(|it| it.requested()).is_some();
         let noted = state.noted(self.ctx, &key);
         let record = state.record(&key);
-        let cached = record.filter(|_| is_cached || sketch.sees(of)).map(Into::into);
+        // Another key may have the tag in a bucket that is not here.
+        let is_alone = || self.shard.index.find(of.tag()).is_some();
+        let cached = record.filter(|_| is_cached || sketch.sees(of) && is_alone()).map(Into::into);
         let change = Change::Value(cached);
         noted.into_iter().for_each(|group| self.log.feed(self.ctx, change.stream(), group));
         self.log(of.tag(), place, record, change, (Some((asker, result)), dates));

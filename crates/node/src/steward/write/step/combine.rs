@@ -86,7 +86,7 @@ impl WriteStep<'_> {
                 (State::of(self.ctx, record), Some((position, slot)))
             }
             _ => {
-                // A reader may still have a copy of a record that is lost.
+                // A reader may still have a copy of a record that is lost, and a blind write would take its slot.
                 let proof = upheld(Rule::OneSlotForCopies).then(|| self.ctx.checksums.of_key(&key));
                 let lost =
                     all.clone().find(|(_, slot, _)| proof.is_some() && slot.proof() == proof);

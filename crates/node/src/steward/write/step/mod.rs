@@ -29,7 +29,7 @@ use crate::steward::write::ids::Ids;
 use crate::steward::write::key_queue::KeyQueue;
 use crate::steward::write::outlook::Outlook;
 use crate::steward::write::queue_table::QueueId;
-use crate::steward::write::work::{Fresh, Readings, Task};
+use crate::steward::write::work::{Fresh, Queued, Readings, Task};
 
 /// Why a key queue cannot go on now.
 pub enum Pause {
@@ -71,6 +71,11 @@ pub fn terms(ctx: &Context, key: &[u8], until: Until) -> Terms {
     Terms { wall: ctx.wall, from: ctx.expiry_from, until, room, turn: ctx.turn.fresh() }
 }
 
+#[inline]
+fn lone_blind_write(queue: &KeyQueue) -> Option<&Queued> {
+    queue.writes().front().filter(|it| queue.writes().len() == 1 && needs_no_value(&it.write))
+}
+
 impl From<Unreadable> for Pause {
     fn from(why: Unreadable) -> Self {
         if why == Unreadable::Lost { Self::TurnAway(why) } else { Self::Stalled }
@@ -92,9 +97,9 @@ impl WriteStep<'_> {
         if !self.shard.takes_writes(self.ctx) || reads_only && !self.has_unlogged_read() {
             return Err(Pause::Stalled);
         }
-        let Some(found) = self.shard.index.find(self.id.of.tag()) else {
-            self.shard.fetch_buckets(self.ctx, self.id.of, Waiter::KeyQueue)?;
-            return Err(Pause::Reading);
+        let found = match self.shard.index.find(self.id.of.tag()) {
+            Some(found) => found,
+            None => self.find_in_pool(task)?,
         };
         let stored = found.iter().map(|(_, slot)| slot.size()).sum();
         if task == Task::Write && self.refuse_late(stored) {
@@ -135,11 +140,29 @@ impl WriteStep<'_> {
         result
     }
 
+    /// Fetches the tag's buckets. A blind write does with the home alone, if a slot there proves its key.
+    fn find_in_pool(&mut self, task: Task) -> Result<Candidates, Pause> {
+        let (tag, mut waiter) = (self.id.of.tag(), Waiter::KeyQueue);
+        if let Some(only) = lone_blind_write(self.queue).filter(|_| task == Task::Write) {
+            match self.shard.index.find_at_home(tag) {
+                Some(found) if found.is_empty() => {}
+                Some(found) => {
+                    if blind::place(self.ctx, self.shard, (tag, &only.key), &found).is_some() {
+                        return Ok(found);
+                    }
+                }
+                None if self.shard.needs_all_buckets => {}
+                None => waiter = Waiter::BlindWrite,
+            }
+        }
+        self.shard.fetch_buckets(self.ctx, self.id.of, waiter)?;
+        Err(Pause::Reading)
+    }
+
     /// Logs the queue's only write with no read if it can, and says whether it did.
     #[inline]
     fn write_blind(&mut self, found: &Candidates) -> Result<bool, Pause> {
-        let (writes, tag) = (self.queue.writes(), self.id.of.tag());
-        let only = writes.front().filter(|it| writes.len() == 1 && needs_no_value(&it.write));
+        let (only, tag) = (lone_blind_write(self.queue), self.id.of.tag());
         let place = only.and_then(|it| blind::place(self.ctx, self.shard, (tag, &it.key), found));
         let Some(place) = place else { return Ok(false) };
         self.wait_for_window()?;
