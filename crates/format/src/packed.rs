@@ -7,12 +7,13 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use serde::Deserialize;
 
 use crate::MAX_KEY;
 use crate::ids::RequestId;
-use crate::peer::begin_write;
+use crate::peer::SentWrite;
 use crate::time::Moment;
-use crate::write::{Error, Write};
+use crate::write::{Condition, Error, Expiry, Write};
 
 /// Writes share chunks of this size, each of which is freed with the last of them.
 const CHUNK: usize = 16 << 10;
@@ -85,8 +86,46 @@ impl PackedWrite {
     /// Appends its message to a frame.
     #[inline]
     pub fn encode(&self, request: RequestId, deadline: Moment, out: &mut Vec<u8>) {
-        begin_write(request, deadline, self.patience, self.key_length.into(), out);
-        out.extend_from_slice(&self.bytes);
+        let Self { ref bytes, key_length, patience, .. } = *self;
+        SentWrite { request, deadline, patience, key_length, bytes }.encode(out);
+    }
+}
+
+/// A write as its steward first reads it. A put's value is left where it lies, to be copied from there into the log.
+#[derive(Debug)]
+pub struct LentWrite<'a> {
+    /// Its own value is empty if there is one beside it.
+    pub write: Write,
+    pub value: Option<&'a [u8]>,
+}
+
+impl<'a> LentWrite<'a> {
+    #[inline]
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        /// The first variant of [`Write`].
+        #[derive(Deserialize)]
+        struct Put<'a>(#[serde(borrow, with = "serde_bytes")] &'a [u8], Condition, Expiry, bool);
+
+        let [0, put @ ..] = bytes else {
+            return Some(Self { write: postcard::from_bytes(bytes).ok()?, value: None });
+        };
+        let Put(value, condition, expiry, return_old) = postcard::from_bytes(put).ok()?;
+        let write = Write::Put { value: Vec::new(), condition, expiry, return_old };
+        Some(Self { write, value: Some(value) })
+    }
+
+    /// See [`Write::payload`].
+    #[inline]
+    pub fn payload(&self) -> usize {
+        self.write.payload() + self.value.map_or(0, <[u8]>::len)
+    }
+
+    #[inline]
+    pub fn into_owned(mut self) -> Write {
+        if let (Write::Put { value, .. }, Some(lent)) = (&mut self.write, self.value) {
+            *value = lent.into();
+        }
+        self.write
     }
 }
 

@@ -4,11 +4,12 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use zerocopy::little_endian::{U16, U64};
+use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 pub use crate::cursor::Cursor;
 use crate::ids::{Epoch, RequestId, ShardId};
+use crate::packed::LentWrite;
 use crate::record::Kind;
 use crate::slot::{Fingerprint, Slot};
 use crate::time::{Moment, UnixMillis};
@@ -162,9 +163,10 @@ impl<'a> Message<'a> {
                 out.extend_from_slice(Fixed::new(FOUND, request, slot.to_bytes()).as_bytes())
             }
             Self::Write { request, deadline, patience, key, ref write } => {
-                begin_write(request, deadline, patience, key.len(), out);
-                out.extend_from_slice(key);
-                crate::encoding::append(write, out);
+                let mut bytes = key.to_vec();
+                crate::encoding::append(write, &mut bytes);
+                let key_length = key.len().try_into().expect("a key is short");
+                SentWrite { request, deadline, patience, key_length, bytes: &bytes }.encode(out);
             }
             Self::Written(request, ref outcome) if outcome.old.is_none() => {
                 let Outcome { applied, existed, kind, number, old: _ } = **outcome;
@@ -188,12 +190,10 @@ impl<'a> Message<'a> {
             }
             FOUND => Fixed::take(bytes, |id, slot| Self::Found(id, Slot::from_bytes(slot))),
             WRITE => {
-                let (head, rest) = WriteHead::ref_from_prefix(bytes).ok()?;
-                let (key, rest) = rest.split_at_checked(head.key_length.get().into())?;
-                let (write, rest) = postcard::take_from_bytes(rest).ok()?;
-                let (request, deadline) =
-                    (RequestId(head.request.get()), Moment(head.deadline.get()));
-                let (patience, write) = (head.patience.get(), Cow::Owned(write));
+                let (sent, rest) = SentWrite::take(bytes)?;
+                let SentWrite { request, deadline, patience, .. } = sent;
+                let (key, write) = sent.bytes.split_at(sent.key_length.into());
+                let write = Cow::Owned(LentWrite::decode(write)?.into_owned());
                 Some((Self::Write { request, deadline, patience, key, write }, rest))
             }
             code @ WRITTEN..=LAST_WRITTEN => Fixed::take(bytes, |id, number| {
@@ -218,21 +218,46 @@ struct WriteHead {
     deadline: U64,
     patience: U16,
     key_length: U16,
+    length: U32,
 }
 
-#[inline]
-pub(crate) fn begin_write(
-    request: RequestId,
-    deadline: Moment,
-    patience: u16,
-    key_length: usize,
-    out: &mut Vec<u8>,
-) {
-    let key_length = u16::try_from(key_length).expect("a key is short").into();
-    let (request, deadline, patience) = (request.0.into(), deadline.0.into(), patience.into());
-    out.extend_from_slice(
-        WriteHead { code: WRITE, request, deadline, patience, key_length }.as_bytes(),
-    );
+/// A [`Message::Write`] whose write is not decoded.
+#[derive(Clone, Copy, Debug)]
+pub struct SentWrite<'a> {
+    pub request: RequestId,
+    pub deadline: Moment,
+    pub patience: u16,
+    pub key_length: u16,
+    /// The key and then the write.
+    pub bytes: &'a [u8],
+}
+
+impl<'a> SentWrite<'a> {
+    /// Takes the message at the front of `bytes` if it is one, and returns the rest too.
+    #[inline]
+    pub fn take(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (head, rest) =
+            WriteHead::ref_from_prefix(bytes).ok().filter(|it| it.0.code == WRITE)?;
+        let (bytes, rest) = rest.split_at_checked(head.length.get() as usize)?;
+        let (request, deadline) = (RequestId(head.request.get()), Moment(head.deadline.get()));
+        let (patience, key_length) = (head.patience.get(), head.key_length.get());
+        let sent = Self { request, deadline, patience, key_length, bytes };
+        (usize::from(key_length) <= bytes.len()).then_some((sent, rest))
+    }
+
+    #[inline]
+    pub(crate) fn encode(self, out: &mut Vec<u8>) {
+        let head = WriteHead {
+            code: WRITE,
+            request: self.request.0.into(),
+            deadline: self.deadline.0.into(),
+            patience: self.patience.into(),
+            key_length: self.key_length.into(),
+            length: (self.bytes.len() as u32).into(),
+        };
+        out.extend_from_slice(head.as_bytes());
+        out.extend_from_slice(self.bytes);
+    }
 }
 
 #[derive(FromBytes, IntoBytes, Immutable)]

@@ -20,7 +20,6 @@ use hotshard_format::peer::Cursor;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::table::Cell;
 use hotshard_format::time::{LEASE, Moment, less_drift};
-use hotshard_format::write::Write;
 use hotshard_map::Map;
 use smallvec::SmallVec;
 
@@ -42,25 +41,12 @@ pub enum Held {
     Lookup(Asker, Fingerprint),
     Scan(Asker, Cursor, u32),
     Survey(Asker, Range<u32>),
-    Write(Asker, Box<HeldWrite>),
+    /// The first in the steward's inbox that has no proof.
+    Write,
     /// Buckets that look damaged, and that a successor may have changed.
     Fetch(Box<Fetch>),
     /// A write-back, and the damage that it found where a successor's slot may have been.
     Swap(Box<(Swap, Cell)>),
-}
-
-impl Held {
-    #[inline]
-    pub fn may_write(&self) -> bool {
-        matches!(self, Self::Write(_, held) if !held.write.only_reads())
-    }
-}
-
-pub struct HeldWrite {
-    pub deadline: Moment,
-    pub patience: u16,
-    pub key: SmallVec<[u8; 32]>,
-    pub write: Write,
 }
 
 /// Reads of the fence word.
@@ -97,7 +83,7 @@ pub struct Proofs {
 impl Proofs {
     #[inline]
     pub fn hold(&mut self, request: Held, now: Moment) {
-        if !matches!(request, Held::Write(..)) {
+        if !matches!(request, Held::Write) {
             self.patient = self.next_number() + 1;
         }
         self.held.push_back((now, request));

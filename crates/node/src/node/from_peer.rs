@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
-use hotshard_format::peer::{Head, Message};
+use hotshard_format::peer::{Head, Message, SentWrite};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::time::{Moment, UnixMillis};
 use hotshard_reader::ParcelId;
@@ -12,7 +12,7 @@ use zerocopy::FromBytes;
 
 use super::Node;
 use crate::channel::session::{Peer, Way};
-use crate::proof::{Held, HeldWrite};
+use crate::proof::Held;
 use crate::steward::Asker;
 
 /// The messages whose cache misses overlap.
@@ -38,6 +38,12 @@ impl Node {
         self.ctx.scheduler.heard(Duration::from_micros(head.period.get().into()), self.ctx.now);
         let mut stride = ArrayVec::new();
         while !messages.is_empty() && !head.has(Head::BARE) {
+            while let Some((write, rest)) = SentWrite::take(messages) {
+                if is_next {
+                    self.life.steward.receive_write(&mut self.ctx, peer, write);
+                }
+                messages = rest;
+            }
             messages = self.decode_some(messages, &mut stride);
             let counts = |message: &Message<'_>| is_next || matches!(message, Message::Located(..));
             stride.drain(..).filter(counts).for_each(|message| self.message(peer, message));
@@ -61,14 +67,14 @@ impl Node {
         }
     }
 
-    /// Fills `stride`, starts to load what its replies will need, and returns the bytes that are left.
+    /// Fills `stride` up to the next write, starts to load what its replies will need, and returns the bytes that are left.
     #[inline]
     fn decode_some<'a>(
         &self,
         mut bytes: &'a [u8],
         stride: &mut ArrayVec<Message<'a>, STRIDE>,
     ) -> &'a [u8] {
-        while !bytes.is_empty() && !stride.is_full() {
+        while !bytes.is_empty() && !stride.is_full() && SentWrite::take(bytes).is_none() {
             // The frame now counts as acted on, so skipping a part could skip an invalidation.
             let (message, rest) = Message::decode(bytes).expect("a member sends whole messages");
             message.reply_to().inspect(|&request| self.origin.prefetch_job(request));
@@ -95,14 +101,7 @@ impl Node {
             Message::Written(request, outcome) => {
                 self.origin.written(ctx, request, Ok(outcome.into_owned()))
             }
-            Message::Write { request, deadline, patience, key, write } => {
-                let (asker, write) = (Asker { peer, request }, write.into_owned());
-                if !upheld(Rule::ProofForWrites) {
-                    return steward.write(ctx, asker, (deadline, patience), key, write);
-                }
-                let held = HeldWrite { deadline, patience, key: key.into(), write };
-                ctx.proofs.hold(Held::Write(asker, Box::new(held)), ctx.now);
-            }
+            Message::Write { .. } => unreachable!("writes go to the steward as they came"),
             Message::Scan { request, cursor, count } => {
                 ctx.proofs.hold(Held::Scan(Asker { peer, request }, cursor, count), ctx.now)
             }

@@ -10,7 +10,7 @@ use crate::Io;
 use crate::channel::missed_time::Witness;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
-use crate::proof::{Held, HeldWrite};
+use crate::proof::Held;
 use crate::steward::{Steward, Swap};
 
 /// How long requests wait for a clock while no memory server answers. The writes under way are then
@@ -26,20 +26,18 @@ fn serve(ctx: &mut Context, steward: &mut Steward, held: Held) {
         Held::Survey(asker, shards) => steward.survey(ctx, asker, shards),
         Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, true),
         Held::Swap(held) => steward.send_swap_again(ctx, Swap { old: held.1, ..held.0 }),
-        Held::Write(asker, held) => {
-            let HeldWrite { deadline, patience, key, write } = *held;
-            steward.write(ctx, asker, (deadline, patience), &key, write);
-        }
+        Held::Write => steward.write_proven(ctx),
     }
 }
 
 fn turn_away(ctx: &mut Context, steward: &mut Steward, held: Held) {
     match held {
-        Held::Lookup(asker, _) | Held::Scan(asker, ..) | Held::Write(asker, _) => {
+        Held::Lookup(asker, _) | Held::Scan(asker, ..) => {
             asker.turn_away(ctx, Unreadable::ForNow);
         }
         Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, false),
         Held::Swap(held) => steward.send_swap_again(ctx, held.0),
+        Held::Write => steward.turn_write_away(ctx),
         Held::Survey(..) => {}
     }
 }
@@ -59,7 +57,9 @@ impl Node {
             let cutoff = ctx.cutoff.at(ctx.shown());
             let is_quiet = ctx.cutoff.newest_stamp < cutoff;
             let is_timed = |came, held: &Held| {
-                let does_without = came > timed && is_quiet && !held.may_write();
+                let does_without = came > timed
+                    && is_quiet
+                    && !(matches!(held, Held::Write) && steward.may_next_write());
                 if does_without {
                     ctx.cutoff.relied_on = cutoff;
                 }

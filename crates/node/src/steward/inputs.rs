@@ -5,11 +5,10 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_format::peer::Cursor;
+use hotshard_format::peer::{Cursor, SentWrite};
 use hotshard_format::record::Record;
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
-use hotshard_format::time::Moment;
-use hotshard_format::write::Write;
 use hotshard_map::{Advice, SegmentState};
 
 use super::read::scan;
@@ -22,6 +21,7 @@ use crate::advance::Advance;
 use crate::channel::pool::Unreadable;
 use crate::channel::session::Peer;
 use crate::context::Context;
+use crate::proof::Held;
 
 /// From peers.
 impl Steward {
@@ -32,18 +32,37 @@ impl Steward {
         self.reads.queue(asker, of);
     }
 
-    /// Queues a write.
-    pub fn write(
-        &mut self,
-        ctx: &mut Context,
-        asker: Asker,
-        (deadline, patience): (Moment, u16),
-        key: &[u8],
-        write: Write,
-    ) {
-        self.live_writes += u64::from(patience == 0);
-        let patience = if self.spare.rate().is_some() { patience } else { 0 };
-        self.writes.accept(ctx, &self.shards, (asker, deadline, patience), key, write);
+    /// Queues a write, which then waits for a proof.
+    #[inline]
+    pub fn receive_write(&mut self, ctx: &mut Context, peer: Peer, mut write: SentWrite<'_>) {
+        self.live_writes += u64::from(write.patience == 0);
+        if write.patience > 0 && self.spare.rate().is_none() {
+            write.patience = 0;
+        }
+        if self.writes.is_full() {
+            return Asker { peer, request: write.request }.turn_away(ctx, Unreadable::ForNow);
+        }
+        self.writes.inbox.push(ctx, peer, write);
+        match upheld(Rule::ProofForWrites) {
+            true => ctx.proofs.hold(Held::Write, ctx.now),
+            false => self.write_proven(ctx),
+        }
+    }
+
+    /// Takes note that the oldest write that waited for a proof has one.
+    #[inline]
+    pub fn write_proven(&mut self, ctx: &mut Context) {
+        self.writes.inbox.prove(ctx);
+    }
+
+    /// The same, if it will get none.
+    pub fn turn_write_away(&mut self, ctx: &mut Context) {
+        self.writes.inbox.turn_away(ctx);
+    }
+
+    /// Whether that write may change its key.
+    pub fn may_next_write(&self) -> bool {
+        self.writes.inbox.may_next_write()
     }
 
     pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {
@@ -318,6 +337,7 @@ impl Steward {
 
 #[cfg(test)]
 mod tests {
+    use hotshard_format::time::Moment;
     use hotshard_map::{Change, Extent, Segment, Server};
 
     use super::super::shard::with_tables;

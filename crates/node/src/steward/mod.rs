@@ -181,7 +181,11 @@ impl Steward {
     /// When it needs a poll for the sake of writes that have theirs.
     pub fn cycle_due(&self, ctx: &Context) -> Moment {
         let Writes { inbox, queues, .. } = &self.writes;
-        if inbox.is_empty() && !queues.has_ready() { Moment::NEVER } else { inbox.cycle_due(ctx) }
+        if !inbox.has_proven() && !queues.has_ready() {
+            Moment::NEVER
+        } else {
+            inbox.cycle_due(ctx)
+        }
     }
 
     /// Tells a reader where these fingerprints' keys are.

@@ -12,6 +12,7 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_format::table::Cell;
 use hotshard_map::Extent;
+use hotshard_wire::prefetch::prefetch_whole;
 use hotshard_wire::verb::Verb;
 
 use super::Log;
@@ -68,6 +69,7 @@ impl WriteBack {
     pub fn follow_commits(&mut self, ctx: &mut Context, log: &mut Log) {
         while let Some((batch, at, mut changes)) = log.next_committed(ctx.now) {
             let (mut swaps, mut awaited) = (0, 0);
+            changes.list.iter().for_each(|it| prefetch_whole(&ctx.shard(it.of.shard()).tables));
             for (nth, logged) in (0..).zip(&mut changes.list) {
                 if logged.progress == Progress::Abandoned {
                     continue;

@@ -17,6 +17,13 @@ const AHEAD: usize = 4;
 pub struct Ahead<'a>(ArrayVec<(&'a ShardState, u32), STRIDE>);
 
 impl<'a> Ahead<'a> {
+    /// Loads the notes of the tags' unpublished changes. A hash table takes no hint, so it looks them up.
+    #[inline]
+    pub fn prefetch_changes(&self) -> &Self {
+        self.0.iter().for_each(|(shard, tag)| _ = std::hint::black_box(shard.is_changing(*tag)));
+        self
+    }
+
     /// Starts to load the slots that have the tags, and the cached records.
     #[inline]
     pub fn prefetch_searches(&self) {

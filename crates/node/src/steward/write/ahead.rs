@@ -3,6 +3,7 @@
 //! Each loop reads only what an earlier one has asked for, so a stride waits for memory once for each
 //! link in the chain from a queue to its value or slot, and not once for each link of each queue.
 
+use arrayvec::ArrayVec;
 use hotshard_wire::prefetch::{prefetch_start, prefetch_whole};
 
 use super::apply::put_value;
@@ -10,7 +11,7 @@ use super::queue_table::QueueId;
 use super::work::Queued;
 use super::{Parts, Writes};
 use crate::context::Context;
-use crate::steward::shard::{Ahead, Shards};
+use crate::steward::shard::{Ahead, STRIDE, Shards};
 
 impl Writes {
     /// For queues that are about to find their records.
@@ -18,10 +19,20 @@ impl Writes {
     pub(super) fn prefetch_ready(&self, ctx: &Context, shards: &Shards, stride: &[QueueId]) {
         let ahead = self.prefetch_queues(ctx, shards, stride);
         self.first_writes(stride).for_each(prefetch_whole);
-        ahead.prefetch_searches();
-        for QueueId { of, .. } in stride {
-            let found = shards.get(of.shard()).and_then(|shard| shard.index.find(of.tag()));
-            found.iter().flatten().for_each(|&(_, slot)| ctx.prefetch_segment(slot));
+        ahead.prefetch_changes().prefetch_searches();
+        let queues = stride
+            .iter()
+            .filter_map(|&id| Some((shards.get(id.of.shard())?, self.queues.get(id)?)));
+        let with_ids = queues.filter(|(shard, _)| shard.histories.bytes() > 0);
+        let histories = ArrayVec::<_, STRIDE>::from_iter(with_ids.filter_map(|(shard, queue)| {
+            let history = shard.histories.get(&queue.writes().front()?.key)?;
+            prefetch_whole(history);
+            Some((history, queue.writes()))
+        }));
+        for (history, writes) in histories {
+            let ids =
+                writes.iter().take(STRIDE).flat_map(|queued| queued.write.ids()).map(|(id, _)| id);
+            history.prefetch(ids, ctx.map.settings.seed);
         }
     }
 
@@ -31,7 +42,7 @@ impl Writes {
         stride.iter().for_each(|id| parts.reads.sketch.prefetch(id.of));
         let ahead = self.prefetch_queues(ctx, parts.shards, stride);
         self.first_writes(stride).for_each(prefetch_whole);
-        ahead.prefetch_searches();
+        ahead.prefetch_changes().prefetch_searches();
         self.first_writes(stride).for_each(|queued| prefetch_start(put_value(&queued.write)));
     }
 

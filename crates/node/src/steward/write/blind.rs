@@ -1,6 +1,8 @@
 //! Logs a put or a delete from what the index alone says of its key, with no read and no key queue.
 
-use hotshard_format::record::{Content, Kind};
+use hotshard_format::Fingerprint;
+use hotshard_format::packed::LentWrite;
+use hotshard_format::record::{Content, Kind, Record};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::Until;
 use hotshard_format::slot::Slot;
@@ -11,9 +13,10 @@ use super::apply::{State, is_blind};
 use super::change::Logger;
 use super::ids::lost_until;
 use super::step::terms;
-use super::work::Queued;
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
+use crate::cutoff::Dates;
+use crate::steward::Asker;
 use crate::steward::log::changes::Change;
 use crate::steward::read::sketch::Sketch;
 use crate::steward::shard::ShardState;
@@ -52,8 +55,13 @@ pub fn place(
 impl Logger<'_> {
     /// Applies a write that [needs no value](needs_no_value) at its [`place`].
     #[inline]
-    pub fn write_blind(self, sketch: &mut Sketch, place: (u32, Slot), queued: Queued) {
-        let Queued { of, asker, key, write, dates, length, .. } = queued;
+    pub fn write_blind(
+        self,
+        sketch: &mut Sketch,
+        (of, place): (Fingerprint, (u32, Slot)),
+        (key, lent): (&[u8], LentWrite<'_>),
+        (asker, dates): (Asker, Dates),
+    ) {
         let mut state = match place.1 {
             old if old.is_empty() => State::default(),
             old => {
@@ -61,9 +69,15 @@ impl Logger<'_> {
                 State::from(Content { kind, ..Content::default() })
             }
         };
-        state.take_notes(self.ctx, &key);
-        let result = state.apply(write, terms(self.ctx, &key, Until::NEVER));
-        self.ctx.turn.pay(state.work + length);
+        state.take_notes(self.ctx, key);
+        // What a put does depends on its value only if that is noted for a ledger.
+        let (write, value) = if state.notes.is_some() {
+            (lent.into_owned(), None)
+        } else {
+            (lent.write, lent.value)
+        };
+        let result = state.apply(write, terms(self.ctx, key, Until::NEVER));
+        self.ctx.turn.pay(state.work + key.len() + value.map_or(state.value_length(), <[u8]>::len));
         if matches!(result, Err(Error::TryAgain)) {
             return asker.turn_away(self.ctx, Unreadable::ForNow);
         }
@@ -73,8 +87,8 @@ impl Logger<'_> {
             return asker.reply(self.ctx, result);
         }
         let is_cached = self.shard.cache.get_mut(of.tag()).map(|it| it.requested()).is_some();
-        let noted = state.noted(self.ctx, &key);
-        let record = state.record(&key);
+        let noted = state.noted(self.ctx, key);
+        let record = state.record(key).map(|it| Record { value: value.unwrap_or(it.value), ..it });
         // Another key may have the tag in a bucket that is not here.
         let is_alone = || self.shard.index.find(of.tag()).is_some();
         let cached = record.filter(|_| is_cached || sketch.sees(of) && is_alone()).map(Into::into);

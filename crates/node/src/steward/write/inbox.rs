@@ -1,4 +1,4 @@
-//! The writes that have their proofs, and the *cycles* in which the steward takes them up.
+//! The writes that have come, as their frames had them, and the *cycles* in which the steward takes them up.
 //!
 //! A batch costs up to two frames to every memory server, however few changes it has. So while its
 //! origins pace their requests, a steward lets writes gather. It then takes them through proof, append,
@@ -6,45 +6,140 @@
 
 use std::collections::VecDeque;
 
+use arrayvec::ArrayVec;
+use hotshard_format::Fingerprint;
 use hotshard_format::batch::{MOST_FRAMING, MOST_REPLY};
+use hotshard_format::packed::LentWrite;
+use hotshard_format::peer::SentWrite;
 use hotshard_format::slot::Slot;
 use hotshard_format::time::{Moment, SHORT_LAG};
+use hotshard_format::write::Error;
 use hotshard_wire::prefetch::{prefetch_start, prefetch_whole};
 
 use super::apply::put_value;
 use super::blind::{self, needs_no_value};
 use super::change::Logger;
-use super::key_queue::{bytes, is_heavy};
-use super::work::Queued;
+use super::key_queue::is_heavy;
+use super::step::longest_entry;
+use super::work::{Key, Queued, date};
 use super::{Parts, Writes};
+use crate::channel::pool::Unreadable;
+use crate::channel::session::Peer;
 use crate::context::Context;
+use crate::cutoff::Dates;
+use crate::steward::Asker;
 use crate::steward::shard::STRIDE;
 
 /// Writes are taken this many strides at a time, so that lookups wait behind no more.
 const STRIDES_AT_ONCE: usize = 32;
+/// The inbox gives back what a burst has made it take beyond this many bytes.
+const KEPT_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Copy)]
+struct Arrival {
+    of: Fingerprint,
+    asker: Asker,
+    /// On its origin's clock.
+    deadline: Moment,
+    /// It gets them with its proof.
+    dates: Dates,
+    patience: u16,
+    key_length: u16,
+    /// Of its key and its write, and how many bytes came before those.
+    length: u32,
+    at: u64,
+}
 
 #[derive(Default)]
 pub struct Inbox {
-    writes: VecDeque<Queued>,
-    /// What they count against the limit on queued writes.
-    bytes: usize,
+    arrivals: VecDeque<Arrival>,
+    /// This many of them have their proofs.
+    proven: usize,
+    /// Their keys and writes, and how many bytes came before.
+    bytes: Vec<u8>,
+    first: u64,
     /// When the last cycle had taken up all that there was.
     pub emptied: Moment,
 }
 
 impl Inbox {
     pub fn is_empty(&self) -> bool {
-        self.writes.is_empty()
+        self.arrivals.is_empty()
     }
 
+    pub fn has_proven(&self) -> bool {
+        self.proven > 0
+    }
+
+    /// What it counts against the limit on queued writes.
+    #[inline]
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes.len() - self.spent() + self.arrivals.len() * size_of::<Queued>()
+    }
+
+    /// How many of `bytes` are of writes that have left.
+    #[inline]
+    fn spent(&self) -> usize {
+        self.arrivals.front().map_or(self.bytes.len(), |first| (first.at - self.first) as usize)
     }
 
     #[inline]
-    pub fn push(&mut self, queued: Queued) {
-        self.bytes += bytes(&queued) as usize;
-        self.writes.push_back(queued);
+    pub fn push(&mut self, ctx: &Context, peer: Peer, write: SentWrite<'_>) {
+        let SentWrite { request, deadline, patience, key_length, bytes } = write;
+        let settings = &ctx.map.settings;
+        self.arrivals.push_back(Arrival {
+            of: Fingerprint::of(&bytes[..key_length.into()], settings.seed, settings.shards),
+            asker: Asker { peer, request },
+            deadline,
+            dates: Dates::NONE,
+            patience,
+            key_length,
+            length: bytes.len() as u32,
+            at: self.first + self.bytes.len() as u64,
+        });
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    #[inline]
+    fn bytes_of(&self, arrival: &Arrival) -> &[u8] {
+        &self.bytes[(arrival.at - self.first) as usize..][..arrival.length as usize]
+    }
+
+    #[inline]
+    fn open(&self, arrival: &Arrival) -> (&[u8], LentWrite<'_>) {
+        let (key, write) = self.bytes_of(arrival).split_at(arrival.key_length.into());
+        (key, LentWrite::decode(write).expect("a member sends whole messages"))
+    }
+
+    /// From now on, the next write counts among those that the steward has taken up.
+    #[inline]
+    pub fn prove(&mut self, ctx: &mut Context) {
+        let Arrival { asker, deadline, dates, .. } = &mut self.arrivals[self.proven];
+        date(ctx, *asker, *deadline, dates);
+        self.proven += 1;
+    }
+
+    pub fn may_next_write(&self) -> bool {
+        !self.open(&self.arrivals[self.proven]).1.write.only_reads()
+    }
+
+    /// Sends back the first write that has no proof, and those before it, which could not be logged either.
+    pub fn turn_away(&mut self, ctx: &mut Context) {
+        for arrival in self.arrivals.drain(..=std::mem::take(&mut self.proven)) {
+            arrival.asker.turn_away(ctx, Unreadable::ForNow);
+        }
+        self.compact();
+    }
+
+    /// The next writes so go to memory that is likely to be in the processor's cache.
+    fn compact(&mut self) {
+        let spent = self.spent();
+        if spent >= self.bytes.len() - spent {
+            self.bytes.drain(..spent);
+            self.first += spent as u64;
+            self.bytes.shrink_to(KEPT_BYTES.max(4 * self.bytes.len()));
+            self.arrivals.shrink_to(KEPT_BYTES / size_of::<Arrival>());
+        }
     }
 
     /// When the writes that have gathered are to get their proof.
@@ -64,32 +159,71 @@ impl Inbox {
 impl Writes {
     /// Logs the writes in the inbox that need nothing else, and gives the others to their keys' queues.
     pub(super) fn take_inbox(&mut self, ctx: &mut Context, parts: &mut Parts<'_>) {
+        let mut inbox = std::mem::take(&mut self.inbox);
         for _ in 0..STRIDES_AT_ONCE {
-            if self.inbox.is_empty() || ctx.turn.is_spent() {
+            let count = inbox.proven.min(STRIDE);
+            if count == 0 || ctx.turn.is_spent() {
                 break;
             }
-            let count = self.inbox.writes.len().min(STRIDE);
-            let blind = self.inbox.writes.range(..count).filter(|it| needs_no_value(&it.write));
-            for Queued { of, .. } in blind.clone() {
+            let arrivals = inbox.arrivals.range(..count);
+            arrivals.clone().for_each(|arrival| prefetch_start(inbox.bytes_of(arrival)));
+            let mut stride = ArrayVec::<_, STRIDE>::new();
+            stride.extend(arrivals.map(|arrival| (arrival, inbox.open(arrival))));
+            let blind = stride.iter().filter(|(_, (_, lent))| needs_no_value(&lent.write));
+            let blind = blind.map(|(arrival, _)| arrival.of).inspect(|&of| {
                 prefetch_whole(ctx.shard(of.shard()));
-                parts.reads.sketch.prefetch(*of);
+                parts.reads.sketch.prefetch(of);
+            });
+            parts.shards.prefetch_for_writes(blind).prefetch_changes().prefetch_searches();
+            stride.drain(..).for_each(|(arrival, write)| self.take(ctx, parts, arrival, write));
+            drop(stride);
+            inbox.arrivals.drain(..count);
+            inbox.proven -= count;
+        }
+        inbox.compact();
+        self.inbox = inbox;
+    }
+
+    #[inline]
+    fn take(
+        &mut self,
+        ctx: &mut Context,
+        parts: &mut Parts<'_>,
+        arrival: &Arrival,
+        (key, lent): (&[u8], LentWrite<'_>),
+    ) {
+        let Arrival { of, asker, deadline, dates, patience, length, .. } = *arrival;
+        let puts = lent.write.steps().iter().map(put_value).chain(lent.value);
+        let longest = longest_entry(&ctx.map.settings);
+        if length as usize > longest
+            && puts.chain([&[][..]]).any(|it| key.len() + it.len() > longest)
+        {
+            return asker.reply(ctx, Err(Error::ValueTooLong));
+        }
+        if patience == 0
+            && needs_no_value(&lent.write)
+            && let Some(place) = self.blind_place(ctx, parts, arrival, key)
+        {
+            let shard = parts.shards.get_mut(of.shard()).expect("it has a place");
+            let logger = Logger { ctx, shard, log: parts.log, timers: &mut self.timers };
+            return logger.write_blind(
+                &mut parts.reads.sketch,
+                (of, place),
+                (key, lent),
+                (asker, dates),
+            );
+        }
+        if parts.shards.get(of.shard()).is_none() {
+            return asker.turn_away(ctx, Unreadable::ForNow);
+        }
+        let (length, key) = (key.len() + lent.payload(), Key::from_slice(key));
+        let queued = Queued { of, asker, key, write: lent.into_owned(), deadline, dates, length };
+        match patience {
+            1.. => {
+                self.bulk.push(ctx, of, queued, patience);
+                ctx.wake_at(ctx.now);
             }
-            parts.shards.prefetch_for_writes(blind.clone().map(|it| it.of)).prefetch_searches();
-            blind.for_each(|queued| prefetch_start(put_value(&queued.write)));
-            for _ in 0..count {
-                let queued = self.inbox.writes.pop_front().expect("it was counted");
-                self.inbox.bytes -= bytes(&queued) as usize;
-                match self.blind_place(ctx, parts, &queued) {
-                    Some(place) => {
-                        let shard =
-                            parts.shards.get_mut(queued.of.shard()).expect("it has a place");
-                        let logger =
-                            Logger { ctx, shard, log: parts.log, timers: &mut self.timers };
-                        logger.write_blind(&mut parts.reads.sketch, place, queued);
-                    }
-                    None => self.queues.push_write(queued),
-                }
-            }
+            0 => self.queues.push_write(queued),
         }
     }
 
@@ -99,9 +233,11 @@ impl Writes {
         &mut self,
         ctx: &mut Context,
         Parts { shards, log, .. }: &mut Parts<'_>,
-        &Queued { of, ref key, ref write, dates, length, .. }: &Queued,
+        &Arrival { of, dates, length, .. }: &Arrival,
+        key: &[u8],
     ) -> Option<(u32, Slot)> {
-        if !needs_no_value(write) || is_heavy(length) || self.queues.find(of).is_some() {
+        let length = length as usize;
+        if is_heavy(length) || self.queues.find(of).is_some() {
             return None;
         }
         let (shard, now, pool) = (shards.get_mut(of.shard())?, ctx.shown(), self.outlook.at(ctx));

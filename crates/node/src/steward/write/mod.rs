@@ -16,20 +16,14 @@ pub mod queue_table;
 mod step;
 pub mod work;
 
-use hotshard_format::Fingerprint;
-use hotshard_format::time::Moment;
-use hotshard_format::write::{Error, Write};
-
-use self::apply::put_value;
 use self::bulk::BulkQueue;
 use self::ids::{Done, Ids};
 use self::inbox::Inbox;
 use self::key_queue::{KeyQueue, KeyQueues, Wait};
 use self::outlook::Outlook;
 use self::queue_table::QueueId;
-use self::step::{Pause, WriteStep, longest_entry};
-use self::work::{Fresh, Key, Queued};
-use super::Asker;
+use self::step::{Pause, WriteStep};
+use self::work::{Fresh, Queued};
 use super::log::Log;
 use super::read::Reads;
 use super::shard::{ShardState, Shards};
@@ -72,48 +66,17 @@ impl Writes {
     }
 
     #[inline]
-    fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.inbox.bytes() + self.queues.bytes() >= QUEUE_BYTES
     }
 
-    /// Queues a write from an origin.
-    #[inline]
-    pub fn accept(
-        &mut self,
-        ctx: &mut Context,
-        shards: &Shards,
-        (asker, deadline, patience): (Asker, Moment, u16),
-        key: &[u8],
-        write: Write,
-    ) {
-        let settings = &ctx.map.settings;
-        let of = Fingerprint::of(key, settings.seed, settings.shards);
-        let longest_put = write.steps().iter().map(|step| put_value(step).len()).max().unwrap_or(0);
-        if key.len() + longest_put > longest_entry(settings) {
-            return asker.reply(ctx, Err(Error::ValueTooLong));
-        }
-        if shards.get(of.shard()).is_none() || self.is_full() {
-            return asker.turn_away(ctx, Unreadable::ForNow);
-        }
-        let length = key.len() + write.payload();
-        let (key, dates) = (Key::from_slice(key), Default::default());
-        let mut queued = Queued { of, asker, key, write, deadline, dates, length };
-        queued.date(ctx);
-        match patience {
-            1.. => self.bulk.push(ctx, of, queued, patience),
-            0 => self.inbox.push(queued),
-        }
-    }
-
-    /// Lets the bulk writes whose turn has come join the inbox.
+    /// Lets the bulk writes whose turn has come join their keys' queues.
     pub fn release_bulk(&mut self, ctx: &mut Context, spare: &Spare, log: &Log) {
         let logged = if log.is_crowded(ctx) { QUEUE_BYTES } else { 0 };
-        while let Some((_, queued)) =
-            self.bulk.next(ctx, spare, logged + self.inbox.bytes() + self.queues.bytes())
-        {
+        while let Some((_, queued)) = self.bulk.next(ctx, spare, logged + self.queues.bytes()) {
             match self.is_full() {
                 true => queued.asker.turn_away(ctx, Unreadable::ForNow),
-                false => self.inbox.push(queued),
+                false => self.queues.push_write(queued),
             }
         }
     }
@@ -147,7 +110,7 @@ impl Writes {
         self.queues.give_passes();
         self.queues.refuse_hopeless(ctx);
         let is_put_off = self.queues.awaits_log() && ctx.turn.is_spent();
-        self.behind = self.queues.has_ready() || !self.inbox.is_empty() || is_put_off;
+        self.behind = self.queues.has_ready() || self.inbox.has_proven() || is_put_off;
     }
 
     /// Takes a key queue as far as it can go. A record that has just been read for it is copied only

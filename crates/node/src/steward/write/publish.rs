@@ -2,6 +2,7 @@
 //! tables have them, publish and acknowledge them.
 
 use hotshard_format::write::Error;
+use hotshard_wire::prefetch::prefetch_whole;
 
 use super::{Parts, Writes};
 use crate::context::Context;
@@ -15,7 +16,7 @@ impl Writes {
         log.publish(ctx, |ctx, Changes { list, replies }| {
             let mut published = 0;
             for stride in list.chunks_mut(STRIDE) {
-                prefetch_slots(shards, stride);
+                prefetch_slots(ctx, shards, stride);
                 for logged in stride.iter_mut().filter(|it| it.progress == Progress::Awaits(0)) {
                     let shard = shards.get_mut(logged.of.shard());
                     let Some(shard) = shard.filter(|it| it.barriers_passed(ctx)) else { continue };
@@ -38,10 +39,13 @@ impl Writes {
 
 /// Each loop reads only what the one before has asked for, so the stride's cache misses overlap.
 #[inline]
-fn prefetch_slots(shards: &Shards, stride: &[Logged]) {
+fn prefetch_slots(ctx: &Context, shards: &Shards, stride: &[Logged]) {
     let due = stride.iter().filter(|it| it.progress == Progress::Awaits(0));
+    let keys = due.clone().map(|it| it.of).inspect(|of| prefetch_whole(ctx.shard(of.shard())));
+    let ahead = shards.prefetch_for_writes(keys);
     let positions = due.filter_map(|it| Some((&shards.get(it.of.shard())?.index, it.position)));
     positions.clone().for_each(|(index, position)| index.prefetch_page(position));
     positions.clone().for_each(|(index, position)| index.prefetch_run(position));
+    ahead.prefetch_changes().prefetch_cached();
     positions.for_each(|(index, position)| index.prefetch_slot(position));
 }

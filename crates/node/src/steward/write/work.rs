@@ -27,24 +27,29 @@ pub struct Queued {
     pub length: usize,
 }
 
+/// Works a write's dates out from its origin's latest frames. Says whether it could be given later ones, here
+/// or when it is sent again. One whose origin is evicted is overdue.
+#[inline]
+pub fn date(ctx: &mut Context, asker: Asker, deadline: Moment, dates: &mut Dates) -> bool {
+    let Some(session) = ctx.peers.session(asker.peer) else {
+        dates.stamp = Moment::default();
+        return false;
+    };
+    let (latest, renews) = session.leases.date(deadline);
+    if dates.stamp >= ctx.cutoff.relied_on && latest != Dates::NONE {
+        *dates = latest;
+        ctx.cutoff.newest_stamp = ctx.cutoff.newest_stamp.max(latest.stamp);
+    }
+    if !renews {
+        ctx.cutoff.be_patient(ctx.shown());
+    }
+    renews
+}
+
 impl Queued {
-    /// Works its dates out from its origin's latest frames. Says whether it could be given later ones, here
-    /// or when it is sent again. One whose origin is evicted is overdue.
     #[inline]
     pub fn date(&mut self, ctx: &mut Context) -> bool {
-        let Some(session) = ctx.peers.session(self.asker.peer) else {
-            self.dates.stamp = Moment::default();
-            return false;
-        };
-        let (dates, renews) = session.leases.date(self.deadline);
-        if self.dates.stamp >= ctx.cutoff.relied_on && dates != Dates::NONE {
-            self.dates = dates;
-            ctx.cutoff.newest_stamp = ctx.cutoff.newest_stamp.max(dates.stamp);
-        }
-        if !renews {
-            ctx.cutoff.be_patient(ctx.shown());
-        }
-        renews
+        date(ctx, self.asker, self.deadline, &mut self.dates)
     }
 
     #[inline]

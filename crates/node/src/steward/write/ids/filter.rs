@@ -80,6 +80,12 @@ impl Filter {
         if part < self.parts.len() { part } else { part - span / 2 }
     }
 
+    /// A hash table takes no hint, so this looks the entry up.
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        std::hint::black_box(self.parts[self.part_of(hash)].iter_hash(place(&hash)).next());
+    }
+
     /// The chunks among `live` that may hold the id with this hash.
     #[inline]
     pub fn candidates(&mut self, hash: u64, live: Range<u64>) -> impl Iterator<Item = u64> {

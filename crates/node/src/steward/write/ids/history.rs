@@ -8,6 +8,7 @@ use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::{Chunks, Horizon, Seen, Until};
 use hotshard_format::time::Moment;
 use hotshard_format::write::IdDigest;
+use hotshard_wire::prefetch::prefetch;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::filter::{BYTES_FOR_ID, Filter};
@@ -178,6 +179,13 @@ impl History {
             self.reading.insert(number, FxHashSet::default());
             ask(number);
         }
+    }
+
+    /// Overlaps the cache misses that the checks of these ids would have one after the other.
+    #[inline]
+    pub fn prefetch(&self, ids: impl Iterator<Item = IdDigest>, seed: u64) {
+        self.chunks.front().into_iter().for_each(prefetch);
+        ids.for_each(|id| self.filter.prefetch(id.short(seed)));
     }
 
     /// Says what the chunks know of an id, or else asks for those that may hold it.

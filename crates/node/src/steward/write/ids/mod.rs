@@ -157,6 +157,11 @@ impl Histories {
         self.bytes
     }
 
+    #[inline]
+    pub fn get(&self, key: &[u8]) -> Option<&History> {
+        self.by_key.get(key).map(Box::as_ref)
+    }
+
     /// Drops what is known of a key's ids.
     pub fn forget(&mut self, key: &[u8], ids: &mut Ids) {
         if upheld(Rule::ForgetLostIds) {

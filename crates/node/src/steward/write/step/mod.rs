@@ -5,6 +5,7 @@ mod unlogged;
 mod upkeep;
 
 use hotshard_format::ids::BatchNumber;
+use hotshard_format::packed::LentWrite;
 use hotshard_format::record::Record;
 use hotshard_format::seen::Until;
 use hotshard_format::slot::Slot;
@@ -168,7 +169,9 @@ impl WriteStep<'_> {
         self.wait_for_window()?;
         let queued = self.queue.pop_write().expect("it was there a moment ago");
         let Self { ctx, shard, log, timers, sketch, .. } = self;
-        Logger { ctx, shard, log, timers }.write_blind(sketch, place, queued);
+        let write = (&queued.key[..], LentWrite { write: queued.write, value: None });
+        let logger = Logger { ctx, shard, log, timers };
+        logger.write_blind(sketch, (queued.of, place), write, (queued.asker, queued.dates));
         Ok(true)
     }
 
