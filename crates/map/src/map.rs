@@ -68,6 +68,8 @@ pub struct Globals {
     pub space: Space,
     /// The segments above the reserve that are free, or will be as soon as a barrier passes.
     pub headroom: u32,
+    /// How many twins have ever begun. Each takes half a segment of the headroom.
+    pub twins_begun: u64,
     /// The cleaning round in progress, named by the version that began it. Its victims are marked
     /// in that version, and none is added later.
     pub round: Option<MapVersion>,

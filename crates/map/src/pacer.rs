@@ -23,6 +23,7 @@ const QUICK: f64 = 0.05;
 pub struct Pacer {
     seen: Moment,
     headroom: f64,
+    twinned: f64,
     round: Option<MapVersion>,
     /// Each second: the fall in the headroom, and clients' writes, averaged slowly and quickly.
     shared: f64,
@@ -40,7 +41,10 @@ impl Pacer {
         let average =
             |rate: f64, more: f64, span: f64| ((rate * span + more) / (span + seconds)).max(1e-9);
         let slow = (SEGMENTS / self.shared).clamp(SLOW.0, SLOW.1);
-        self.shared = average(self.shared, (self.headroom - headroom).max(0.0), slow);
+        // Twins stop short of the room that puts need, so what they take is no reason to hurry.
+        let twinned = (globals.twins_begun / 2) as f64;
+        let by_twins = twinned - std::mem::replace(&mut self.twinned, twinned);
+        self.shared = average(self.shared, (self.headroom - headroom - by_twins).max(0.0), slow);
         self.own = [average(self.own[0], stored, slow), average(self.own[1], stored, QUICK)];
         self.gain = if self.round == globals.round { self.gain } else { 0.0 };
         (self.seen, self.headroom, self.round) = (now, headroom, globals.round);
@@ -88,6 +92,17 @@ mod tests {
                 assert!((0.2..0.45).contains(&left), "{left} in {pool:?}, {lead}, {own}");
             }
         }
+    }
+
+    #[test]
+    fn the_room_that_twins_take_does_not_hurry_a_walk() {
+        let mut pacer = Pacer::default();
+        for taken in 0..300 {
+            let (headroom, twins_begun) = (400 - taken as u32, 2 * taken);
+            let globals = Globals { headroom, twins_begun, ..Globals::default() };
+            pacer.follow(&globals, 0.0, Moment(taken * 1_000_000));
+        }
+        assert!(pacer.speed(1.0) < 1e-6);
     }
 
     #[test]

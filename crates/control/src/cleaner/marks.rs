@@ -86,7 +86,8 @@ impl Marks {
         let room = ((free.min(reserve) - deep) / 2.0).max(if free > deep { 1.0 } else { 0.25 });
         let [budget, repair_budget] =
             [MOVED_SHARE, REPAIRED_SHARE].map(|share| (headroom.min(most) * share).max(room));
-        let floor = reserve + (capacity / REPAIR_SHARE as f64).max(1.0);
+        let for_puts = (demand.rate * LEAD_SECONDS).max(reserve);
+        let floor = reserve + for_puts.min(capacity / REPAIR_SHARE as f64).max(1.0);
         let batch = (lead * ROUND_SHARE).min((headroom * CATCH_UP).max(reserve - deep)).max(1.0);
         let low = reserve + lead * EARLY;
         Self { free: supply.soon_free as f64, floor, low, batch, budget, repair_budget }

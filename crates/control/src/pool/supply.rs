@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Arena, Pool};
 
-/// Repair leaves one part in this many of the pool free above the reserve.
+/// Repair leaves up to one part in this many of the pool free above the reserve.
 pub(crate) const REPAIR_SHARE: u64 = 24;
 
 /// All counts are of segments with two replicas, on servers that are up and not draining.

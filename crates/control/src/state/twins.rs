@@ -40,6 +40,7 @@ impl State {
             {
                 let twin = Twin { begun: self.next_version(), extent, copier };
                 self.change(Change::Twin(id, Some(twin)));
+                self.map.globals.twins_begun += 1;
             }
         }
     }

@@ -67,3 +67,18 @@ fn twins_give_their_room_back_when_the_server_returns() {
     let mapped = 2 * (tables + status.segments * u64::from(status.segment_bytes));
     assert!(status.pool_used_bytes - mapped < status.segment_bytes.into());
 }
+
+#[test]
+fn in_a_pool_at_its_low_mark_cleaning_makes_room_and_no_put_waits() {
+    let mut cluster = twelve_servers();
+    cluster.world.records.put_rate = 1000.0;
+    cluster.within(ms(60_000), |c| c.status().segments_cleaned > 300);
+    cluster.world.records.put_rate = 200.0;
+    cluster.world.servers[0].answers = false;
+    cluster.run(ms(1000));
+    cluster.within(ms(15_000), |c| {
+        assert!(c.map().globals.space.has_room());
+        c.status().under_replicated == 0
+    });
+    cluster.world.records.assert_none_freed(cluster.map());
+}

@@ -143,6 +143,7 @@ impl From<Globals> for today::Globals {
             last_eviction: old.last_eviction,
             space: old.space,
             headroom: old.headroom,
+            twins_begun: 0,
             round: old.round,
             rules: Rules::UpToV0_3,
         }

@@ -103,7 +103,7 @@ impl Cleaner {
     ) {
         self.effort.follow(ctx, shards.ids.len());
         if self.round != ctx.map.globals.round {
-            self.begin(ctx, shards.ids.len());
+            self.begin(ctx);
         }
         let Some(round) = self.round else { return };
         // While puts wait for space, what they wait for is the cleaner.
@@ -271,7 +271,7 @@ impl Cleaner {
         needed.is_empty()
     }
 
-    fn begin(&mut self, ctx: &Context, shards: usize) {
+    fn begin(&mut self, ctx: &Context) {
         self.round = ctx.map.globals.round;
         if self.round.is_none() {
             return;
@@ -279,12 +279,13 @@ impl Cleaner {
         let ids = || (0..ctx.map.segments.len() as u32).map(SegmentId);
         self.victims = ids().map(|id| is_victim(ctx, id)).collect();
         let victims = ctx.map.all_segments().filter(|(id, _)| self.victims[id.index()]);
+        let is_whole = ctx.map.all_segments().all(|(_, row)| ctx.map.is_whole(&row.replicas));
         let aims = victims.map(|(_, row)| match row.state {
             SegmentState::Forfeit => Aim::Forfeit,
-            _ if ctx.map.is_whole(&row.replicas) => Aim::Space,
+            _ if is_whole => Aim::Space,
             _ => Aim::Repair,
         });
-        self.effort.begin(self.expected(), aims.max().unwrap_or_default(), backlog(ctx, shards));
+        self.effort.begin(self.expected(), aims.max().unwrap_or_default());
         (self.live, self.walked) = (vec![0; self.victims.len()], Vec::new());
         (self.surveyed, self.records) = (self.live.clone(), 0);
         self.found.clear();
@@ -367,13 +368,6 @@ pub fn footprint(size: u32, segment_bytes: u32) -> u32 {
     } else {
         segment_bytes / (segment_bytes / size).max(1)
     }
-}
-
-/// The part of the segments that are short of a replica which falls to this many shards, in bytes.
-fn backlog(ctx: &Context, shards: usize) -> u64 {
-    let short = ctx.map.all_segments().filter(|(_, row)| !ctx.map.is_whole(&row.replicas)).count();
-    let bytes = short as u64 * u64::from(ctx.map.settings.segment_bytes);
-    bytes / ctx.map.shards.len().max(1) as u64 * shards as u64
 }
 
 fn is_victim(ctx: &Context, segment: SegmentId) -> bool {

@@ -23,9 +23,6 @@ const BYTE: u64 = 30;
 /// The least multiples while replicas are missing and while puts wait.
 const REPAIRING: f64 = 2.0;
 const SHORTAGE: f64 = 16.0;
-/// A large repair is paced to take this long, up to the multiple for a shortage. Until it ends, the
-/// loss of a second server loses data.
-const REPAIR_TIME: Duration = Duration::from_secs(180);
 /// When repair gives way, its multiple falls by this factor in each such span. Otherwise it doubles in
 /// a second.
 const GIVE_WAY: (f64, Duration) = (0.8, Duration::from_millis(20));
@@ -86,15 +83,9 @@ pub struct Effort {
     walking: u64,
     records: u64,
     moving: u64,
-    /// The size of those records.
-    bytes: u64,
     /// The work that all its records will be, by the last survey.
     expected: u64,
     pub aim: Aim,
-    /// This node's part of the segments that are short of a replica, in bytes: as this round began, and as
-    /// the repair did. The last rounds keep the pace of the first, or each would get the whole time anew.
-    backlog: u64,
-    first_backlog: u64,
     /// The multiple that repair has now. When that was set, and the node's busy time by then.
     repair_pace: f64,
     paced: (Moment, u64),
@@ -117,16 +108,13 @@ impl Effort {
     }
 
     /// Begins a round that is expected to move this many records and bytes here.
-    pub fn begin(&mut self, (records, bytes): (u64, u64), aim: Aim, backlog: u64) {
-        (self.expected, self.aim) = (records * RECORD + bytes * BYTE, aim);
-        (self.pages, self.walking, self.records, self.moving, self.bytes) = (0, 0, 0, 0, 0);
-        let goes_on = backlog > 0 && self.backlog > 0;
-        self.first_backlog = if goes_on { self.first_backlog.max(backlog) } else { backlog };
-        self.backlog = backlog;
-        self.share = Share::default();
-        if !goes_on {
+    pub fn begin(&mut self, (records, bytes): (u64, u64), aim: Aim) {
+        if self.aim != Aim::Repair {
             self.repair_pace = REPAIRING;
         }
+        (self.expected, self.aim) = (records * RECORD + bytes * BYTE, aim);
+        (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
+        self.share = Share::default();
     }
 
     /// Sets the speed, from the pages that are left to walk and the relocations under way.
@@ -150,7 +138,7 @@ impl Effort {
         self.room = WINDOW.saturating_sub(under_way * (self.moving / self.records.max(1)));
     }
 
-    /// The least multiple during repair. A busy node gives up the haste of a large repair, and one whose
+    /// The least multiple while room is made for repair. A busy node gives up its haste, and one whose
     /// callers wait goes down to the gentle pace. Cleaning that the free space calls for never gives way.
     fn pace_repair(&mut self, ctx: &Context) -> f64 {
         let ((since, busy_before), busy) = (self.paced, ctx.counters.busy_micros);
@@ -164,18 +152,10 @@ impl Effort {
                 (false, true) => lower.max(higher.min(REPAIRING)),
                 (false, false) => higher,
             };
-            self.repair_pace = pace.clamp(1.0, self.wanted_for_repair());
+            self.repair_pace = pace.clamp(1.0, SHORTAGE);
             self.paced = (ctx.now, busy);
         }
         self.repair_pace
-    }
-
-    /// The multiple that ends the repair in time. It counts the backlog's dead bytes as live, which leaves time
-    /// for the walks and for the cleaning that makes room.
-    fn wanted_for_repair(&self) -> f64 {
-        let each_byte = (self.moving as f64 / self.bytes.max(1) as f64).max(BYTE as f64);
-        let work = self.first_backlog as f64 * each_byte;
-        (work / REPAIR_TIME.as_nanos() as f64).clamp(REPAIRING, SHORTAGE)
     }
 
     /// Whether it is time for more work. If not, it asks for a poll.
@@ -205,7 +185,6 @@ impl Effort {
         }
         self.share.begin(bytes, now);
         (self.records, self.moving) = (self.records + 1, self.moving + work);
-        self.bytes += u64::from(bytes);
         self.room = self.room.saturating_sub(work);
         self.pace.spend(self.since, work, self.speed);
     }
@@ -230,14 +209,11 @@ mod tests {
         effort.pages * PAGE_BYTES
     }
 
-    const SMALL: u64 = 100_000_000;
-    const LARGE: u64 = 18_000_000_000;
-
-    /// The MB of usual records that are moved in the fifth second of the last of rounds with these
-    /// backlogs. Each millisecond, `costs` is told of the records that it moved.
-    fn repaired(backlogs: &[u64], costs: impl Fn(&mut Context, u64)) -> u64 {
+    /// The MB of usual records that are moved in the fifth second of a repair. Each millisecond, `costs`
+    /// is told of the records that it moved.
+    fn repaired(costs: impl Fn(&mut Context, u64)) -> u64 {
         let (mut ctx, mut effort) = (Context::new(Config::for_tests()), Effort::default());
-        backlogs.iter().for_each(|&backlog| effort.begin((0, 0), Aim::Repair, backlog));
+        effort.begin((0, 0), Aim::Repair);
         let mut moved = Vec::new();
         for millis in 0..5000 {
             let before = effort.records;
@@ -254,19 +230,9 @@ mod tests {
     }
 
     #[test]
-    fn a_repair_is_paced_by_its_size() {
-        let repaired = |backlogs: &[u64]| repaired(backlogs, |_, _| {});
-        assert_eq!(repaired(&[SMALL]), 25);
-        assert_eq!(repaired(&[LARGE]) * REPAIR_TIME.as_secs(), LARGE / 1_000_000);
-        assert_eq!(repaired(&[LARGE, SMALL]), repaired(&[LARGE]));
-        assert_eq!(repaired(&[LARGE, 0, SMALL]), repaired(&[SMALL]));
-        assert_eq!(repaired(&[100 * LARGE]), 200);
-    }
-
-    #[test]
     fn a_repair_gives_way_to_callers_but_never_stops() {
         let holding_over = |bearable| {
-            repaired(&[LARGE], |ctx, records| {
+            repaired(|ctx, records| {
                 if records > bearable {
                     ctx.callers_held = ctx.now + Duration::from_nanos(1);
                 }
@@ -276,11 +242,10 @@ mod tests {
     }
 
     #[test]
-    fn a_large_repair_takes_only_the_time_that_requests_leave() {
-        let beside = |micros: u64| {
-            repaired(&[LARGE], |ctx, records| ctx.counters.busy_micros += micros + 2 * records)
-        };
-        assert_eq!([beside(0), beside(900)], [100, 25]);
+    fn a_repair_takes_only_the_time_that_requests_leave() {
+        let beside =
+            |micros: u64| repaired(|ctx, records| ctx.counters.busy_micros += micros + 2 * records);
+        assert!((95..=120).contains(&beside(0)) && beside(900) == 25);
         assert!((45..=60).contains(&beside(300)));
     }
 
