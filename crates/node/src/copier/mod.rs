@@ -6,7 +6,7 @@
 mod tempo;
 mod transfer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::ids::{MapVersion, SegmentId};
 use hotshard_format::rules::{Rule, upheld};
@@ -57,6 +57,7 @@ impl Copier {
     }
 
     fn follow(&mut self, ctx: &Context) {
+        self.tempo.copiers = BTreeSet::from_iter(ctx.map.twins.values().map(|it| it.copier)).len();
         self.transfers.retain(|(begun, id), _| {
             ctx.map.twins.get(id).is_some_and(|twin| twin.begun == *begun)
                 || !upheld(Rule::TwinInMap)
