@@ -318,10 +318,11 @@ impl Cleaner {
         }
         let spent = informed && selection.gain < 1.0;
         marks.floor = lowest(marks, supply, spent, view);
+        // Emptying a segment that is mostly dead gives room, where its twin would take some.
         let must_go = |it: &&Candidate| {
             it.in_site
                 || uncopied.contains(&it.id)
-                || it.is_dead() && needs_repair(it.homes, view, servers)
+                || it.gain() >= 0.0 && needs_repair(it.homes, view, servers)
         };
         selection.pick_for_repair(all.iter().filter(must_go), marks);
         selection.pick_for_repair(self.balance.victims(&all, view).into_iter(), marks);
