@@ -27,9 +27,10 @@ fn measure(cluster: &mut Cluster, name: &str, span: Duration) {
         [0, 1].map(|id| cluster.coordinators[id].cpu.div_duration_f64(span) * 100.0);
     println!(
         "{name}: leader {leader:.1}% of a core, follower {follower:.1}%, longest call {:.1?}; each second \
-         {} segments opened, {} log entries, {} frames to nodes; {} rounds, {} moves",
+         {} segments opened, {} repaired, {} log entries, {} frames to nodes; {} rounds, {} moves",
         cluster.coordinators[0].longest,
         rate(after.segments + after.segments_cleaned - before.segments - before.segments_cleaned),
+        rate(after.segments_repaired - before.segments_repaired),
         rate((cluster.log.len() - entries) as u64),
         rate(cluster.frames - frames),
         after.rounds - before.rounds,
@@ -71,4 +72,6 @@ fn main() {
     cluster.world.servers[3].answers = false;
     measure(&mut cluster, "a node and a server die", ms(700));
     assert_eq!((cluster.status().evictions, cluster.status().shards_recovering), (1, 0));
+    cluster.run(ms(3000));
+    measure(&mut cluster, "repair", ms(3000));
 }
