@@ -30,8 +30,9 @@ Runs were made in turn, and most missed their limits on latency, so the caches w
 | 220,000, 500 µs | 583, 602 | 527, 524 |
 | 75,000, 100 µs | 2,232, 2,135 | 2,032, 1,910 |
 | 220,000, 500 µs, and after has packed writes and boxed batches too | 670, 605, 505 | 557, 481, 497 |
+| The same, and after has the reader too (301d3e96) | 573, 532 | 452, 454 |
 
-**The target is missed by 0.2 µs on this machine.** We had estimated 245 ns from instructions saved, but the time is in wakes and cache misses.
+**The target is missed by 0.15 µs on this machine.** We had estimated 245 ns from instructions saved, but the time is in wakes and cache misses.
 A wake costs about 10 µs, which is 90 ns for each lookup at a cadence of 500 µs, and most of the cost at 100 µs. Comparing values that another core wrote takes about 50 ns.
 Those two are the floor. Most of the rest is the first touch of memory after a sleep, with no function over an eighth.
 Not tried: using a batch's give-up copy again, which could save 3 to 4%, and waking in step with the node's rounds.
@@ -43,5 +44,6 @@ and for the values to come when it first has to grow. The node leaves all of a t
 
 The report used to lose nearly all the time of caller threads: 0.003 cores, where there are 0.32. Hundreds took turns, and each one's time was rounded down to 10 ms.
 
-In one run each at 220,000 a second, a bidder's process took 0.79 cores with a pipeline, 0.85 with tokio and 1.01 with threads. So for the same CPU time they do 92% and 78% of a pipeline's
-work. Their highest rates were not measured.
+In one run each at 220,000 a second, a bidder's process took 0.79 cores with a pipeline, 0.85 with tokio and 1.01 with threads. With the reader, at 301d3e96, it took 0.53 and 0.63 with a pipeline,
+0.93 with tokio and 0.94 with threads. So for the same CPU time in the bidder, plain calls now do about 60% of a pipeline's work, where three quarters were wanted. That includes the generator's
+hand-off to its callers, which a pipeline does not have. Their highest rates were not measured.
