@@ -15,6 +15,10 @@ pub enum Rule {
     ForwardOnly,
     /// A steward answers from its memory only while its lease holds.
     StewardLease,
+    /// A steward's inventory follows each change that it publishes.
+    CountPublished,
+    /// A steward walks its index for a victim of which it has no whole list.
+    WalkForUnlisted,
     /// A cell's check is bound to its table and its position.
     BoundChecks,
     /// A direct read counts only once floor words that were read after it have let it pass.

@@ -63,6 +63,10 @@ counters! {
     relocations,
     /// Bytes of segments that this node copied for repair
     repaired_bytes,
+    /// About how many bytes the cleaner moved
+    relocated_bytes,
+    /// Pages of the index that the cleaner walked
+    pages_walked,
     /// About how many bytes of the log clients' writes took
     stored_bytes,
     /// Expired keys that were deleted

@@ -139,7 +139,7 @@ impl Cleaner {
     pub fn repair_floor(&self, view: View) -> u64 {
         let supply = view.state.supply();
         let marks = Marks::new(supply, self.spare(supply, view), &self.demand);
-        lowest(marks, supply, self.planned.spent, view) as u64 + owed(view)
+        lowest(marks, supply, self.planned.spent, view) as u64 + self.owed(view)
     }
 
     fn recent_findings<'a>(&self, view: View<'a>) -> Option<&'a Findings> {
@@ -172,7 +172,7 @@ impl Cleaner {
         }
         let supply = view.state.supply();
         let spare = self.spare(supply, view);
-        steps.extend(self.clearer.decide(view, supply, spare, &self.damaged));
+        steps.extend(self.clearer.decide(view, supply, (spare, self.owed(view)), &self.damaged));
         if let Some((round, name)) = view.state.round.as_ref().zip(view.map.globals.round) {
             steps.extend(self.supervise(round, name, supply, view, totals));
         } else {
@@ -221,7 +221,7 @@ impl Cleaner {
     fn space(&mut self, supply: Supply, view: View, servers: &ServerWatch) -> Space {
         // Puts must not take the space that the round in progress still needs.
         let roomy = supply.free > supply.reserve
-            && supply.soon_free > (supply.reserve + supply.deep) / 2 + owed(view);
+            && supply.soon_free > (supply.reserve + supply.deep) / 2 + self.owed(view);
         if roomy && !self.repair_needs_the_rest(supply, view) {
             self.shortage = None;
             return self.crowding(view);
@@ -366,12 +366,4 @@ fn lowest(marks: Marks, supply: Supply, spent: bool, view: View) -> f64 {
 /// Whether a stale table keeps new segments from being cleaned.
 fn is_keeping(view: View) -> bool {
     view.state.census.count(|kind, _| kind == Kind::Stale) > 0
-}
-
-/// The segments that the round in progress has yet to fill.
-fn owed(view: View) -> u64 {
-    view.state.round.as_ref().map_or(0, |round| {
-        let segments = round.live_bytes / u64::from(view.map.settings.segment_bytes);
-        segments * round.pending.len() as u64 / view.map.shards.len() as u64
-    })
 }

@@ -12,7 +12,7 @@ use hotshard_format::ids::{Incarnation, MapVersion, SegmentId, ServerId, ShardId
 use hotshard_map::{Map, SegmentState, Space, Tables};
 use hotshard_wire::region::FIRST_EXTENT;
 
-use super::{is_keeping, owed};
+use super::is_keeping;
 use crate::clock::Awake;
 use crate::command::Step;
 use crate::leader::View;
@@ -89,7 +89,7 @@ impl Clearer {
         &mut self,
         view: View,
         supply: Supply,
-        spare: u64,
+        (spare, owed): (u64, u64),
         damaged: &BTreeMap<SegmentId, (MapVersion, Awake)>,
     ) -> Option<Step> {
         (view.awake >= self.next_turn).then_some(())?;
@@ -128,7 +128,7 @@ impl Clearer {
         }
         // Puts would wait if a site took their headroom, so the cleaner first frees more. But the log
         // that a stale table keeps is closing the gaps, so then a short wait is the lesser harm.
-        let floor = supply.reserve + if is_keeping(view) { 0 } else { owed(view) };
+        let floor = supply.reserve + if is_keeping(view) { 0 } else { owed };
         // An open segment can be closed, but may then turn out to be kept.
         let surer = gaps_between(|id, state| is_fixed(id, state) || state.writer().is_some(), view);
         let next = [&surer, &gaps].into_iter().find_map(|gaps| self.next_site(view, gaps, most));

@@ -86,8 +86,9 @@ impl Stock {
         self.growth.add(bytes);
     }
 
+    /// The last survey, and the growth since.
     pub fn live_bytes(&self) -> Option<u64> {
-        self.found().map(|findings| findings.live_bytes)
+        self.found().map(|_| self.growth.live_bytes().max(0) as u64)
     }
 
     pub(super) fn found(&self) -> Option<&Findings> {

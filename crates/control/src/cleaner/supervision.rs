@@ -6,7 +6,7 @@ use hotshard_format::ids::MapVersion;
 use hotshard_map::Counters;
 use tracing::warn;
 
-use super::{Cleaner, owed};
+use super::Cleaner;
 use crate::ages::{Aged, taken_over};
 use crate::command::Step;
 use crate::leader::View;
@@ -24,9 +24,22 @@ pub(super) struct Running {
     round: MapVersion,
     /// The pending shards and the count of relocations.
     advanced: Aged<(usize, u64)>,
+    /// The count of relocated bytes when it was first seen, and last.
+    relocated: (u64, u64),
 }
 
 impl Cleaner {
+    /// The segments that the round in progress has yet to fill.
+    pub(super) fn owed(&self, view: View) -> u64 {
+        let Some(round) = &view.state.round else { return 0 };
+        let running = self.running.as_ref().filter(|it| Some(it.round) == view.map.globals.round);
+        let moved = running.map_or(0, |it| it.relocated.1.saturating_sub(it.relocated.0));
+        let by_shards =
+            round.live_bytes * round.pending.len() as u64 / view.map.shards.len() as u64;
+        by_shards.min(round.live_bytes.saturating_sub(moved))
+            / u64::from(view.map.settings.segment_bytes)
+    }
+
     /// Abandons a round that cannot end, so that one with other victims can begin.
     pub(super) fn supervise(
         &mut self,
@@ -46,13 +59,19 @@ impl Cleaner {
             Some(running) if running.round == name => running,
             other => {
                 let since = taken_over(view.ages.round.since, patience, view.awake);
-                other.insert(Running { round: name, advanced: Aged { value, since } })
+                other.insert(Running {
+                    round: name,
+                    advanced: Aged { value, since },
+                    relocated: (totals.relocated_bytes, 0),
+                })
             }
         };
         running.advanced.follow(value, view.awake);
+        running.relocated.1 = totals.relocated_bytes;
+        let is_recent = view.awake - running.advanced.since < patience;
         // One that was planned before a server was lost could use up the segments that deletes need.
-        let is_too_large = (1..=supply.deep.min(owed(view))).contains(&supply.free);
-        if view.awake - running.advanced.since < patience && !is_too_large {
+        let is_too_large = (1..=supply.deep.min(self.owed(view))).contains(&supply.free);
+        if is_recent && !is_too_large {
             return None;
         }
         warn!(pending = round.pending.len(), "abandoning a cleaning round that is stuck");

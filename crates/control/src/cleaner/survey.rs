@@ -1,4 +1,4 @@
-//! What the stewards' walks have found.
+//! What the stewards have counted.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ pub(super) struct Findings {
     live: Vec<u32>,
     /// By segment id: the steward that reported the most at once, and how much.
     movers: Vec<(u32, Incarnation)>,
-    /// The shards that `live_bytes` counts. One that moved is walked again by its heir.
+    /// The shards that `live_bytes` counts. One that moved is counted again by its heir.
     shards: BTreeSet<ShardId>,
     pub live_bytes: u64,
     /// The part of that which was in the round's victims.
@@ -28,15 +28,15 @@ impl Findings {
     /// For the round that has just begun. Only the segments that exist now can be judged by it, and
     /// the surveys leave out its victims.
     pub fn new(state: &State) -> Self {
-        let live_bytes = state.round.as_ref().map_or(0, |round| round.live_bytes);
+        let moved_bytes = state.round.as_ref().map_or(0, |round| round.live_bytes);
         Self {
             opened: state.tally.segments_opened,
             round: state.map.version,
             live: vec![0; state.map.segments.len()],
             movers: vec![Default::default(); state.map.segments.len()],
             shards: BTreeSet::new(),
-            live_bytes,
-            moved_bytes: live_bytes,
+            live_bytes: 0,
+            moved_bytes,
         }
     }
 
@@ -65,13 +65,13 @@ impl Findings {
         self.movers.get(id.index()).map(|(_, steward)| *steward)
     }
 
-    /// What the walks found in a segment that is older than the round.
+    /// What was counted in a segment that is older than the round.
     pub fn seen(&self, id: SegmentId) -> u32 {
         self.live.get(id.index()).copied().unwrap_or(0)
     }
 
     /// The most that can be live in a sealed segment. One that was sealed after the round began may
-    /// have been written after the walk.
+    /// have been written after the survey.
     pub fn live(&self, id: SegmentId, state: &State) -> Option<u32> {
         let live = *self.live.get(id.index())?;
         (state.sealed_at[id.index()] <= self.round)

@@ -1,4 +1,4 @@
-//! How the node's memory is divided: tables and timers first, then ids, and what is left for values.
+//! How the node's memory is divided: tables and timers first, then ids and the inventory, and what is left for values.
 
 use super::shard::ShardState;
 
@@ -7,6 +7,7 @@ use super::shard::ShardState;
 pub struct Usage {
     pub index: u64,
     pub timers: u64,
+    pub inventory: u64,
     pub ids: u64,
     pub cache: u64,
 }
@@ -23,8 +24,9 @@ impl Usage {
 #[derive(Default)]
 pub struct Budget {
     pub used: Usage,
-    /// The most for ids, for the value cache, and for the node's copies.
+    /// The most for ids, for the inventory, for the value cache, and for the node's copies.
     pub ids: u64,
+    pub inventory: u64,
     pub cache: u64,
     pub copies: u64,
 }
@@ -35,9 +37,12 @@ impl Budget {
         let left = all.saturating_sub(used.timers);
         // A tenth is kept free, for tables that arrive between reviews.
         let values = left.saturating_sub(all / 10 + planned.max(used.index) + used.ids);
+        // The less the inventory has, the more often the index is walked. Its least part comes out of that tenth.
+        let (least, inventory) = (all / 32, all / 32 + values / 2);
+        let values = values.saturating_sub(used.inventory.saturating_sub(least));
         // Ids come before values, since a write is refused for want of room for them.
         let ids = left.saturating_sub(kept).min(all / 2);
-        Self { used, ids, cache: values / 3, copies: values - values / 3 }
+        Self { used, ids, inventory, cache: values / 3, copies: values - values / 3 }
     }
 
     pub fn cache_room(&self) -> u64 {

@@ -143,6 +143,9 @@ impl Steward {
 
     pub fn follow_segment(&mut self, ctx: &Context, id: SegmentId) {
         self.log.segments.follow(ctx, id);
+        if ctx.map.segment(id).is_none() {
+            self.log.inventory.forget(id, ctx.map.settings.segment_bytes);
+        }
     }
 
     /// Follows what may have changed in any version of the map, after its shards and segments.
@@ -279,7 +282,12 @@ impl Steward {
                 }
             }
             Waiter::Load => self.loader.page_came(),
-            Waiter::Cleaner => self.cleaner.fetched(ctx, &mut self.shards, of.shard(), page),
+            Waiter::Cleaner => self.cleaner.fetched(
+                ctx,
+                self.shards.get_mut(of.shard()),
+                &mut self.log.inventory,
+                page,
+            ),
             Waiter::Reaper => self.reaper.fetched(&mut self.shards, of.shard(), page),
             Waiter::Renewal => {
                 self.renewer.fetched(ctx, self.shards.get_mut(of.shard()), page, fetched);

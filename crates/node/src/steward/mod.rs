@@ -129,9 +129,9 @@ impl Steward {
         self.reshaper.advice_waited(&self.shards, now)
     }
 
-    /// Timers count too, as an index by time.
+    /// Timers and the inventory count too, as indexes by time and by place.
     pub fn index_bytes(&self) -> u64 {
-        self.budget.used.index + self.budget.used.timers
+        self.budget.used.index + self.budget.used.timers + self.budget.used.inventory
     }
 
     /// The memory that finding ids in chunks takes.
@@ -210,7 +210,7 @@ impl Steward {
     /// Does the background work, begins a cycle if one is due, and appends.
     pub fn poll(&mut self, ctx: &mut Context) {
         self.write_back.poll(ctx, &mut self.log, &self.shards.ids);
-        self.cleaner.poll(ctx, &mut self.shards, &self.log, &mut self.writes.queues);
+        self.cleaner.poll(ctx, &mut self.shards, &mut self.log, &mut self.writes.queues);
         self.reaper.poll(ctx, &mut self.shards, &mut self.writes, self.spare.rate());
         let expiring = (&self.shards, &self.writes.timers, &self.reaper);
         self.clearance.poll(ctx, expiring, self.log.finished);
@@ -267,7 +267,9 @@ impl Steward {
         self.rebuilder.begin_review();
         self.renewer.begin_review();
         let (index, timers) = (self.bequests.bytes(), self.writes.timers.bytes());
-        let (mut planned, mut used) = (kept + index, Usage { index, timers, ..Usage::default() });
+        let inventory = self.log.inventory.bytes();
+        let (mut planned, mut used) =
+            (kept + index, Usage { index, timers, inventory, ..Usage::default() });
         self.shards.for_each(|shard| {
             planned += self.rebuilder.review(ctx, shard, planned);
             self.loader.review(ctx, shard, self.log.finished);
@@ -279,6 +281,7 @@ impl Steward {
         review_bequests(ctx, &mut self.shards);
         self.bequests.review(ctx);
         self.budget = Budget::divide(ctx.config.memory_budget, (kept, planned), used);
+        self.log.inventory.fit(self.budget.inventory);
         self.writes.ids.set_limit(self.budget.ids, used.ids);
         self.reads.set_room(self.budget.cache_room());
     }

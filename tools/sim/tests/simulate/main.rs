@@ -1,6 +1,7 @@
 //! The simulator's fixed seeds, a script for each bug that it has found, and proof that it can fail.
 
 mod campaigns;
+mod cleaning;
 mod clocks;
 mod cuts;
 mod damaged_logs;

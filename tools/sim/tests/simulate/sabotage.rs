@@ -4,6 +4,7 @@ use hotshard_control::Policy;
 use hotshard_format::rules::Rule;
 use hotshard_sim::*;
 
+use crate::cleaning::{overwrites, overwrites_with_little_memory};
 use crate::clocks::ahead_with_no_room;
 use crate::floors::{
     evicted_reader_of_a_stale_table, late_replay_of_a_pooled_shard, reads_of_a_replaced_table,
@@ -199,6 +200,8 @@ rules! {
     commit_in_order: CommitInOrder, gap_in_the_log;
     forward_only: ForwardOnly, late_replay;
     steward_lease: StewardLease, themed(Theme::Zombies);
+    count_published: CountPublished, overwrites;
+    walk_for_unlisted: WalkForUnlisted, overwrites_with_little_memory;
     bound_checks: BoundChecks, misplaced_cells;
     same_tables: SameTables, reads_of_a_replaced_table;
     write_through: WriteThrough, uneven_tables;

@@ -13,6 +13,7 @@ mod feed;
 mod first_footers;
 mod footers;
 mod growth;
+pub mod inventory;
 mod missed;
 mod progress;
 pub mod segments;
@@ -128,6 +129,7 @@ pub struct Log {
     /// Paces the proposals that stand in for the deletes of expired keys while it has no room.
     pub passing: Every,
     pub segments: Segments,
+    pub inventory: inventory::Inventory,
 }
 
 impl Log {

@@ -7,6 +7,7 @@ use hotshard_format::time::Moment;
 
 use super::Log;
 use super::changes::{Changes, Logged, Progress};
+use super::inventory::Inventory;
 use super::write_back::{Swap, WriteBack};
 use crate::context::Context;
 use crate::steward::RECHECK;
@@ -87,13 +88,13 @@ impl Log {
     pub fn publish(
         &mut self,
         ctx: &mut Context,
-        mut publish: impl FnMut(&mut Context, &mut Changes) -> usize,
+        mut publish: impl FnMut(&mut Context, &mut Inventory, &mut Changes) -> usize,
     ) {
         let skip = self.published.0.saturating_sub(self.finished.0) as usize;
         for closed in self.closed.range_mut(skip..).filter(|it| it.committed && it.unpublished > 0)
         {
             if closed.awaited_swaps == 0 || closed.splits_at <= ctx.now {
-                closed.unpublished -= publish(ctx, &mut closed.changes);
+                closed.unpublished -= publish(ctx, &mut self.inventory, &mut closed.changes);
                 closed.splits_at = ctx.now + RECHECK;
             }
             if closed.unpublished > 0 {

@@ -15,6 +15,7 @@ use hotshard_format::slot::Slot;
 use hotshard_format::time::Moment;
 use hotshard_map::{BequestKind, Proposal};
 
+use super::reconcile::version_of_lost;
 use super::{ShardState, Shards};
 use crate::context::Context;
 use crate::pace::Every;
@@ -115,6 +116,14 @@ impl ShardState {
         }
     }
 
+    /// Whether a supplied slot's segment is freed or may be at any moment. A recovery may have pointed the tables at
+    /// a copy of its record, so that a round which went by those has found nothing there.
+    fn comes_too_late(&self, ctx: &Context, slot: Slot) -> bool {
+        let segment = slot.segment();
+        !(slot.is_empty() || slot.is_lost())
+            && (ctx.map.segment(segment).is_none() || self.cleaning.has_let_go(ctx, segment))
+    }
+
     /// Takes in a giver's answer to a claim.
     pub fn supplied(
         &mut self,
@@ -135,10 +144,15 @@ impl ShardState {
         self.index.install_page(page, &[]);
         for (bucket, slots) in absent {
             let positions = shape.positions(bucket..bucket + 1);
-            positions.zip(slots).for_each(|(position, &slot)| self.index.set(position, slot));
+            for (position, &slot) in positions.zip(slots) {
+                let lost = || shape.lost_at(position).with_version(version_of_lost(ctx, self.id));
+                let slot = if self.comes_too_late(ctx, slot) { lost() } else { slot };
+                self.index.set(position, slot);
+            }
         }
         // What they have read may be older than a change that is now made in memory.
         self.unproven.clear();
+        self.census.doubt();
         ctx.counters.supplied_pages += 1;
         self.claim(ctx, page + 1);
     }

@@ -108,6 +108,7 @@ fn restore_cached(shard: &mut ShardState, queues: &mut KeyQueues) {
     if shard.loading.slotless.is_some() {
         return;
     }
+    shard.census.doubt();
     let mut slotless = FxHashSet::default();
     for tag in Vec::from_iter(shard.cache.tags()) {
         for bucket in shard.index.shape().buckets_of(tag) {

@@ -41,6 +41,7 @@ use self::stage::Stage;
 use self::unclaimed::Latest;
 use super::log::changes::Logged;
 use super::read::cache::Cache;
+use super::upkeep::census::Census;
 use super::upkeep::clean::Cleaning;
 use super::write::ids::Histories;
 use crate::context::Context;
@@ -71,6 +72,7 @@ pub struct ShardState {
     rebuild: Option<Box<Rebuild>>,
     unpublished: Unpublished,
     pub histories: Histories,
+    pub census: Census,
     /// The birth of the tables that `index` mirrors.
     born: MapVersion,
     loading: Loading,
@@ -146,6 +148,7 @@ impl ShardState {
             unpublished: Unpublished::default(),
             cache: Cache::default(),
             histories: Histories::default(),
+            census: Census::default(),
             cleaning: Cleaning::default(),
             witnesses: Witnesses::default(),
             latest: Latest::default(),
@@ -193,6 +196,11 @@ impl ShardState {
     /// The shard has nothing in the log once the batches before this are finished.
     pub fn needed(&self) -> BatchNumber {
         self.unpublished.needed
+    }
+
+    #[inline]
+    pub fn born(&self) -> MapVersion {
+        self.born
     }
 
     /// The memory that its index takes, with that of a rebuild.

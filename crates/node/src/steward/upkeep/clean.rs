@@ -1,14 +1,15 @@
-//! This node's part of a cleaning round: walk each shard's index, relocate the records that lie in
-//! victims, and count the live bytes of all other segments on the way.
+//! This node's part of a cleaning round: relocate the live records that lie in victims, and tell the
+//! coordinators how many live bytes all other segments have.
 //!
-//! Nothing is ever pointed at a victim anew, so once a shard's walk and its relocations are in all
-//! its tables, the shard is clean for good. Dead records are never read.
+//! The [`Inventory`] has both. A shard's index is walked only if it is not counted there yet.
+//! Nothing is ever pointed at a victim anew, so once a shard's relocations are in all its tables, the
+//! shard is clean for good.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId, ShardId};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{Proposal, SegmentState, Survey};
 use rustc_hash::FxHashSet;
 
@@ -16,17 +17,19 @@ use crate::context::Context;
 use crate::pace::Every;
 use crate::steward::Waiter;
 use crate::steward::log::Log;
+use crate::steward::log::inventory::{Inventory, Item};
 use crate::steward::shard::ShardState;
 use crate::steward::shard::Shards;
 use crate::steward::shard::unclaimed::Unclaimed;
 use crate::steward::shard::walk::{Next, Walk, has_come};
 use crate::steward::upkeep::effort::{Aim, Effort, Pages};
+use crate::steward::upkeep::moves::Moves;
 use crate::steward::write::key_queue::KeyQueues;
 
 /// The most pages that are being fetched, which is 4 MiB.
 const FETCHES: u32 = 256;
-/// About what a record's update takes in its batch's trailer.
-const UPDATE_BYTES: u32 = 32;
+/// All is counted anew once one part in this many of the inventory is a surplus, which shards leave as they go.
+const SURPLUS_SHARE: u64 = 32;
 const REVIEW: Duration = Duration::from_millis(2);
 /// How often all clean shards are reported again while the round goes on.
 const REPEAT: Duration = Duration::from_millis(300);
@@ -48,21 +51,25 @@ enum Stage {
 pub struct Cleaning {
     round: MapVersion,
     stage: Stage,
-    /// The walk found a record in a victim.
-    relocates: bool,
-    /// The live bytes that the walk has found outside the victims.
-    live: u64,
+    /// A key queue has been asked for a relocation.
+    pub relocates: bool,
+    is_surveyed: bool,
     walk: Walk,
     /// The pages that the walk has asked for and not yet visited.
     awaited: FxHashSet<u32>,
-    /// What the index had counted when the walk began. A slot that is awaited later may have been passed over.
-    awaitings: u32,
     unclaimed: Option<Box<Unclaimed>>,
 }
 
 impl Cleaning {
     pub fn give_up(&mut self) {
         self.stage = Stage::GivenUp;
+    }
+
+    /// Whether the present round may be told that the shard has nothing in this segment.
+    pub fn has_let_go(&self, ctx: &Context, segment: SegmentId) -> bool {
+        Some(self.round) == ctx.map.globals.round
+            && matches!(self.stage, Stage::Flushing(_) | Stage::Clean)
+            && is_victim(ctx, segment)
     }
 }
 
@@ -76,14 +83,11 @@ pub struct Cleaner {
     /// Shards to walk, the present one last.
     queue: Vec<ShardId>,
     fetches: u32,
-    /// The records in visited pages that are still to be relocated, with their sizes.
-    found: VecDeque<(Fingerprint, u32)>,
-    /// Live bytes by segment, in the shards walked since the last survey.
-    live: Vec<u32>,
-    walked: Vec<(ShardId, u64)>,
-    /// The sum of the round's surveys, and the number of records in them.
+    moves: Moves,
+    /// The sum of the round's surveys, by segment.
     surveyed: Vec<u32>,
-    records: u64,
+    /// It has taken a step since clean shards were last reported again.
+    has_advanced: bool,
     unreported: BTreeSet<ShardId>,
     /// Some shard was not clean at the last review.
     unfinished: bool,
@@ -98,12 +102,12 @@ impl Cleaner {
         &mut self,
         ctx: &mut Context,
         shards: &mut Shards,
-        log: &Log,
+        log: &mut Log,
         queues: &mut KeyQueues,
     ) {
         self.effort.follow(ctx, shards.ids.len());
         if self.round != ctx.map.globals.round {
-            self.begin(ctx);
+            self.begin(ctx, shards, &mut log.inventory);
         }
         let Some(round) = self.round else { return };
         // While puts wait for space, what they wait for is the cleaner.
@@ -116,31 +120,24 @@ impl Cleaner {
         if self.review.due(ctx.now, period) {
             self.review_shards(ctx, shards, log, round);
         }
-        while self.step(ctx, shards, log, queues).is_some() {}
+        while self.step(ctx, shards, log, queues).is_some() {
+            self.has_advanced = true;
+        }
         if self.unfinished {
             ctx.wake_at(ctx.now + period);
         }
     }
 
-    /// Begins one relocation, or else takes the next page.
+    /// Begins some relocations, or else takes the next page.
     fn step(
         &mut self,
         ctx: &mut Context,
         shards: &mut Shards,
-        log: &Log,
+        log: &mut Log,
         queues: &mut KeyQueues,
     ) -> Option<()> {
-        if let Some(&(of, bytes)) = self.found.front() {
-            if log.is_backed_up() || !self.effort.has_room(ctx.now) || !self.effort.is_due(ctx) {
-                return None;
-            }
-            self.found.pop_front();
-            self.effort.record(bytes, ctx.now);
-            if let Some(shard) = shards.get_mut(of.shard()) {
-                queues.ask_relocation(shard, of.tag());
-                shard.cleaning.relocates = true;
-            }
-            return Some(());
+        if self.moves.has_unbegun() {
+            return self.moves.begin_some(ctx, &mut self.effort, (shards, log, queues));
         }
         let id = *self.queue.last()?;
         if self.fetches >= FETCHES || !self.effort.is_due(ctx) {
@@ -153,7 +150,7 @@ impl Cleaner {
         let mut walk = shard.cleaning.walk;
         let next = walk.next(ctx, shard, Waiter::Cleaner);
         match next {
-            Next::Page(page) => self.visit(ctx, shard, page),
+            Next::Page(page) => self.visit(ctx, shard, &mut log.inventory, page),
             Next::Fetching(page) => {
                 self.fetches += 1;
                 shard.cleaning.awaited.insert(page);
@@ -167,18 +164,25 @@ impl Cleaner {
             }
         }
         shard.cleaning.walk = walk;
+        ctx.counters.pages_walked += 1;
         self.effort.page(ctx, matches!(next, Next::Fetching(_)));
         Some(())
     }
 
     /// Visits a page as it comes, since it may soon be dropped from memory again.
-    pub fn fetched(&mut self, ctx: &Context, shards: &mut Shards, id: ShardId, page: Option<u32>) {
+    pub fn fetched(
+        &mut self,
+        ctx: &Context,
+        shard: Option<&mut ShardState>,
+        inventory: &mut Inventory,
+        page: Option<u32>,
+    ) {
         self.fetches -= 1;
-        let shard = shards.get_mut(id).filter(|shard| self.is_walking(shard));
+        let shard = shard.filter(|shard| self.is_walking(shard));
         let Some((shard, page)) = shard.zip(page) else { return };
         if shard.cleaning.awaited.remove(&page) {
             match has_come(shard, page) {
-                true => self.visit(ctx, shard, page),
+                true => self.visit(ctx, shard, inventory, page),
                 false => shard.cleaning.walk.rewind(page),
             }
         }
@@ -195,19 +199,22 @@ impl Cleaner {
         let repeat = self.repeat.due(ctx.now, REPEAT);
         let spared = self.forget_spared(ctx);
         let (mut left, mut under_way, mut relocating) = (Pages::default(), 0, 0);
-        let in_tables = log.in_tables();
+        let (in_tables, is_moving, mut unsurveyed) = (log.in_tables(), self.moves.is_busy(), 0);
         self.queue.clear();
         self.unfinished = false;
         shards.for_each(|shard| {
-            let awaitings = shard.index.awaitings;
             let begins_again = match shard.cleaning.stage {
-                Stage::Unwalked | Stage::Relocating => shard.cleaning.awaitings != awaitings,
+                _ if shard.cleaning.round != round => shard.is_miscounted(),
+                Stage::Unwalked | Stage::Relocating => shard.is_miscounted(),
                 Stage::Flushing(_) | Stage::Clean => false,
                 Stage::GivenUp => spared,
             };
+            if begins_again {
+                shard.begin_census();
+            }
             if shard.cleaning.round != round || begins_again {
                 let unclaimed = Unclaimed::new(ctx, &shard.index).map(Box::new);
-                shard.cleaning = Cleaning { round, awaitings, unclaimed, ..Cleaning::default() };
+                shard.cleaning = Cleaning { round, unclaimed, ..Cleaning::default() };
             }
             under_way += u64::from(shard.relocating);
             if shard.cleaning.relocates
@@ -215,25 +222,30 @@ impl Cleaner {
             {
                 relocating += shard.relocating as usize;
             }
-            if shard.cleaning.stage == Stage::Unwalked {
+            if shard.cleaning.stage == Stage::Unwalked && !shard.census.is_whole {
                 let unasked = shard.cleaning.walk.pages_left(shard);
                 let away = unasked.min(shard.index.absent_pages());
                 left.here += u64::from(unasked - away);
                 left.away += u64::from(away);
                 if unasked > 0 {
                     self.queue.push(shard.id);
-                } else if shard.cleaning.awaited.is_empty()
-                    && self.found.iter().all(|(of, _)| of.shard() != shard.id)
-                    && self.has_spared_unclaimed(ctx, shard)
-                {
-                    shard.cleaning.stage = Stage::Relocating;
-                    self.walked.push((shard.id, shard.cleaning.live));
                 }
+                shard.census.is_whole = unasked == 0 && shard.cleaning.awaited.is_empty();
             }
+            if shard.cleaning.stage == Stage::Unwalked
+                && (shard.census.is_whole && !shard.is_miscounted())
+                && self.has_spared_unclaimed(ctx, shard)
+            {
+                shard.cleaning.stage = Stage::Relocating;
+            }
+            unsurveyed += usize::from(shard.census.is_whole && !shard.cleaning.is_surveyed);
             let (needed, stage) = (shard.needed(), &mut shard.cleaning.stage);
             // A round with nothing to move must end even if the log is out of room, since it may be what
-            // makes room. The walk has seen no change that is not committed.
-            if *stage == Stage::Relocating && (shard.relocating == 0 || !shard.cleaning.relocates) {
+            // makes room. The inventory has no change that is not committed.
+            if *stage == Stage::Relocating
+                && !is_moving
+                && (shard.relocating == 0 || !shard.cleaning.relocates)
+            {
                 *stage = Stage::Flushing(needed.min(log.committed));
             }
             match *stage {
@@ -248,11 +260,11 @@ impl Cleaner {
         });
         self.effort.share.keep(relocating, ctx.now);
         self.effort.review(ctx, left, under_way);
-        // A survey is long, so it is sent in few parts. The last goes before the last clean shard is
-        // reported, so that the round cannot end without it.
-        let much = repeat && self.walked.len() * 4 >= shards.ids.len();
-        if !self.walked.is_empty() && (much || !self.unfinished) {
-            self.survey(ctx, round);
+        // A survey is long, so it is sent in few parts, and as late as it can be. The last goes before the
+        // last clean shard is reported, so that the round cannot end without it.
+        let is_held_up = repeat && !std::mem::take(&mut self.has_advanced);
+        if unsurveyed > 0 && (is_held_up || !self.unfinished) {
+            self.survey(ctx, shards, &log.inventory, round);
         }
         // Each report is a change to the map, so only the last is sent at once.
         if !self.unfinished || self.reporting.proposal_due(ctx.now) {
@@ -271,57 +283,61 @@ impl Cleaner {
         needed.is_empty()
     }
 
-    fn begin(&mut self, ctx: &Context) {
-        self.round = ctx.map.globals.round;
+    fn begin(&mut self, ctx: &Context, shards: &mut Shards, inventory: &mut Inventory) {
+        (self.round, self.moves) = (ctx.map.globals.round, Moves::default());
         if self.round.is_none() {
             return;
         }
         let ids = || (0..ctx.map.segments.len() as u32).map(SegmentId);
         self.victims = ids().map(|id| is_victim(ctx, id)).collect();
-        let victims = ctx.map.all_segments().filter(|(id, _)| self.victims[id.index()]);
+        let victims = Vec::from_iter(ids().filter(|id| self.victims[id.index()]));
         let is_whole = ctx.map.all_segments().all(|(_, row)| ctx.map.is_whole(&row.replicas));
-        let aims = victims.map(|(_, row)| match row.state {
-            SegmentState::Forfeit => Aim::Forfeit,
-            _ if is_whole => Aim::Space,
-            _ => Aim::Repair,
-        });
-        self.effort.begin(self.expected(), aims.max().unwrap_or_default());
-        (self.live, self.walked) = (vec![0; self.victims.len()], Vec::new());
-        (self.surveyed, self.records) = (self.live.clone(), 0);
-        self.found.clear();
+        let aims =
+            victims.iter().filter_map(|&id| ctx.map.segment(id)).map(|row| match row.state {
+                SegmentState::Forfeit => Aim::Forfeit,
+                _ if is_whole => Aim::Space,
+                _ => Aim::Repair,
+            });
+        let aim = aims.max();
+        let is_exact =
+            aim.is_none_or(|aim| aim == Aim::Forfeit) || !ctx.map.globals.space.has_room();
+        let is_listed =
+            self.moves.take_lists(ctx, inventory, &victims) || !upheld(Rule::WalkForUnlisted);
+        self.effort.begin(self.moves.expected, aim.unwrap_or_default());
+        if !is_listed
+            || has_surplus(shards, inventory, is_exact)
+            || shards.all().any(|shard| is_unsteady(ctx, shard))
+        {
+            self.moves = Moves::default();
+            inventory.clear();
+            shards.for_each(ShardState::begin_census);
+        }
+        (self.surveyed, self.has_advanced) = (vec![0; self.victims.len()], true);
         self.unreported.clear();
         self.damaged.clear();
         self.review.reset();
     }
 
-    /// About how many records and bytes this node had in the victims during the last round.
-    fn expected(&self) -> (u64, u64) {
-        let (mut all, mut bytes) = (0, 0);
-        for (&live, &victim) in self.surveyed.iter().zip(&self.victims) {
-            all += u64::from(live);
-            bytes += if victim { u64::from(live) } else { 0 };
-        }
-        (bytes / (all / self.records.max(1)).max(u64::from(UPDATE_BYTES)), bytes)
-    }
-
     fn is_walking(&self, shard: &ShardState) -> bool {
-        Some(shard.cleaning.round) == self.round && shard.cleaning.stage == Stage::Unwalked
+        Some(shard.cleaning.round) == self.round
+            && shard.cleaning.stage == Stage::Unwalked
+            && !shard.census.is_whole
     }
 
-    fn visit(&mut self, ctx: &Context, shard: &mut ShardState, page: u32) {
-        let segment_bytes = ctx.map.settings.segment_bytes;
+    fn visit(
+        &mut self,
+        ctx: &Context,
+        shard: &mut ShardState,
+        inventory: &mut Inventory,
+        page: u32,
+    ) {
+        if !shard.count_page(ctx, inventory, page) {
+            return;
+        }
         shard.index.used_slots(page).for_each(|slot| {
-            let segment = slot.segment().index();
             shard.cleaning.unclaimed.iter_mut().for_each(|unclaimed| unclaimed.claim(slot));
-            if self.victims.get(segment) == Some(&true) {
-                // A lost record is not read, so its size is no measure of the work.
-                let bytes = if self.effort.aim == Aim::Forfeit { 0 } else { slot.size() };
-                self.found.push_back((Fingerprint::new(shard.id, slot.tag()), bytes));
-            } else if let Some(live) = self.live.get_mut(segment) {
-                let bytes = footprint(slot.size(), segment_bytes);
-                *live = live.saturating_add(bytes);
-                shard.cleaning.live += u64::from(bytes);
-                self.records += 1;
+            if self.victims.get(slot.segment().index()) == Some(&true) {
+                self.moves.add(Item::new(shard.id, slot));
             }
         });
     }
@@ -335,14 +351,33 @@ impl Cleaner {
         spared
     }
 
-    fn survey(&mut self, ctx: &mut Context, round: MapVersion) {
-        for (sum, live) in self.surveyed.iter_mut().zip(&self.live) {
-            *sum = sum.saturating_add(*live);
+    /// Tells of the shards that are counted by now, and of what the inventory has beyond the round's earlier surveys.
+    fn survey(
+        &mut self,
+        ctx: &mut Context,
+        shards: &mut Shards,
+        inventory: &Inventory,
+        round: MapVersion,
+    ) {
+        let mut sums = vec![0u32; self.surveyed.len()];
+        for (segment, bytes) in inventory.live() {
+            sums.get_mut(segment.index())
+                .into_iter()
+                .for_each(|sum| *sum = sum.saturating_add(bytes));
         }
-        let live = (0..).map(SegmentId).zip(self.live.iter_mut().map(std::mem::take));
-        let live = live.filter(|&(_, bytes)| bytes > 0).collect();
-        let shards = std::mem::take(&mut self.walked);
-        ctx.surveys.push(Survey { round, shards, live, grown: 0 });
+        let mut survey = Survey { round, shards: Vec::new(), live: Vec::new(), grown: 0 };
+        for (id, (sum, told)) in (0..).map(SegmentId).zip(sums.into_iter().zip(&mut self.surveyed))
+        {
+            if sum > *told && !self.victims[id.index()] {
+                survey.live.push((id, sum - std::mem::replace(told, sum)));
+            }
+        }
+        shards.for_each(|shard| {
+            if shard.census.is_whole && !std::mem::replace(&mut shard.cleaning.is_surveyed, true) {
+                survey.shards.push((shard.id, shard.census.live));
+            }
+        });
+        ctx.surveys.push(survey);
     }
 
     /// Reports clean shards, and asks for damaged victims to leave the round.
@@ -359,15 +394,23 @@ impl Cleaner {
     }
 }
 
-/// The room that a record needs wherever it is moved. If only three fit in a segment, each takes a
-/// third of it, and moving them frees nothing however much of it they leave unused.
-#[inline]
-pub fn footprint(size: u32, segment_bytes: u32) -> u32 {
-    if size < segment_bytes / 64 {
-        size + UPDATE_BYTES
-    } else {
-        segment_bytes / (segment_bytes / size).max(1)
-    }
+/// Whether the inventory holds too much beyond the shards' own records. A round that is only for a survey, or on which
+/// the verdict of a full pool rests, `is_exact` and bears none.
+fn has_surplus(shards: &Shards, inventory: &Inventory, is_exact: bool) -> bool {
+    let held: u64 = inventory.live().map(|(_, bytes)| u64::from(bytes)).sum();
+    let own: u64 = shards.all().map(|shard| shard.census.live).sum();
+    held.abs_diff(own) > if is_exact { 0 } else { held / SURPLUS_SHARE }
+}
+
+/// Whether slots may come to the shard's index, or leave it, without being published. Each round then walks.
+fn is_unsteady(ctx: &Context, shard: &ShardState) -> bool {
+    let tables = &ctx.shard(shard.id).tables;
+    let lacks_tables = tables.are_lost() || tables.await_acceptance() || shard.awaits_bequest(ctx);
+    shard.census.has_begun()
+        && (shard.is_miscounted()
+            || shard.index.has_lost_slots()
+            || tables.is_former()
+            || lacks_tables && shard.index.keys().is_none())
 }
 
 fn is_victim(ctx: &Context, segment: SegmentId) -> bool {

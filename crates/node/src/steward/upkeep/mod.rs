@@ -1,8 +1,10 @@
 //! The work that frees space in the pool, which no request waits for.
 
 mod allowance;
+pub mod census;
 pub mod clean;
 mod effort;
+mod moves;
 pub mod passed;
 pub mod reap;
 mod share;

@@ -13,9 +13,9 @@ use crate::cutoff::Dates;
 use crate::steward::Asker;
 use crate::steward::log::Log;
 use crate::steward::log::changes::{Change, Logged, Progress, Reply};
+use crate::steward::log::inventory::footprint;
 use crate::steward::log::streams::{OpenBatch, Stream};
 use crate::steward::shard::ShardState;
-use crate::steward::upkeep::clean::footprint;
 use crate::steward::upkeep::timers::{End, Timers};
 
 /// In place of the replies and dates of a change that no caller waits for.

@@ -188,6 +188,7 @@ fn turn_away(ctx: &mut Context, queue: &mut KeyQueue, why: Unreadable) {
 }
 
 fn give_up_other_work(ctx: &Context, shard: &mut ShardState, ids: &mut Ids, queue: &mut KeyQueue) {
+    shard.census.doubt();
     queue.end_upkeep(shard);
     while let Some(chore) = queue.pop_chore() {
         shard.histories.finish(shard.id, &chore, Done::Failed, ids, ctx.map.settings.seed);

@@ -13,7 +13,7 @@ impl Writes {
     /// Makes the committed changes visible that may be. The others are tried again by later polls.
     pub fn publish(&mut self, ctx: &mut Context, parts: &mut Parts<'_>) {
         let Parts { shards, log, reads, .. } = parts;
-        log.publish(ctx, |ctx, Changes { list, replies }| {
+        log.publish(ctx, |ctx, inventory, Changes { list, replies }| {
             let mut published = 0;
             for stride in list.chunks_mut(STRIDE) {
                 prefetch_slots(ctx, shards, stride);
@@ -21,6 +21,7 @@ impl Writes {
                     let shard = shards.get_mut(logged.of.shard());
                     let Some(shard) = shard.filter(|it| it.barriers_passed(ctx)) else { continue };
                     shard.publish(logged);
+                    shard.count_change(ctx, inventory, logged);
                     (logged.progress, published) = (Progress::Published, published + 1);
                     if let Change::Value(record) = &mut logged.change {
                         reads.replace_cached(shard, logged.of.tag(), record.take());

@@ -266,12 +266,11 @@ impl Walk {
         let keys = |&id| world.records.keys_of(id, map).map(move |key| (id, key));
         for (shard, key) in shards.iter().flat_map(keys) {
             let Some((id, _)) = world.records.homes[key] else { continue };
-
+            *sums.entry(shard).or_insert(0) += u64::from(world.records.bytes());
             if map.segment(id).is_some_and(|row| row.state == SegmentState::Victim) {
                 to_move.push(key);
             } else {
                 *live.entry(id).or_insert(0) += world.records.bytes();
-                *sums.entry(shard).or_insert(0) += u64::from(world.records.bytes());
             }
         }
         let survey = Survey {

@@ -1,0 +1,51 @@
+//! Scripts about how stewards find and move the live records of victims.
+
+use hotshard_control::Policy;
+use hotshard_sim::*;
+
+use crate::script::{SEGMENT, assert_passes, plan};
+
+/// Clients write a pool over that is about half full.
+pub fn overwrites(seed: u64) -> Plan {
+    let mut plan = plan(seed);
+    (plan.setup.shards, plan.setup.first_buckets) = (6, 128);
+    plan.setup.region_bytes = 100 * SEGMENT;
+    plan.load = Load {
+        keys: 1000,
+        hot_keys: 1000,
+        most_value_bytes: 1000,
+        overfull: true,
+        filled_percent: 0,
+        rate: 1000,
+        write_percent: 90,
+        hurried_percent: 0,
+        span: 5 * SECOND,
+        ..plan.load
+    };
+    plan
+}
+
+pub fn overwrites_with_little_memory(seed: u64) -> Plan {
+    let mut plan = overwrites(seed);
+    (plan.setup.policy, plan.setup.node_memory) = (Policy::Pooled, 16 << 10);
+    plan
+}
+
+#[test]
+fn an_index_is_walked_once_however_many_rounds_there_are() {
+    for policy in [Policy::Static, Policy::Pooled] {
+        let tally = assert_passes(1, |seed| {
+            let mut plan = overwrites(seed);
+            plan.setup.policy = policy;
+            plan
+        });
+        assert!(tally.counts["relocations"] > 500, "{:#?}", tally.counts);
+        assert_eq!(tally.counts["pages_walked"], 6 * 2);
+    }
+}
+
+#[test]
+fn with_little_memory_an_index_is_walked_again() {
+    let tally = assert_passes(2, overwrites_with_little_memory);
+    assert!(tally.counts["pages_walked"] > 100, "{:#?}", tally.counts);
+}
