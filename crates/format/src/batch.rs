@@ -1,6 +1,8 @@
 //! A batch, the unit of the log: a 40-byte head, records, and a trailer that says which slots the
 //! batch changes and which requests it answers.
 
+mod trailer;
+
 use std::borrow::Cow;
 use std::ops::Range;
 
@@ -8,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use self::trailer::Packer;
 use crate::checksum::{Address, Checksums};
-use crate::encoding::append;
 use crate::former::FormerUpdate;
 use crate::ids::{BatchNumber, Epoch, Incarnation, RequestId, ShardId};
 use crate::record::{Kind, Record, Role};
@@ -43,8 +45,8 @@ pub const MOST_REPLY: usize = 48;
 /// The most that a change takes in a batch, apart from its key, a value that it puts, and replies.
 pub const MOST_FRAMING: usize = 128;
 /// About what a reply usually takes in a batch, and an update with its record's padding.
-pub const USUAL_REPLY: usize = 14;
-pub const USUAL_UPDATE: usize = 36;
+pub const USUAL_REPLY: usize = 6;
+pub const USUAL_UPDATE: usize = 16;
 
 /// The new content of one slot. Its offset counts from the start of the batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +110,9 @@ pub struct Marks {
 pub struct Builder {
     bytes: Vec<u8>,
     trailer: Vec<u8>,
+    packer: Packer,
+    /// The slot and the padded length of the last record.
+    last: Option<(Slot, u32)>,
     /// Where the records start.
     starts: Vec<u32>,
     spares: Vec<Batch>,
@@ -129,6 +134,13 @@ impl Builder {
         let start = self.bytes.len() as u32;
         self.starts.push(start);
         record.encode(&mut self.bytes, checksums);
+        let slot = Self::slot_of(record, (tag, start), checksums);
+        self.last = Some((slot, self.bytes.len() as u32 - start));
+        slot
+    }
+
+    #[inline]
+    fn slot_of(record: Record<'_>, (tag, start): (u32, u32), checksums: &Checksums) -> Slot {
         let slot = record.slot(tag, start);
         let is_plain = record.role == Role::Value && record.ids.is_empty() && record.loss.is_none();
         let is_hash = record.kind == Kind::Hash;
@@ -144,8 +156,9 @@ impl Builder {
         if slot.is_hidden() { damaged.hidden() } else { damaged }
     }
 
+    #[inline]
     pub fn entry(&mut self, entry: &Entry<'_>) {
-        append(entry, &mut self.trailer);
+        self.packer.pack(entry, self.last, &mut self.trailer);
     }
 
     /// Ends the batch, and leaves the builder empty.
@@ -170,6 +183,7 @@ impl Builder {
         bytes.extend_from_slice(&self.trailer);
         bytes.resize(bytes.len().next_multiple_of(8), 0);
         self.trailer.clear();
+        (self.packer, self.last) = Default::default();
         Batch { bytes, starts: std::mem::replace(&mut self.starts, next.starts), address: None }
     }
 
@@ -276,11 +290,14 @@ impl Stored {
         if head.checksum != head.content(trailer, checksums) {
             return Err(Unreadable::Invalid);
         }
-        let mut entries = Vec::new();
+        let complete = |slot: Slot| {
+            let bytes = whole.get(slot.offset() as usize..).unwrap_or_default();
+            Record::decode(bytes, at.plus(slot.offset()), checksums)
+                .map_or(slot, |it| Builder::slot_of(it, (slot.tag(), slot.offset()), checksums))
+        };
+        let (mut entries, mut packer) = (Vec::new(), Packer::default());
         while !trailer.is_empty() {
-            let (entry, rest) = postcard::take_from_bytes(trailer).or(Err(Unreadable::Invalid))?;
-            entries.push(Entry::modern(entry));
-            trailer = rest;
+            entries.push(packer.unpack(&mut trailer, complete).ok_or(Unreadable::Invalid)?);
         }
         Ok(Self { number: BatchNumber(head.number.get()), marks, length: length as u32, entries })
     }

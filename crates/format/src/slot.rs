@@ -88,6 +88,9 @@ impl Slot {
     /// Versions have this many bits, and never wrap. At 100,000 batches a second they last 44 years.
     pub const VERSION_BITS: u32 = LOW_VERSION.1 + HASH_AT;
 
+    /// The largest size that it can show.
+    pub const MOST_BYTES: u32 = 8 * (31 << 14);
+
     /// A slot that was never used.
     pub const UNUSED: Self = Self { low: 0, high: 0, top: 0 };
 

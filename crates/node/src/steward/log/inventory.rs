@@ -24,7 +24,7 @@ const GRADES: usize = 1 << 10;
 #[inline]
 pub fn footprint(size: u32, segment_bytes: u32) -> u32 {
     if size < segment_bytes / 64 {
-        size + USUAL_UPDATE as u32 - 4
+        size + USUAL_UPDATE as u32
     } else {
         segment_bytes / (segment_bytes / size).max(1)
     }
