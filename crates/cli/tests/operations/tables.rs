@@ -356,6 +356,56 @@ fn a_slot_that_is_ruined_in_both_tables_is_lost_until_that_is_accepted() {
     }
 }
 
+/// Far more slots are unreadable than a steward keeps track of, and the pool is written over meanwhile.
+#[test]
+fn a_table_that_only_an_absent_server_has_stops_no_put_to_another_shard() {
+    let mut local = Local::with(|spec| {
+        (spec.nodes, spec.memory_servers, spec.shards) = (1, 4, 2);
+        (spec.memory, spec.segment_bytes, spec.expected_keys) = (128 << 20, 4 << 20, Some(20_000));
+        spec.add_flags(Role::Coordinator, ["--policy", "pooled"]);
+    });
+    let client = redis::Client::open(format!("redis://{}", local.redis_address(0))).unwrap();
+    let put = |key: &[u8], value: &[u8]| client.get_connection()?.set::<_, _, ()>(key, value);
+    let get = |key: &[u8]| client.get_connection()?.get::<_, Option<Vec<u8>>>(key);
+    let mut content = local.fill(1);
+    let length = hotshard_control::Config::buckets_for(20_000, 2) * BUCKET_BYTES as u32;
+    let has_key = |&server: &usize| {
+        let table = run(&local, server, &[Verb::Read { offset: FIRST_EXTENT, length }]);
+        table.chunks(size_of::<Cell>()).any(|cell| cell[..4] != [0; 4])
+    };
+    let [damaged, away] = Vec::from_iter((0..4).filter(has_key)).try_into().unwrap();
+    for nth in 0..80 {
+        let (key, value) = (format!("large:{nth}").into_bytes(), vec![0; 300_000]);
+        eventually("a put is stored", || put(&key, &value).is_ok());
+        content.insert(key, value);
+    }
+    local.cluster.kill(Role::Node, 0).unwrap();
+    local.cluster.signal(Role::MemoryServer, away, Signal::STOP).unwrap();
+    run(&local, damaged, &[Verb::Write { offset: FIRST_EXTENT, bytes: &vec![0; length as usize] }]);
+    local.cluster.restart(Role::Node, 0).unwrap();
+    await_heir(&local, 1);
+
+    let mut served = Vec::new();
+    eventually("the other shard is served", || {
+        served = std::thread::scope(|scope| {
+            let ask = |key: Vec<u8>| scope.spawn(move || get(&key).is_ok().then_some(key));
+            let asked = Vec::from_iter(content.keys().cloned().map(ask));
+            asked.into_iter().filter_map(|it| it.join().unwrap()).collect()
+        });
+        served.len() >= 20
+    });
+    assert!(served.len() < content.len());
+    for (nth, key) in served[..20].iter().cycle().take(1500).enumerate() {
+        content.insert(key.clone(), vec![nth as u8; 300_000]);
+        eventually("a put is stored", || put(key, &content[key]).is_ok());
+    }
+    local.cluster.signal(Role::MemoryServer, away, Signal::CONT).unwrap();
+    for (key, value) in &content {
+        let is_right = |read: &Option<Vec<u8>>| assert!(read.as_ref() == Some(value));
+        eventually("a key is read", || get(key).inspect(is_right).is_ok());
+    }
+}
+
 /// The pool is written over several times while the slot cannot be read, so its record must be spared.
 #[test]
 fn a_slot_that_only_an_absent_server_has_costs_no_other_key_and_no_put() {

@@ -32,7 +32,7 @@ pub fn overwrites_with_little_memory(seed: u64) -> Plan {
 }
 
 #[test]
-fn an_index_is_walked_once_however_many_rounds_there_are() {
+fn a_steward_walks_an_index_once_however_many_rounds_there_are() {
     for policy in [Policy::Static, Policy::Pooled] {
         let tally = assert_passes(1, |seed| {
             let mut plan = overwrites(seed);
@@ -40,7 +40,8 @@ fn an_index_is_walked_once_however_many_rounds_there_are() {
             plan
         });
         assert!(tally.counts["relocations"] > 500, "{:#?}", tally.counts);
-        assert_eq!(tally.counts["pages_walked"], 6 * 2);
+        // Each of the 12 pages has three stewards in turn, since the run ends with crashes.
+        assert!(tally.counts["pages_walked"] <= 3 * 12, "{:#?}", tally.counts);
     }
 }
 

@@ -20,7 +20,7 @@ use crate::purpose::Purpose;
 const BUCKET: usize = BUCKET_BYTES as usize;
 /// Each awaited slot takes memory, and may keep segments from the cleaner. Beyond this many in a shard,
 /// a bucket with such damage is not taken in.
-const MOST_AWAITED: usize = 1 << 12;
+pub const MOST_AWAITED: usize = 1 << 12;
 
 /// The version for a slot that is lost. Nothing says which it had, and an earlier change of it may still be
 /// in a log from which a stale table catches up. This is no lower than any that is published, and below the next.

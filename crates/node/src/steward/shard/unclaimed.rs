@@ -14,7 +14,8 @@ use hotshard_format::record::{Record, Role};
 use hotshard_format::slot::Slot;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::index::Index;
+use super::index::{Index, PAGE_BUCKETS};
+use super::reconcile::MOST_AWAITED;
 use crate::context::Context;
 use crate::log_reader::{Checked, Found, LogReader, Reply};
 use crate::purpose::Purpose;
@@ -63,6 +64,8 @@ pub(super) fn name_of(record: Record<'_>) -> (Vec<u8>, bool) {
 /// One shard's search in one round.
 pub struct Unclaimed {
     positions: BTreeSet<u32>,
+    /// Pages with more damage than the index takes in. All their slots count as awaited.
+    pages: FxHashSet<u32>,
     shape: Shape,
     /// The slots that the round's walk has found and that could sit beside those positions, until their keys are read.
     claimed: Vec<Slot>,
@@ -80,6 +83,7 @@ impl Unclaimed {
         let victims = ctx.map.all_segments().filter(|(_, row)| row.state.is_victim());
         (!positions.is_empty()).then(|| Self {
             positions,
+            pages: FxHashSet::default(),
             shape: index.shape(),
             claimed: Vec::new(),
             reply: None,
@@ -91,9 +95,17 @@ impl Unclaimed {
         })
     }
 
+    /// Says whether the walk may go on without a page that has not come.
+    pub fn passes_over(&mut self, page: u32) -> bool {
+        self.pages.extend((self.positions.len() >= MOST_AWAITED).then_some(page));
+        self.pages.contains(&page)
+    }
+
     fn is_near(&self, slot: Slot) -> bool {
-        let has_one =
-            |at: u32| self.positions.range(self.shape.positions(at..at + 1)).next().is_some();
+        let has_one = |at: u32| {
+            self.pages.contains(&(at / PAGE_BUCKETS))
+                || self.positions.range(self.shape.positions(at..at + 1)).next().is_some()
+        };
         !slot.is_empty() && !slot.is_lost() && self.shape.buckets_of(slot.tag()).any(has_one)
     }
 

@@ -20,6 +20,8 @@ pub struct Census {
     pub live: u64,
     /// Slots may have come or gone without being published.
     is_doubted: bool,
+    /// Slots were awaited when it began, so it holds for one round only.
+    pub has_gaps: bool,
     /// What the index had counted when the census began. A slot that is awaited later may have been passed over.
     awaitings: u32,
     /// Which pages are counted, in the tables of this birth.
@@ -29,7 +31,7 @@ pub struct Census {
 
 impl Census {
     pub fn has_begun(&self) -> bool {
-        !self.pages.is_empty()
+        self.is_whole || !self.pages.is_empty()
     }
 
     pub fn doubt(&mut self) {
@@ -54,7 +56,8 @@ fn room(ctx: &Context, slot: Slot) -> Option<u32> {
 impl ShardState {
     /// Takes no page as counted. What the inventory has of the shard stays there, as a surplus.
     pub fn begin_census(&mut self) {
-        self.census = Census { awaitings: self.index.awaitings, ..Census::default() };
+        let has_gaps = self.index.awaited().len() > 0;
+        self.census = Census { awaitings: self.index.awaitings, has_gaps, ..Census::default() };
     }
 
     /// Whether the inventory may lack a slot of a counted page that the census has not seen as awaited.

@@ -181,9 +181,10 @@ impl Cleaner {
         let shard = shard.filter(|shard| self.is_walking(shard));
         let Some((shard, page)) = shard.zip(page) else { return };
         if shard.cleaning.awaited.remove(&page) {
-            match has_come(shard, page) {
-                true => self.visit(ctx, shard, inventory, page),
-                false => shard.cleaning.walk.rewind(page),
+            if has_come(shard, page) {
+                self.visit(ctx, shard, inventory, page);
+            } else if !shard.cleaning.unclaimed.as_mut().is_some_and(|it| it.passes_over(page)) {
+                shard.cleaning.walk.rewind(page);
             }
         }
     }
@@ -408,6 +409,7 @@ fn is_unsteady(ctx: &Context, shard: &ShardState) -> bool {
     let lacks_tables = tables.are_lost() || tables.await_acceptance() || shard.awaits_bequest(ctx);
     shard.census.has_begun()
         && (shard.is_miscounted()
+            || shard.census.has_gaps
             || shard.index.has_lost_slots()
             || tables.is_former()
             || lacks_tables && shard.index.keys().is_none())
