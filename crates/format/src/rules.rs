@@ -19,6 +19,8 @@ pub enum Rule {
     CountPublished,
     /// A steward walks its index for a victim of which it has no whole list.
     WalkForUnlisted,
+    /// A record that was read from a victim is logged again only if its slot still points at it.
+    MoveIfUnchanged,
     /// A cell's check is bound to its table and its position.
     BoundChecks,
     /// A direct read counts only once floor words that were read after it have let it pass.

@@ -210,7 +210,7 @@ impl Steward {
     /// Does the background work, begins a cycle if one is due, and appends.
     pub fn poll(&mut self, ctx: &mut Context) {
         self.write_back.poll(ctx, &mut self.log, &self.shards.ids);
-        self.cleaner.poll(ctx, &mut self.shards, &mut self.log, &mut self.writes.queues);
+        self.cleaner.poll(ctx, (&mut self.shards, &mut self.log, &mut self.writes));
         self.reaper.poll(ctx, &mut self.shards, &mut self.writes, self.spare.rate());
         let expiring = (&self.shards, &self.writes.timers, &self.reaper);
         self.clearance.poll(ctx, expiring, self.log.finished);

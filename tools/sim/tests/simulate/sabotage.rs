@@ -201,6 +201,7 @@ rules! {
     forward_only: ForwardOnly, late_replay;
     steward_lease: StewardLease, themed(Theme::Zombies);
     count_published: CountPublished, overwrites;
+    move_if_unchanged: MoveIfUnchanged, overwrites;
     walk_for_unlisted: WalkForUnlisted, overwrites_with_little_memory;
     bound_checks: BoundChecks, misplaced_cells;
     same_tables: SameTables, reads_of_a_replaced_table;

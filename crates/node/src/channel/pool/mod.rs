@@ -210,6 +210,22 @@ impl<T: Token> Pool<T> {
         Ok(())
     }
 
+    /// The same for several parts of the segment that begins at `start`. It gives the server that was asked.
+    pub fn read_parts(
+        &mut self,
+        map: &Map,
+        start: Address,
+        parts: &[std::ops::Range<u32>],
+        token: T,
+    ) -> Option<ServerId> {
+        let (server, base) = self.best_replica(map, start).ok()?;
+        let reads = parts
+            .iter()
+            .map(|it| Verb::Read { offset: base + u64::from(it.start), length: it.end - it.start });
+        let id = self.servers[server].id;
+        self.send(id, &Vec::from_iter(reads), token).then_some(id)
+    }
+
     /// Makes the next read of this address go to the other replica. By chance alone, a request that needs
     /// several damaged records might never get the good replica of each.
     pub fn avoid_replica(&mut self, server: ServerId, at: Address) {

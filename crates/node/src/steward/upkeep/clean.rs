@@ -23,8 +23,7 @@ use crate::steward::shard::Shards;
 use crate::steward::shard::unclaimed::Unclaimed;
 use crate::steward::shard::walk::{Next, Walk, has_come};
 use crate::steward::upkeep::effort::{Aim, Effort, Pages};
-use crate::steward::upkeep::moves::Moves;
-use crate::steward::write::key_queue::KeyQueues;
+use crate::steward::upkeep::moves::{Moves, Parts};
 
 /// The most pages that are being fetched, which is 4 MiB.
 const FETCHES: u32 = 256;
@@ -98,13 +97,7 @@ pub struct Cleaner {
 }
 
 impl Cleaner {
-    pub fn poll(
-        &mut self,
-        ctx: &mut Context,
-        shards: &mut Shards,
-        log: &mut Log,
-        queues: &mut KeyQueues,
-    ) {
+    pub fn poll(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) {
         self.effort.follow(ctx, shards.ids.len());
         if self.round != ctx.map.globals.round {
             self.begin(ctx, shards, &mut log.inventory);
@@ -112,7 +105,7 @@ impl Cleaner {
         let Some(round) = self.round else { return };
         // While puts wait for space, what they wait for is the cleaner.
         if ctx.map.globals.space.has_room()
-            && (queues.awaits_log() || ctx.pool.is_congested(ctx.now))
+            && (writes.queues.awaits_log() || ctx.pool.is_congested(ctx.now))
         {
             self.effort.share.give_way(ctx.now);
         }
@@ -120,7 +113,8 @@ impl Cleaner {
         if self.review.due(ctx.now, period) {
             self.review_shards(ctx, shards, log, round);
         }
-        while self.step(ctx, shards, log, queues).is_some() {
+        self.moves.log_some(ctx, (shards, log, writes));
+        while self.step(ctx, (shards, log, writes)).is_some() {
             self.has_advanced = true;
         }
         if self.unfinished {
@@ -129,15 +123,9 @@ impl Cleaner {
     }
 
     /// Begins some relocations, or else takes the next page.
-    fn step(
-        &mut self,
-        ctx: &mut Context,
-        shards: &mut Shards,
-        log: &mut Log,
-        queues: &mut KeyQueues,
-    ) -> Option<()> {
+    fn step(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) -> Option<()> {
         if self.moves.has_unbegun() {
-            return self.moves.begin_some(ctx, &mut self.effort, (shards, log, queues));
+            return self.moves.begin_some(ctx, &mut self.effort, (shards, log, writes));
         }
         let id = *self.queue.last()?;
         if self.fetches >= FETCHES || !self.effort.is_due(ctx) {
@@ -199,8 +187,10 @@ impl Cleaner {
     ) {
         let repeat = self.repeat.due(ctx.now, REPEAT);
         let spared = self.forget_spared(ctx);
-        let (mut left, mut under_way, mut relocating) = (Pages::default(), 0, 0);
-        let (in_tables, is_moving, mut unsurveyed) = (log.in_tables(), self.moves.is_busy(), 0);
+        let in_tables = log.in_tables();
+        let mut relocating = self.moves.under_way(in_tables);
+        let is_moving = relocating > 0 || self.moves.has_unbegun();
+        let (mut left, mut under_way, mut unsurveyed) = (Pages::default(), relocating as u64, 0);
         self.queue.clear();
         self.unfinished = false;
         shards.for_each(|shard| {

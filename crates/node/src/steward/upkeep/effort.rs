@@ -178,13 +178,13 @@ impl Effort {
         self.pace.spend(self.since, work, self.speed);
     }
 
-    pub fn record(&mut self, bytes: u32, now: Moment) {
-        let work = RECORD + BYTE * u64::from(bytes);
+    pub fn records(&mut self, count: usize, bytes: u32, now: Moment) {
+        let work = RECORD * count as u64 + BYTE * u64::from(bytes);
         if self.needed.1.free_at() <= now {
             self.needed.1.spend(self.since, work, self.needed.0);
         }
-        self.share.begin(bytes, now);
-        (self.records, self.moving) = (self.records + 1, self.moving + work);
+        self.share.begin(count, bytes, now);
+        (self.records, self.moving) = (self.records + count as u64, self.moving + work);
         self.room = self.room.saturating_sub(work);
         self.pace.spend(self.since, work, self.speed);
     }
@@ -221,7 +221,7 @@ mod tests {
             effort.follow(&ctx, 1);
             effort.review(&ctx, Pages::default(), 0);
             while effort.is_due(&mut ctx) {
-                effort.record(400, ctx.now);
+                effort.records(1, 400, ctx.now);
             }
             costs(&mut ctx, effort.records - before);
             moved.push(400 * (effort.records - before));

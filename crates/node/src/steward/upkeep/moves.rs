@@ -1,23 +1,59 @@
 //! The relocations of a cleaning round.
+//!
+//! Neighbouring records are read together, and each is logged again if its slot still points at it. From
+//! then on it is a change like any other, so a write of its key comes after it, in a recovery too.
+//! Whatever is unusual is left to the record's key queue: damage, ids, expiry, or an index that is not in memory.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use hotshard_format::ids::SegmentId;
+use arrayvec::ArrayVec;
+use hotshard_format::batch::MOST_FRAMING;
+use hotshard_format::checksum::Address;
+use hotshard_format::ids::{BatchNumber, SegmentId, ServerId};
+use hotshard_format::record::{Record, Role};
+use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::slot::Slot;
 
 use crate::context::Context;
+use crate::log_reader::Reply;
+use crate::purpose::Purpose;
 use crate::steward::log::Log;
+use crate::steward::log::changes::Change;
 use crate::steward::log::inventory::{Inventory, Item, Taken};
-use crate::steward::shard::Shards;
+use crate::steward::shard::{STRIDE, ShardState, Shards};
 use crate::steward::upkeep::effort::{Aim, Effort};
-use crate::steward::write::key_queue::KeyQueues;
+use crate::steward::write::Writes;
+use crate::steward::write::change::{Logger, unasked};
 
-type Parts<'a> = (&'a mut Shards, &'a mut Log, &'a mut KeyQueues);
+/// Dead bytes between two records are read along up to this length, at which they cost as much as a verb.
+const GAP: u32 = 512;
+/// A longer record costs little more by way of its key queue, which does not read it if it has died meanwhile.
+const LONGEST: u32 = 4 << 10;
+/// A group takes no more records once it has this many bytes.
+const GROUP_BYTES: u32 = 16 << 10;
+/// The most groups that one poll logs, which take about 100 µs.
+const GROUPS_AT_ONCE: usize = 16;
+
+pub type Parts<'a> = (&'a mut Shards, &'a mut Log, &'a mut Writes);
+
+/// Records of one segment that are being read.
+struct Group {
+    start: Address,
+    /// Each with its place in the reply.
+    items: Vec<(Item, u32)>,
+    server: ServerId,
+    reply: Reply,
+}
 
 #[derive(Default)]
 pub struct Moves {
     /// The victims' lists, and the records from those or from a walk that come next.
     lists: Vec<Taken>,
     found: VecDeque<Item>,
+    reading: VecDeque<Group>,
+    /// How many records of each group are logged and not yet in all tables, by their last batch.
+    logged: VecDeque<(BatchNumber, usize)>,
     /// How many records and bytes the inventory had in the victims.
     pub expected: (u64, u64),
 }
@@ -48,31 +84,146 @@ impl Moves {
         !(self.found.is_empty() && self.lists.is_empty())
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.has_unbegun()
+    /// How many have begun and not ended, apart from those that key queues have.
+    pub fn under_way(&mut self, in_tables: BatchNumber) -> usize {
+        self.logged.retain(|&(batch, _)| batch >= in_tables);
+        let reading = self.reading.iter().map(|group| group.items.len());
+        reading.chain(self.logged.iter().map(|&(_, records)| records)).sum()
     }
 
+    /// Begins to read the next group, if that is due.
     pub fn begin_some(
         &mut self,
         ctx: &mut Context,
         effort: &mut Effort,
-        (shards, log, queues): Parts<'_>,
+        (shards, log, writes): Parts<'_>,
     ) -> Option<()> {
-        if self.found.is_empty() {
+        let Some(&Item { segment, .. }) = self.found.front() else {
             self.found.extend(self.lists.pop()?.into_items());
             return Some(());
-        }
+        };
         if log.is_backed_up() || !effort.has_room(ctx.now) || !effort.is_due(ctx) {
             return None;
         }
-        let item = self.found.pop_front()?;
+        let (mut items, mut parts) = (Vec::new(), ArrayVec::<Range<u32>, STRIDE>::new());
+        let (mut records, mut bytes, mut read) = (0, 0, 0);
+        while records < STRIDE
+            && bytes < GROUP_BYTES
+            && let Some(item) = self.found.pop_front_if(|next| next.segment == segment)
+        {
+            (records, bytes) = (records + 1, bytes + item.size);
+            let is_in_memory =
+                shards.get(item.of.shard()).is_some_and(|it| it.index.keys().is_some());
+            let end = (item.offset + item.size).min(ctx.map.settings.segment_bytes);
+            if !is_in_memory
+                || item.size > LONGEST
+                || end <= item.offset
+                || effort.aim == Aim::Forfeit
+            {
+                ask_key_queue(shards, writes, item);
+                continue;
+            }
+            let is_near =
+                |last: &&mut Range<u32>| (last.start..=last.end + GAP).contains(&item.offset);
+            if parts.last_mut().filter(is_near).is_none() {
+                read += parts.last().map_or(0, |last| last.end - last.start);
+                parts.push(item.offset..end);
+            }
+            let last = parts.last_mut().expect("there is one by now");
+            last.end = last.end.max(end);
+            items.push((item, read + item.offset - last.start));
+        }
         // A lost record is not read, so its size is no measure of the work.
-        effort.record(if effort.aim == Aim::Forfeit { 0 } else { item.size }, ctx.now);
-        ctx.counters.relocated_bytes += u64::from(item.size);
-        if let Some(shard) = shards.get_mut(item.of.shard()) {
-            queues.ask_relocation(shard, item.of.tag());
-            shard.cleaning.relocates = true;
+        effort.records(records, if effort.aim == Aim::Forfeit { 0 } else { bytes }, ctx.now);
+        ctx.counters.relocated_bytes += u64::from(bytes);
+        if !items.is_empty() {
+            let born = ctx.map.segment(segment).map(|row| row.born).unwrap_or_default();
+            let (start, reply) = (Address { segment, born, offset: 0 }, Reply::default());
+            match ctx.pool.read_parts(&ctx.map, start, &parts, Purpose::Log(reply.clone())) {
+                Some(server) => self.reading.push_back(Group { start, items, server, reply }),
+                None => items.into_iter().for_each(|(item, _)| ask_key_queue(shards, writes, item)),
+            }
         }
         Some(())
+    }
+
+    /// Logs the groups that have been read, while the log has room.
+    pub fn log_some(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) {
+        for _ in 0..GROUPS_AT_ONCE {
+            let has_ended =
+                |it: &Group| it.reply.get().is_some() || ctx.pool.is_stuck(it.server, ctx.now);
+            let next = self.reading.iter().position(has_ended);
+            let next = next.filter(|_| !(log.is_backed_up() || log.is_crowded(ctx)));
+            let Some(group) = next.and_then(|at| self.reading.remove(at)) else { return };
+            shards
+                .prefetch_for_writes(group.items.iter().map(|(item, _)| item.of))
+                .prefetch_searches();
+            let (mut last, mut records) = (BatchNumber(0), 0);
+            for (item, place) in group.items {
+                let bytes = group.reply.get().and_then(|bytes| bytes.get(place as usize..));
+                let at = group.start.plus(item.offset);
+                let record = bytes.and_then(|bytes| Record::decode(bytes, at, &ctx.checksums));
+                let Some(shard) = shards.get_mut(item.of.shard()) else { continue };
+                match judge(ctx, (shard, log, writes), item, record) {
+                    Verdict::Dead => {}
+                    Verdict::Unusual => ask_key_queue(shards, writes, item),
+                    Verdict::Live(position, old) => {
+                        let logger = Logger { ctx, shard, log, timers: &mut writes.timers };
+                        last = logger.log(
+                            item.of.tag(),
+                            (position, old),
+                            record,
+                            Change::Relocation,
+                            unasked(),
+                        );
+                        records += 1;
+                    }
+                }
+            }
+            ctx.counters.relocations += records as u64;
+            self.logged.extend((records > 0).then_some((last, records)));
+        }
+        ctx.wake_at(ctx.now);
+    }
+}
+
+enum Verdict {
+    Dead,
+    /// With its slot's position and content. It can be logged at once.
+    Live(u32, Slot),
+    Unusual,
+}
+
+/// `record` is the item's, if that was read well.
+#[inline]
+fn judge(
+    ctx: &Context,
+    (shard, log, writes): (&ShardState, &mut Log, &mut Writes),
+    item: Item,
+    record: Option<Record<'_>>,
+) -> Verdict {
+    let Some(found) = shard.index.find(item.of.tag()) else { return Verdict::Unusual };
+    let is_same = |slot| Item::new(shard.id, slot) == item || !upheld(Rule::MoveIfUnchanged);
+    let Some(&(position, slot)) = found.iter().find(|(_, slot)| is_same(*slot)) else {
+        return Verdict::Dead;
+    };
+    let is_plain = |it: Record<'_>| {
+        it.role == Role::Value
+            && it.ids.is_empty()
+            && it.loss.is_none()
+            && !it.has_expired(ctx.wall)
+    };
+    let is_usual = record.is_some_and(is_plain)
+        && !shard.is_changing(item.of.tag())
+        && shard.takes_writes(ctx)
+        && !writes.outlook.at(ctx).has_late_table(ctx, shard.id)
+        && log.admits(item.size as usize + MOST_FRAMING);
+    if is_usual { Verdict::Live(position, slot) } else { Verdict::Unusual }
+}
+
+fn ask_key_queue(shards: &mut Shards, writes: &mut Writes, item: Item) {
+    if let Some(shard) = shards.get_mut(item.of.shard()) {
+        writes.queues.ask_relocation(shard, item.of.tag());
+        shard.cleaning.relocates = true;
     }
 }

@@ -18,20 +18,24 @@ const MEMORY: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct Share {
     window: Window<50>,
-    /// The size of each relocation under way and when it began, the oldest first.
-    begun: VecDeque<(usize, Moment)>,
+    /// For each group of relocations under way, the oldest first: how many had begun with it, its size, and when it began.
+    begun: VecDeque<(usize, usize, Moment)>,
+    count: usize,
     full_until: Moment,
 }
 
 impl Share {
-    pub fn begin(&mut self, bytes: u32, now: Moment) {
+    pub fn begin(&mut self, count: usize, bytes: u32, now: Moment) {
         self.window.sent(bytes as usize);
-        self.begun.push_back((bytes as usize, now));
+        self.count += count;
+        self.begun.push_back((self.count, bytes as usize, now));
     }
 
     /// Takes all but the newest `under_way` as ended. They end in about the order in which they began.
     pub fn keep(&mut self, under_way: usize, now: Moment) {
-        for (bytes, began) in self.begun.drain(..self.begun.len().saturating_sub(under_way)) {
+        while let Some((_, bytes, began)) =
+            self.begun.pop_front_if(|(count, ..)| *count + under_way <= self.count)
+        {
             self.window.answered(bytes, began, now);
         }
     }
