@@ -10,9 +10,10 @@ use crate::pool::{REPAIR_SHARE, Supply};
 
 /// Rounds are sized to begin when the headroom would last clients this long.
 const LEAD_SECONDS: f64 = 1.0;
-/// The bounds on that headroom, as shares of the pool. Each round makes every steward walk its index,
-/// so below the first, the walks would cost more than is saved by leaving victims longer to die.
-const LEAD_SHARES: (f64, f64) = (1.0 / 20.0, 1.0 / 8.0);
+/// The bounds on that headroom, as shares of the pool. What is kept free is not there for victims to die in.
+const LEAD_SHARES: (f64, f64) = (1.0 / 100.0, 1.0 / 8.0);
+/// The least share while room is needed for repair, which keeps [a part](REPAIR_SHARE) of the pool free.
+const REPAIR_LEAD_SHARE: f64 = 1.0 / 20.0;
 /// The most of the spare room that is kept free in case a server is lost.
 const CUSHION_SHARE: f64 = 1.0 / 3.0;
 /// The low mark is this many times that headroom above the reserve.
@@ -73,11 +74,12 @@ pub(super) struct Marks {
 
 impl Marks {
     /// `spare` is the segments above the reserve that the live data does not need.
-    pub fn new(supply: Supply, spare: u64, demand: &Demand) -> Self {
+    pub fn new(supply: Supply, spare: u64, demand: &Demand, repair: bool) -> Self {
         let [free, capacity, reserve, deep, headroom] =
             [supply.free, supply.capacity, supply.reserve, supply.deep, supply.headroom()]
                 .map(|count| count as f64);
-        let (least, most) = (capacity * LEAD_SHARES.0, capacity * LEAD_SHARES.1);
+        let least = if repair { REPAIR_LEAD_SHARE } else { LEAD_SHARES.0 };
+        let (least, most) = (capacity * least, capacity * LEAD_SHARES.1);
         // A lost server takes up to a third of what is free, the reserve included. In a small pool
         // that would stop puts, so its lead is as long as the reserve if the garbage allows.
         let least = reserve.min(spare as f64 * CUSHION_SHARE).clamp(least, most);

@@ -138,7 +138,7 @@ impl Cleaner {
     /// The free segments that twins must leave.
     pub fn repair_floor(&self, view: View) -> u64 {
         let supply = view.state.supply();
-        let marks = Marks::new(supply, self.spare(supply, view), &self.demand);
+        let marks = Marks::new(supply, self.spare(supply, view), &self.demand, true);
         lowest(marks, supply, self.planned.spent, view) as u64 + self.owed(view)
     }
 
@@ -274,21 +274,19 @@ impl Cleaner {
         totals: &Counters,
         servers: &ServerWatch,
     ) -> Option<Step> {
-        let mut marks = Marks::new(supply, self.spare(supply, view), &self.demand);
-        marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
-        let lacks_room =
-            repair::is_waiting(view, servers) && marks.free < marks.low.max(marks.floor + 1.0);
-        self.planned.spent &= lacks_room;
         let uncopied = repair::left_to_cleaning(view, servers);
+        let is_waiting = repair::is_waiting(view, servers);
+        let must_empty = self.clearer.waits || self.balance.is_wanted() || !uncopied.is_empty();
+        let mut marks =
+            Marks::new(supply, self.spare(supply, view), &self.demand, is_waiting || must_empty);
+        marks.low += self.clearer.needs as f64 + repair::room_needed(view, servers);
+        let lacks_room = is_waiting && marks.free < marks.low.max(marks.floor + 1.0);
+        self.planned.spent &= lacks_room;
         // A segment that nobody can read may turn out to be dead.
         let is_unreadable = |kind, homes: Homes| {
             kind == Kind::Segment && !homes.readable(view.map) && needs_repair(homes, view, servers)
         };
-        let repair = self.clearer.waits
-            || self.balance.is_wanted()
-            || lacks_room
-            || !uncopied.is_empty()
-            || view.state.census.count(is_unreadable) > 0;
+        let repair = must_empty || lacks_room || view.state.census.count(is_unreadable) > 0;
 
         let able = supply.capacity > 0 && !view.map.members.is_empty();
         let needed = repair || marks.free < marks.low;
