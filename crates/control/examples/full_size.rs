@@ -1,5 +1,6 @@
 //! Measures the CPU time that the coordinators' logic takes on a map of the full size: 65,536 shards,
-//! 3 TB of segments on 12 servers, and 128 nodes that open 300 segments a second.
+//! 3 TB of segments on 12 servers, and 128 nodes that open 300 segments a second. Two arguments give other
+//! numbers of nodes and of terabytes.
 //!
 //! The nodes are the models of the tests. The time includes encoding what is sent to them, but not
 //! sockets, decoding or the replicated log. It needs about 5 GB, for the nodes' copies of the map.
@@ -11,9 +12,6 @@ mod model;
 use std::time::{Duration, Instant};
 
 use model::{Cluster, SEGMENT, Shape, ms};
-
-const NODES: usize = 128;
-const SEGMENTS: u64 = 3_000_000_000_000 / 2 / SEGMENT;
 
 fn measure(cluster: &mut Cluster, name: &str, span: Duration) {
     for each in &mut cluster.coordinators {
@@ -39,9 +37,12 @@ fn measure(cluster: &mut Cluster, name: &str, span: Duration) {
 }
 
 fn main() {
-    let segments_per_server = (SEGMENTS * 2 + 65_536 * 2 / 3) * 105 / 100 / 12;
+    let argument = |nth| std::env::args().nth(nth).map(|it| it.parse().expect("it takes numbers"));
+    let (nodes, terabytes): (usize, _) = (argument(1).unwrap_or(128), argument(2).unwrap_or(3));
+    let segments = terabytes as u64 * 1_000_000_000_000 / 2 / SEGMENT;
+    let segments_per_server = (segments * 2 + 65_536 * 2 / 3) * 105 / 100 / 12;
     let shape = Shape {
-        nodes: NODES,
+        nodes,
         servers: 12,
         shards: 65_536,
         buckets: 5120,
@@ -50,7 +51,7 @@ fn main() {
     };
     let mut cluster = Cluster::formed(&shape);
     cluster.world.records.huge = true;
-    cluster.load(SEGMENTS);
+    cluster.load(segments);
     cluster.run(ms(2000));
     cluster.encode = true;
 
@@ -64,7 +65,7 @@ fn main() {
     );
     measure(&mut cluster, "idle", ms(3000));
     cluster.steady(25e6, 0.5);
-    cluster.world.records.put_rate = 300.0 / NODES as f64;
+    cluster.world.records.put_rate = 300.0 / nodes as f64;
     measure(&mut cluster, "peak load", ms(20_000));
     cluster.shift(&[0, 1]);
     measure(&mut cluster, "a clustered shift", ms(2000));

@@ -296,7 +296,7 @@ impl Cleaner {
         }
 
         let findings = view.stock.found();
-        let mut all = candidates(&view.state, findings, supply);
+        let mut all = candidates(&view.state, findings, supply, repair || self.shortage.is_some());
         all.retain(|each| !self.damaged.contains_key(&each.id));
         // A stuck round may have emptied most of its victims, which only a new survey can show.
         // Those are freed alone, since the next round to move anything may get stuck for lack of them.

@@ -13,6 +13,8 @@ use crate::state::{Homes, State};
 
 /// The most victims in a round, which bounds the size of its deltas.
 const MAX_VICTIMS: usize = 4096;
+/// Victims for space are chosen among this many of the emptiest segments.
+const SHORTLIST: usize = 4 * MAX_VICTIMS;
 /// A segment with no more than this share live is taken even by a round that has enough. Waiting
 /// could save next to nothing, and beside a stream of dead segments its turn would never come.
 const NEARLY_DEAD: f64 = 1.0 / 64.0;
@@ -56,11 +58,13 @@ impl Candidate {
     }
 }
 
-/// Every sealed segment that is readable or dead, the cheapest space first.
+/// The sealed segments that are readable or dead, the cheapest space first. Unless the caller `needs_all`,
+/// those of a large pool that no round would take for space are left out.
 pub(super) fn candidates(
     state: &State,
     findings: Option<&Findings>,
     supply: Supply,
+    needs_all: bool,
 ) -> Vec<Candidate> {
     let map = &state.map;
     // While one domain has more room than can be paired, a block anywhere else makes a whole pair.
@@ -72,12 +76,19 @@ pub(super) fn candidates(
     };
     let in_site = |replica: &Extent| state.pool.is_in_site(replica, map);
     let sealed = map.all_segments().filter(|(_, row)| row.state == SegmentState::Sealed);
+    let live = |id| findings.and_then(|findings| findings.live(id, state));
+    let mut sealed =
+        Vec::from_iter(sealed.map(|(id, _)| (live(id).unwrap_or(map.settings.segment_bytes), id)));
+    if !needs_all && sealed.len() > SHORTLIST {
+        sealed.select_nth_unstable(SHORTLIST);
+        sealed.truncate(SHORTLIST);
+    }
     let mut all: Vec<Candidate> = sealed
-        .filter_map(|(id, row)| {
+        .into_iter()
+        .filter_map(|(live, id)| {
+            let row = map.segment(id)?;
             let homes = Homes::of(&row.replicas);
-            let live = findings.and_then(|findings| findings.live(id, state));
-            let live =
-                live.map_or(1.0, |bytes| f64::from(bytes) / f64::from(map.settings.segment_bytes));
+            let live = f64::from(live) / f64::from(map.settings.segment_bytes);
             let frees =
                 row.replicas.iter().filter(|it| !in_site(it)).map(|it| worth(it.server)).sum();
             (live == 0.0 || homes.readable(map)).then_some(Candidate {

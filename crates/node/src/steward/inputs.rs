@@ -143,9 +143,7 @@ impl Steward {
 
     pub fn follow_segment(&mut self, ctx: &Context, id: SegmentId) {
         self.log.segments.follow(ctx, id);
-        if ctx.map.segment(id).is_none() {
-            self.log.inventory.forget(id, ctx.map.settings.segment_bytes);
-        }
+        self.cleaner.follow_segment(ctx, &mut self.log.inventory, id);
     }
 
     /// Follows what may have changed in any version of the map, after its shards and segments.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use hotshard_format::ids::{BatchNumber, MapVersion, SegmentId, ShardId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{Proposal, SegmentState, Survey};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::context::Context;
 use crate::pace::Every;
@@ -29,6 +29,7 @@ use crate::steward::upkeep::moves::{Moves, Parts};
 const FETCHES: u32 = 256;
 /// All is counted anew once one part in this many of the inventory is a surplus, which shards leave as they go.
 const SURPLUS_SHARE: u64 = 32;
+const SAMPLE: usize = 1024;
 const REVIEW: Duration = Duration::from_millis(2);
 /// How often all clean shards are reported again while the round goes on.
 const REPEAT: Duration = Duration::from_millis(300);
@@ -75,16 +76,18 @@ impl Cleaning {
 #[derive(Default)]
 pub struct Cleaner {
     round: Option<MapVersion>,
-    victims: Vec<bool>,
+    victims: FxHashSet<SegmentId>,
     /// Segments in which this round has found a record with no good replica, or one that an awaited slot
     /// may point at. They leave it, so that the rest can be freed.
     pub damaged: BTreeSet<SegmentId>,
+    /// One of them has left it since the last review.
+    has_spared: bool,
     /// Shards to walk, the present one last.
     queue: Vec<ShardId>,
     fetches: u32,
     moves: Moves,
     /// The sum of the round's surveys, by segment.
-    surveyed: Vec<u32>,
+    surveyed: FxHashMap<SegmentId, u32>,
     /// It has taken a step since clean shards were last reported again.
     has_advanced: bool,
     unreported: BTreeSet<ShardId>,
@@ -97,6 +100,18 @@ pub struct Cleaner {
 }
 
 impl Cleaner {
+    /// Follows one segment's row in the map.
+    pub fn follow_segment(&mut self, ctx: &Context, inventory: &mut Inventory, id: SegmentId) {
+        if is_victim(ctx, id) {
+            self.victims.insert(id);
+        } else {
+            self.has_spared |= self.victims.remove(&id) && self.damaged.contains(&id);
+        }
+        if ctx.map.segment(id).is_none() {
+            inventory.forget(id, ctx.map.settings.segment_bytes);
+        }
+    }
+
     pub fn poll(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) {
         self.effort.follow(ctx, shards.ids.len());
         if self.round != ctx.map.globals.round {
@@ -186,7 +201,7 @@ impl Cleaner {
         round: MapVersion,
     ) {
         let repeat = self.repeat.due(ctx.now, REPEAT);
-        let spared = self.forget_spared(ctx);
+        let spared = std::mem::take(&mut self.has_spared);
         let in_tables = log.in_tables();
         let mut relocating = self.moves.under_way(in_tables);
         let is_moving = relocating > 0 || self.moves.has_unbegun();
@@ -279,10 +294,8 @@ impl Cleaner {
         if self.round.is_none() {
             return;
         }
-        let ids = || (0..ctx.map.segments.len() as u32).map(SegmentId);
-        self.victims = ids().map(|id| is_victim(ctx, id)).collect();
-        let victims = Vec::from_iter(ids().filter(|id| self.victims[id.index()]));
-        let is_whole = ctx.map.all_segments().all(|(_, row)| ctx.map.is_whole(&row.replicas));
+        let victims = Vec::from_iter(self.victims.iter().copied());
+        let is_whole = !has_much_to_repair(ctx);
         let aims =
             victims.iter().filter_map(|&id| ctx.map.segment(id)).map(|row| match row.state {
                 SegmentState::Forfeit => Aim::Forfeit,
@@ -303,7 +316,8 @@ impl Cleaner {
             inventory.clear();
             shards.for_each(ShardState::begin_census);
         }
-        (self.surveyed, self.has_advanced) = (vec![0; self.victims.len()], true);
+        (self.has_advanced, self.has_spared) = (true, false);
+        self.surveyed.clear();
         self.unreported.clear();
         self.damaged.clear();
         self.review.reset();
@@ -327,19 +341,10 @@ impl Cleaner {
         }
         shard.index.used_slots(page).for_each(|slot| {
             shard.cleaning.unclaimed.iter_mut().for_each(|unclaimed| unclaimed.claim(slot));
-            if self.victims.get(slot.segment().index()) == Some(&true) {
+            if !slot.is_lost() && self.victims.contains(&slot.segment()) {
                 self.moves.add(Item::new(shard.id, slot));
             }
         });
-    }
-
-    /// Says whether a damaged victim has just left the round.
-    fn forget_spared(&mut self, ctx: &Context) -> bool {
-        let mut spared = false;
-        for &segment in self.damaged.iter().filter(|&&segment| !is_victim(ctx, segment)) {
-            spared |= self.victims.get_mut(segment.index()).is_some_and(std::mem::take);
-        }
-        spared
     }
 
     /// Tells of the shards that are counted by now, and of what the inventory has beyond the round's earlier surveys.
@@ -350,16 +355,15 @@ impl Cleaner {
         inventory: &Inventory,
         round: MapVersion,
     ) {
-        let mut sums = vec![0u32; self.surveyed.len()];
+        let mut sums = FxHashMap::<_, u32>::default();
         for (segment, bytes) in inventory.live() {
-            sums.get_mut(segment.index())
-                .into_iter()
-                .for_each(|sum| *sum = sum.saturating_add(bytes));
+            let sum = sums.entry(segment).or_default();
+            *sum = sum.saturating_add(bytes);
         }
         let mut survey = Survey { round, shards: Vec::new(), live: Vec::new(), grown: 0 };
-        for (id, (sum, told)) in (0..).map(SegmentId).zip(sums.into_iter().zip(&mut self.surveyed))
-        {
-            if sum > *told && !self.victims[id.index()] {
+        for (id, sum) in sums.into_iter().filter(|(id, _)| !self.victims.contains(id)) {
+            let told = self.surveyed.entry(id).or_default();
+            if sum > *told {
                 survey.live.push((id, sum - std::mem::replace(told, sum)));
             }
         }
@@ -403,6 +407,12 @@ fn is_unsteady(ctx: &Context, shard: &ShardState) -> bool {
             || shard.index.has_lost_slots()
             || tables.is_former()
             || lacks_tables && shard.index.keys().is_none())
+}
+
+/// It goes by a sample of the segments, since a pass over a large map would hold up requests.
+fn has_much_to_repair(ctx: &Context) -> bool {
+    let sample = ctx.map.segments.iter().step_by((ctx.map.segments.len() / SAMPLE) | 1);
+    sample.flatten().any(|row| !ctx.map.is_whole(&row.replicas))
 }
 
 fn is_victim(ctx: &Context, segment: SegmentId) -> bool {
