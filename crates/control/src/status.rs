@@ -65,7 +65,7 @@ pub struct Status {
     /// The size of the servers that are up, and what is allocated on them, both replicas counted.
     pub pool_bytes: u64,
     pub pool_used_bytes: u64,
-    /// The live records that the last survey found, one replica counted.
+    /// The live records, one replica counted.
     pub live_bytes: Option<u64>,
     /// How many more bytes of records the pool could take and still do without its largest server,
     /// one replica counted. It is negative if it holds too many already.

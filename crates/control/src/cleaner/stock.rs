@@ -106,6 +106,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_live_bytes_follow_a_load_that_needs_no_cleaning() {
+        let findings = Some((Awake::default(), Findings::default()));
+        let mut stock = Stock { findings, ..Stock::default() };
+        stock.growth.round_surveyed(70);
+        stock.grown(350);
+        assert_eq!(stock.live_bytes(), Some(420));
+    }
+
+    #[test]
     fn growth_that_comes_with_a_survey_counts_once() {
         let (mut stock, (round, shards, live)) = (Stock::default(), Default::default());
         stock.grown(130);

@@ -109,11 +109,7 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
         samples.gauge(format!("cluster_{name}"), help, value as f64);
     }
     if let Some(live) = status.live_bytes {
-        samples.gauge(
-            "cluster_live_bytes",
-            "Live records at the last survey, one replica counted",
-            live as f64,
-        );
+        samples.gauge("cluster_live_bytes", "Live records, one replica counted", live as f64);
     }
     if let Some(room) = status.room_after_loss_bytes {
         samples.gauge(

@@ -176,3 +176,43 @@ pub fn review_bequests(ctx: &mut Context, shards: &mut Shards) {
         shards.get_mut(id).into_iter().for_each(|shard| shard.claim(ctx, 0));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::{MapVersion, SegmentId};
+    use hotshard_map::{Bequest, Change, Mark, Segment, SegmentState};
+
+    use super::super::with_tables;
+    use super::*;
+    use crate::steward::Steward;
+
+    #[test]
+    fn a_late_bequest_points_at_no_segment_that_is_freed_or_about_to_be() {
+        let (mut steward, ctx) = (Steward::default(), &mut with_tables([]));
+        let (id, giver) = (ShardId(0), Incarnation(9));
+        for (nth, state) in (0..).zip([SegmentState::Sealed, SegmentState::Victim]) {
+            let row = Segment { born: MapVersion(0), replicas: Default::default(), state };
+            ctx.map.change(Change::Segment(SegmentId(nth), Some(row)));
+        }
+        (ctx.map.globals.round, ctx.map.settings.segment_bytes) = (Some(MapVersion(1)), 1 << 20);
+        steward.follow_shard(ctx, id);
+        for _ in 0..2 {
+            ctx.now = ctx.now + Duration::from_secs(1);
+            steward.cleaner.poll(ctx, (&mut steward.shards, &mut steward.log, &mut steward.writes));
+        }
+        assert!(ctx.proposals.iter().any(|it| matches!(it, Proposal::Cleaned { .. })));
+
+        ctx.map.change(Change::Mark(
+            Mark::Bequeathed(id, Bequest { giver, kind: BequestKind::Late }),
+            true,
+        ));
+        let mut slots = [Slot::UNUSED; 8];
+        for nth in 0..3 {
+            slots[nth as usize] = Slot::in_batch(7 + nth, 0, 64, false).placed(SegmentId(nth), 0);
+        }
+        let shard = steward.shards.get_mut(id).unwrap();
+        shard.supplied(ctx, giver, (shard.epoch, 0), &slots);
+        let lost = [0, 1, 2].map(|position| shard.index.get(position).unwrap().is_lost());
+        assert_eq!(lost, [false, true, true]);
+    }
+}
