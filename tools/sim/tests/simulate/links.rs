@@ -49,14 +49,32 @@ fn cleaning_refuses_no_update_on_links_with_room() {
     assert_none(&tally, &["maps with no room", "UNKNOWN"]);
 }
 
-/// On links this slow, a round of cleaning can keep a write from the log for too long. That bug is open,
-/// and shows in about one seed in eighty.
+/// A round that begins with a burst keeps a write from the log for too long in about one seed in eighty.
 #[test]
-fn cleaning_seldom_refuses_an_update() {
-    let (_, tally) =
-        assert_passes_but_for(("ended in TryAgain", 2), 24, |seed| steady_updates(80 + seed));
+fn cleaning_refuses_no_update_in_many_runs() {
+    let tally = assert_passes(24, |seed| steady_updates(80 + seed));
     assert!(tally.counts["relocations"] > 2400, "{:#?}", tally.counts);
     assert_none(&tally, &["maps with no room", "UNKNOWN"]);
+}
+
+fn steady_updates_at(bandwidth: u64) -> impl Fn(u64) -> Plan {
+    move |seed| {
+        let mut plan = steady_updates(seed);
+        plan.setup.bandwidth = Some(bandwidth);
+        plan
+    }
+}
+
+/// Here it does so in about every other seed.
+#[test]
+fn cleaning_refuses_no_update_on_still_slower_links() {
+    assert_passes(6, steady_updates_at(3_000_000));
+}
+
+/// On links this slow the bug is open, and shows in about one seed in six.
+#[test]
+fn cleaning_seldom_refuses_an_update_on_the_slowest_links() {
+    assert_passes_but_for(("ended in TryAgain", 4), 8, steady_updates_at(2_500_000));
 }
 
 #[test]

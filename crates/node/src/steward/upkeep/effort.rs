@@ -102,6 +102,10 @@ impl Effort {
 
         let stored = ctx.counters.stored_bytes;
         let bytes = stored - self.stored.replace(stored).unwrap_or(stored);
+        // Puts that wait for room store nothing, and their pace from before is the one to go by.
+        if ctx.map.globals.space.has_room() {
+            self.share.follow(bytes as usize, ctx.now);
+        }
         let scale = ctx.map.shards.len() as f64 / shards.max(1) as f64;
         let segments = bytes as f64 / f64::from(ctx.map.settings.segment_bytes);
         self.pacer.follow(&ctx.map.globals, segments * scale, ctx.now);
@@ -114,7 +118,6 @@ impl Effort {
         }
         (self.expected, self.aim) = (records * RECORD + bytes * BYTE, aim);
         (self.pages, self.walking, self.records, self.moving) = (0, 0, 0, 0);
-        self.share = Share::default();
     }
 
     /// Sets the speed, from the pages that are left to walk and the relocations under way.

@@ -9,8 +9,10 @@ use hotshard_format::time::Moment;
 
 use crate::channel::window::Window;
 
-/// The smallest window. A quarter of it leaves most of the log's smallest window to clients.
-const LEAST: usize = 128 << 10;
+/// The window is at least what clients lately stored in as long a time, within these bounds. Slow round trips
+/// must not starve the cleaning that their writes call for, and yet slow links must get no burst. A quarter
+/// of the upper bound leaves most of the log's smallest window to clients.
+const LEAST: (usize, usize) = (48 << 10, 128 << 10);
 /// For how long the links count as full. It spans many round trips, so that upkeep does not take back
 /// each gap that it has left.
 const MEMORY: Duration = Duration::from_millis(250);
@@ -18,6 +20,7 @@ const MEMORY: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct Share {
     window: Window<50>,
+    clients: Window<50>,
     /// For each group of relocations under way, the oldest first: how many had begun with it, its size, and when it began.
     begun: VecDeque<(usize, usize, Moment)>,
     count: usize,
@@ -25,6 +28,12 @@ pub struct Share {
 }
 
 impl Share {
+    /// Takes in what clients have stored since the last call.
+    pub fn follow(&mut self, bytes: usize, now: Moment) {
+        self.clients.sent(bytes);
+        self.clients.answered(bytes, now, now);
+    }
+
     pub fn begin(&mut self, count: usize, bytes: u32, now: Moment) {
         self.window.sent(bytes as usize);
         self.count += count;
@@ -47,11 +56,12 @@ impl Share {
 
     /// Whether another may begin. It `is_needed` if the free space would not last without it.
     pub fn has_room(&self, is_needed: bool, now: Moment) -> bool {
-        let window = self.window.size(LEAST);
+        let least = self.clients.size(LEAST.0).min(LEAST.1);
+        let window = self.window.size(least);
         self.window.in_flight()
             < match (now < self.full_until, is_needed) {
                 (false, true) => 4 * window,
-                (false, false) => window.max(2 * LEAST),
+                (false, false) => window.max(2 * least),
                 (true, true) => window / 2,
                 (true, false) => window / 4,
             }
