@@ -247,13 +247,38 @@ fn the_first_header_decides_how_a_file_is_read() {
 }
 
 #[test]
+fn a_csv_file_passes_in_parts_only_if_it_does_in_order() {
+    let options = Flags::parse_from(["load"]).options;
+    let file = tempfile::Builder::new().suffix(".csv").tempfile().unwrap();
+    let oddities: [(&[u8], _); 7] = [
+        (b"k,\"v\"\n", Some(true)),
+        (b"k,\"a\nb,c\nd,e\"\n", None),
+        (b"key,value\n", None),
+        (b"k,\"open\n", Some(false)),
+        (b"k,v,more\n", Some(false)),
+        (b"A title,x\nkey,value\n", Some(false)),
+        (b"\xff\xfek\0,\0v\0\n", Some(false)),
+    ];
+    for ((odd, passes), place) in oddities.into_iter().flat_map(|it| (1..9).map(move |at| (it, at)))
+    {
+        let rows = |count| b"user:1,value\n".repeat(count);
+        std::fs::write(&file, [b"key,value\n", &rows(place)[..], odd, &rows(8 - place)].concat())
+            .unwrap();
+        let [whole, cut @ ..] = [1, 2, 3, 8].map(|parts| {
+            parts::check(file.path(), parts, &options, &indicatif::ProgressBar::hidden()).is_some()
+        });
+        assert_eq!(whole, passes.unwrap_or(true), "{odd:?}");
+        assert!(passes.is_none() || cut == [whole; 3], "{odd:?} after {place} rows: {cut:?}");
+    }
+}
+
+#[test]
 fn a_check_in_parts_finds_a_fault_on_any_line() {
     let valid = |lines: &[String], parts| {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, format!("\u{feff}{}", lines.join("\r\n"))).unwrap();
         let options = Flags::parse_from(["load"]).options;
-        parts::check_jsonl(file.path(), parts, &options, &indicatif::ProgressBar::hidden())
-            .is_some()
+        parts::check(file.path(), parts, &options, &indicatif::ProgressBar::hidden()).is_some()
     };
     let line = |n: usize| format!(r#"{{"key": {n}, "value": "{}"}}"#, "é".repeat(n * n + 1));
     let lines: Vec<String> = (0..12).map(line).collect();

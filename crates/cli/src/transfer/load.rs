@@ -19,7 +19,7 @@ use super::spared::Spared;
 use super::summary::Summary;
 use super::writer::{self, Batch, Live};
 use super::{Membership, Progress, join_all, progress_bar};
-use crate::files::{self, Columns, Format, Notes, Row, Rows, quoted};
+use crate::files::{self, Columns, Notes, Row, Rows, quoted};
 use crate::output::{Output, note};
 use crate::signals::Stop;
 use crate::stdio;
@@ -90,16 +90,15 @@ fn is_stream(path: &Path) -> bool {
     path.metadata().is_ok_and(|metadata| !metadata.is_file())
 }
 
-/// `None` unless the file is JSON Lines and has no fault.
+/// `None` unless the file is text and has no fault.
 fn quick_check(args: &Args) -> Option<Columns> {
-    let format = args.reading.format.unwrap_or_else(|| Format::named_by(&args.file));
     let length = args.file.metadata().map_or(0, |metadata| metadata.len());
     let threads = thread::available_parallelism().map_or(1, usize::from).min(CHECK_THREADS);
-    if format != Format::Jsonl || length == 0 {
+    if length == 0 {
         return None;
     }
     let bar = progress_bar("checking", Some(length)).ok()?;
-    files::parts::check_jsonl(&args.file, threads as u64, &args.reading, &bar)
+    files::parts::check(&args.file, threads as u64, &args.reading, &bar)
 }
 
 /// The file, being read.

@@ -65,6 +65,14 @@ impl<R: Read> Reader<R> {
         Ok(Self { records, shape, options: options.clone(), titles: Titles::default() })
     }
 
+    /// Goes on with a later part of the same file.
+    pub fn skip_to<P: Read>(self, part: P) -> Result<Reader<P>> {
+        let Self { shape, options, .. } = self;
+        let mut records = Records::new(buffered(peek(part, 0)?), shape.delimiter);
+        records.skips_spaces = shape.spaced;
+        Ok(Reader { records, shape, options, titles: Titles::after_skipping() })
+    }
+
     /// Whether the record is a header or the rule under one, which joined files have among their rows.
     fn is_heading(&self, notes: &mut Notes) -> Result<bool> {
         let line = || format!("line {}", self.records.line());

@@ -38,13 +38,20 @@ pub struct Titles {
     doubtful: Option<u64>,
     /// Whether the keys so far have spaces, or `None` before the first.
     has_spaces: Option<bool>,
+    has_skipped: bool,
 }
 
 impl Titles {
+    /// Without the rows before, any row above a header could be a title.
+    pub fn after_skipping() -> Self {
+        Self { doubtful: Some(0), has_spaces: None, has_skipped: true }
+    }
+
     pub fn saw(&mut self, Row { key, value, .. }: &Row, line: u64, shape: &Shape) {
         let has_space = key.contains(&b' ');
         let begins_title = |(_, fields): &(u64, Vec<Vec<u8>>)| fields.iter().any(|it| it == &**key);
-        let is_doubtful = value.is_empty()
+        let is_doubtful = self.has_skipped
+            || value.is_empty()
             || has_space && self.has_spaces == Some(false)
             || shape.preamble.iter().any(begins_title)
             || !shape.preamble.is_empty() && !is_surely_data(key, value);
