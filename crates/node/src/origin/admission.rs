@@ -1,6 +1,7 @@
 //! Backpressure: how much work an origin has under way, and what it turns away.
 
 use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use hotshard_format::time::Moment;
@@ -9,8 +10,6 @@ use crate::pace::Every;
 
 /// The weight that may be under way at once. One lookup weighs 1.
 const WINDOW: usize = 8192;
-/// The window for a while after jobs were held back, so that the backlog leaves room for lookups.
-const NARROW: (usize, Duration) = (512, Duration::from_millis(500));
 /// The weight that one poll may start however far behind the node's steward is.
 const LEAST_QUOTA: usize = 256;
 /// Work stops counting against the window after one to two of these, so that a stalled shard does
@@ -23,6 +22,38 @@ const TOTAL: usize = 1 << 19;
 const ASIDE: usize = 1 << 19;
 /// The longest wait for a start that a job is accepted for.
 const QUEUE: Duration = Duration::from_millis(250);
+
+/// Each class of jobs has its own [`Admission`], and they start in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Lookups, scans and the live writes that need no space in the pool.
+    Light,
+    /// The other live writes.
+    Stores,
+    Bulk,
+    /// The batches of callers with many lookups under way, behind which the others should not wait.
+    Deep,
+}
+
+impl Class {
+    pub const ALL: [Self; 4] = [Self::Light, Self::Stores, Self::Bulk, Self::Deep];
+}
+
+impl Index<Class> for [Admission; 4] {
+    type Output = Admission;
+
+    #[inline]
+    fn index(&self, class: Class) -> &Admission {
+        &self[class as usize]
+    }
+}
+
+impl IndexMut<Class> for [Admission; 4] {
+    #[inline]
+    fn index_mut(&mut self, class: Class) -> &mut Admission {
+        &mut self[class as usize]
+    }
+}
 
 /// A job's share of the limits.
 #[derive(Clone, Copy, Debug)]
@@ -67,10 +98,7 @@ impl Quota {
 #[derive(Debug, Default)]
 pub struct Admission {
     /// No job starts while this is set.
-    held_back: bool,
-    /// The window is narrow until this time.
-    narrow_until: Moment,
-    narrow: bool,
+    pub held_back: bool,
     /// The weight started in this period and in the one before, and not finished.
     young: [usize; 2],
     period: u64,
@@ -95,14 +123,6 @@ impl Admission {
         self.total += weight;
         self.waiting.push_back((id, now));
         Some(Pass { weight, started: None, is_aside: false })
-    }
-
-    /// Stops jobs from starting, or lets them. `shared` says that other jobs want the thread too.
-    pub fn hold_back(&mut self, held_back: bool, shared: bool, now: Moment) {
-        if held_back {
-            self.narrow_until = now + NARROW.1;
-        }
-        (self.held_back, self.narrow) = (held_back, shared && now < self.narrow_until);
     }
 
     fn delay(&self, now: Moment) -> Duration {
@@ -140,8 +160,7 @@ impl Admission {
     }
 
     pub fn can_start(&self) -> bool {
-        let window = if self.narrow { NARROW.0 } else { WINDOW };
-        let has_room = self.young[0] + self.young[1] < window && self.started < STARTED;
+        let has_room = self.young[0] + self.young[1] < WINDOW && self.started < STARTED;
         !self.waiting.is_empty() && has_room && !self.held_back
     }
 

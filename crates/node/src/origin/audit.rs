@@ -2,14 +2,14 @@
 
 use rustc_hash::FxHashSet;
 
-use super::{Origin, Work, request_of};
+use super::{Class, Origin, Work, request_of};
 
 impl Origin {
     pub fn audit(&self) {
         // The ring is mostly empty places, and this runs after every poll, so it is walked once.
         let mut jobs = Vec::with_capacity(self.jobs.len());
         jobs.extend(self.jobs.iter().map(|(id, running)| (running.work.class(), id, running)));
-        for (class, admission) in self.admissions.iter().enumerate() {
+        for (class, admission) in Class::ALL.into_iter().zip(&self.admissions) {
             let own = jobs.iter().filter(|job| job.0 == class);
             admission.audit(own.map(|&(_, id, running)| (id, running.pass)));
         }
@@ -21,7 +21,7 @@ impl Origin {
             running.is_some_and(|running| matches!(running.work, Work::Write(_)))
         };
         let mut to_send = FxHashSet::default();
-        for &request in self.soon.iter().chain(self.parked.iter()).filter(|&&it| is_write(it)) {
+        for &request in self.backlog.iter().filter(|&&it| is_write(it)) {
             assert!(to_send.insert(request), "a write is listed once");
         }
         for (_, id, running) in jobs {

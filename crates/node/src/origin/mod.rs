@@ -3,19 +3,17 @@
 
 mod admission;
 mod audit;
+mod backlog;
 mod large_reads;
 mod lookup;
 mod orphans;
-mod parked;
 mod ring;
 mod scan;
 mod shared_reads;
 mod shedding;
-mod slices;
 mod stalled;
 mod write;
 
-use std::ops::Range;
 use std::time::Duration;
 
 use hotshard_format::ids::{Incarnation, RequestId};
@@ -29,15 +27,14 @@ use hotshard_map::Space;
 use hotshard_reader::{Held, SHALLOW};
 use rustc_hash::FxHashMap;
 
-use self::admission::{Admission, Pass, Quota};
+use self::admission::{Admission, Class, Pass, Quota};
+use self::backlog::{Backlog, FIRST_SLICE, Pause};
 use self::large_reads::{LARGE, LargeReads};
 use self::orphans::Orphans;
-use self::parked::Parked;
 use self::ring::Ring;
 use self::scan::Scanning;
 use self::shared_reads::SharedReads;
 use self::shedding::Shedding;
-use self::slices::Slices;
 use self::stalled::Stalls;
 use self::write::Writing;
 use crate::channel::scheduler::Jobs;
@@ -46,15 +43,8 @@ use crate::{Answer, Deadline, Done, Job, Lookups, Ticket};
 
 /// A request's id is its job's id and then, in this many bits, its part of the job.
 const PART_BITS: u32 = 14;
-/// How soon a request that was turned away is sent again, while its job is younger than `EAGER`.
-const RETRY: Duration = Duration::from_micros(200);
+/// A request that was turned away has only a short pause while its job is younger than this.
 const EAGER: Duration = Duration::from_millis(10);
-
-/// The class of the live writes that may need space in the pool.
-const STORES: usize = 1;
-/// The class of the batches whose callers have more than `SHALLOW` lookups under way. They queue apart,
-/// so that a caller who asks for little does not wait behind those who ask for much.
-const DEEP: usize = 3;
 
 fn request_of(job: u64, part: usize) -> RequestId {
     RequestId(job << PART_BITS | part as u64)
@@ -87,24 +77,19 @@ enum Work {
     Scan(Box<Scanning>),
 }
 
-/// Each part of a job is in exactly one place at a time: with a peer, in the pool, or in one of
-/// the lists of requests to send again.
+/// Each part of a job is in exactly one place at a time: with a peer, in the pool, or in the backlog.
 #[derive(Default)]
 pub struct Origin {
     jobs: Ring<Running>,
     /// Those of them that have more than one key.
     batches: usize,
-    /// For jobs that need no space in the pool, for those that may, for bulk writes, and for deep batches.
     admissions: [Admission; 4],
     quota: Quota,
     shedding: Shedding,
     stalls: Stalls,
-    slices: Slices,
     /// No job's deadline comes before this.
     next_deadline: Moment,
-    soon: Vec<RequestId>,
-    soon_at: Moment,
-    parked: Parked,
+    backlog: Backlog,
     shared: SharedReads,
     large: LargeReads,
     pages: scan::PageTurns,
@@ -130,7 +115,7 @@ impl Origin {
 
     /// Whether replies to lookups are on their way.
     pub fn has_started_lookups(&self) -> bool {
-        self.admissions[0].has_started() || self.admissions[DEEP].has_started()
+        self.admissions[Class::Light].has_started() || self.admissions[Class::Deep].has_started()
     }
 
     pub fn jobs(&self) -> Jobs {
@@ -154,9 +139,6 @@ impl Origin {
                 return self.done.push((ticket, Done::Lookups(lookups)));
             }
             Job::Lookups(lookups) => {
-                if lookups.depth() <= SHALLOW {
-                    self.slices.make_way(ctx.now);
-                }
                 lookups.claim();
                 lookups.prefetch_shards(&ctx.map);
                 (lookups.unanswered(), Work::Lookups(lookups))
@@ -204,13 +186,13 @@ impl Origin {
     #[inline]
     pub fn takes_batch(&mut self, lookups: &Lookups, now: Moment, deadline: Moment) -> bool {
         let deep = if lookups.depth() > SHALLOW {
-            self.admissions[DEEP].weight() + self.with_reader.deep
+            self.admissions[Class::Deep].weight() + self.with_reader.deep
         } else {
             0
         };
         self.shedding.takes_batch(
             deadline - now,
-            self.admissions[0].weight() + self.with_reader.shallow + deep,
+            self.admissions[Class::Light].weight() + self.with_reader.shallow + deep,
             now,
         )
     }
@@ -240,30 +222,23 @@ impl Origin {
         );
         // Waiting here costs nothing, while a steward would have to keep trying each write.
         let is_congested = ctx.pool.is_congested(ctx.now);
-        others.hold_back(is_congested, false, ctx.now);
-        deep.hold_back(is_congested, false, ctx.now);
-        let shared = others.is_busy_and_prompt(ctx.now) || deep.is_busy_and_prompt(ctx.now);
+        (others.held_back, deep.held_back) = (is_congested, is_congested);
+        let shared = self.with_reader.shallow > 0 || others.is_busy_and_prompt(ctx.now);
         let is_tight = ctx.map.globals.space == Space::Tight;
-        stores.hold_back(is_tight, shared, ctx.now);
+        stores.held_back = is_tight;
         // Shedding can last as long as a host is busy, so bulk writes yield only at their stewards,
         // where their patience bounds the wait.
-        bulk.hold_back(is_tight, false, ctx.now);
-        for (class, mut left) in self.quota.next(behind, shared).into_iter().enumerate() {
+        bulk.held_back = is_tight;
+        for (class, mut left) in Class::ALL.into_iter().zip(self.quota.next(behind, shared)) {
             while left > 0
-                && !(class == DEEP && self.waits_for_slices())
                 && let Some(id) = self.admissions[class].next(ctx.now)
             {
                 let weight = self.start(ctx, id);
-                (left, started, any) = (left.saturating_sub(weight), started + weight, true);
+                (left, started, any) =
+                    (left.saturating_sub(weight), started + weight.min(FIRST_SLICE), true);
             }
         }
-        any |= self.start_slice(ctx);
-        if !self.soon.is_empty() && ctx.now >= self.soon_at {
-            any = true;
-            std::mem::take(&mut self.soon).into_iter().for_each(|request| self.send(ctx, request));
-        }
-        self.send_parked(ctx, started);
-        any
+        self.send_backlog(ctx, started) || any
     }
 
     /// When `poll` has something to do even if nothing comes in.
@@ -273,18 +248,15 @@ impl Origin {
 
     /// When a round would have something to do even if nothing comes in.
     pub fn wants_round(&self) -> Moment {
-        let classes =
-            if self.waits_for_slices() { &self.admissions[..DEEP] } else { &self.admissions };
-        if classes.iter().any(Admission::can_start) {
+        if self.admissions.iter().any(Admission::can_start) {
             return Moment::default();
         }
-        let soon = if self.soon.is_empty() { Moment::NEVER } else { self.soon_at };
-        soon.min(self.parked.wants_round()).min(self.next_stall_search()).min(self.next_slice())
+        self.backlog.wants_round().min(self.next_stall_search())
     }
 
-    /// Sends parked requests at the next poll, since what they wait for may have happened.
+    /// Tries the backlog at the next poll, since what it waits for may have happened.
     pub fn nudge(&mut self) {
-        self.parked.nudge();
+        self.backlog.nudge();
     }
 
     /// Returns the job's weight.
@@ -298,32 +270,36 @@ impl Origin {
                 {
                     lookup::refuse_stalled(ctx, lookups, patience);
                 }
-                let parts = 0..lookups.len();
-                self.look_up(ctx, id, parts);
+                self.look_up(ctx, id);
             }
             Work::Write(_) | Work::Scan(_) => self.send(ctx, request_of(id, 0)),
         }
         weight
     }
 
-    /// Asks for these keys of a batch for the first time, or for a slice of them.
+    /// Asks for the open keys of a batch for the first time, or for a slice of them.
     #[inline]
-    fn look_up(&mut self, ctx: &mut Context, id: u64, parts: Range<usize>) {
+    fn look_up(&mut self, ctx: &mut Context, id: u64) {
         let Some(Running { work: Work::Lookups(lookups), .. }) = self.jobs.get_mut(id) else {
             return;
         };
-        for part in self.slices.cut(id, parts, ctx.now) {
+        let (mut asked, mut rest) = (0, Vec::new());
+        for part in 0..lookups.len() {
             let request = request_of(id, part);
-            if !lookup::ask(ctx, &mut self.shared, lookups, request) {
-                self.parked.push(request);
+            asked += usize::from(lookups.is_open(part));
+            if asked > FIRST_SLICE {
+                rest.extend(lookups.is_open(part).then_some((request, Pause::None)));
+            } else if !lookup::ask(ctx, &mut self.shared, lookups, request) {
+                rest.push((request, Pause::Sweep));
             }
         }
         if lookups.unanswered() == 0 {
             self.all_answered(request_of(id, 0));
         }
+        rest.into_iter().for_each(|(request, pause)| self.put_off(ctx, request, pause));
     }
 
-    /// Sends one part of a job, or parks it.
+    /// Sends one part of a job, or puts it off.
     fn send(&mut self, ctx: &mut Context, request: RequestId) {
         let Some(running) = self.jobs.get_mut(split(request).0) else { return };
         let sent = match &mut running.work {
@@ -338,7 +314,7 @@ impl Origin {
             Work::Scan(_) => return self.send_scan(ctx, request),
         };
         if !sent {
-            self.parked.push(request);
+            self.put_off(ctx, request, Pause::Sweep);
         }
     }
 
@@ -349,13 +325,8 @@ impl Origin {
         running.work.unsend(part);
         self.next_deadline = self.next_deadline.min(running.deadline);
         ctx.counters.retries += 1;
-        if ctx.now - running.arrived >= EAGER {
-            return self.parked.push(request);
-        }
-        if self.soon.is_empty() {
-            self.soon_at = ctx.now + RETRY;
-        }
-        self.soon.push(request);
+        let pause = if ctx.now - running.arrived < EAGER { Pause::Short } else { Pause::Sweep };
+        self.put_off(ctx, request, pause);
     }
 
     fn take(&mut self, id: u64) -> Option<Running> {
@@ -448,16 +419,18 @@ impl Origin {
     /// The session with `steward` has ended, so no more replies will come from it.
     pub fn steward_gone(&mut self, ctx: &mut Context, steward: Incarnation) {
         self.shared.forget(steward);
+        let mut unsent = Vec::new();
         for (id, running) in self.jobs.iter_mut() {
             for part in running.work.parts_sent_to(steward) {
                 if running.work.may_have_applied() {
                     self.orphans.add(steward, request_of(id, part));
                 } else {
                     running.work.unsend(part);
-                    self.parked.push(request_of(id, part));
+                    unsent.push(request_of(id, part));
                 }
             }
         }
+        unsent.into_iter().for_each(|request| self.put_off(ctx, request, Pause::Sweep));
         self.nudge();
         self.poll_orphans(ctx);
     }
@@ -491,12 +464,12 @@ impl Origin {
 }
 
 impl Work {
-    fn class(&self) -> usize {
+    fn class(&self) -> Class {
         match self {
-            Self::Write(writing) if writing.write.patience > 0 => 2,
-            Self::Write(writing) => usize::from(writing.write.stores),
-            Self::Lookups(lookups) if lookups.depth() > SHALLOW => DEEP,
-            Self::Lookups(_) | Self::Scan(_) => 0,
+            Self::Write(writing) if writing.write.patience > 0 => Class::Bulk,
+            Self::Write(writing) if writing.write.stores => Class::Stores,
+            Self::Lookups(lookups) if lookups.depth() > SHALLOW => Class::Deep,
+            _ => Class::Light,
         }
     }
 

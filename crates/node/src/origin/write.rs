@@ -13,7 +13,7 @@ use hotshard_format::write::{Error, Outcome};
 use hotshard_map::{Settings, Space};
 use hotshard_wire::prefetch::prefetch_start;
 
-use super::{DEEP, Origin, STORES, Work, failed, split};
+use super::{Class, Origin, Work, failed, split};
 use crate::context::Context;
 use crate::{Deadline, Done, Job, Ticket};
 
@@ -88,13 +88,13 @@ impl Origin {
         let weight = 4 + write.length() / 512;
         let work = Work::Write(Writing { write, steward: None, in_doubt });
         let open = open
-            && (work.class() != STORES
-                || self.shedding.takes_write(self.admissions[STORES].weight()));
+            && (work.class() != Class::Stores
+                || self.shedding.takes_write(self.admissions[Class::Stores].weight()));
         self.admit(ctx, ticket, (weight, work), deadline, open);
     }
 
     pub fn starts_writes_promptly(&self, now: Moment) -> bool {
-        let writes = &self.admissions[STORES..DEEP];
+        let writes = [&self.admissions[Class::Stores], &self.admissions[Class::Bulk]];
         writes.iter().all(|it| !it.has_queue() || it.is_busy_and_prompt(now))
     }
 

@@ -18,7 +18,7 @@ use self::doubts::Doubts;
 pub(super) use self::turns::PageTurns;
 pub(super) use self::walk::Reply;
 use self::walk::Walk;
-use super::{Origin, Running, Work, failed, request_of, split};
+use super::{Origin, Pause, Running, Work, failed, request_of, split};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
 use crate::purpose::Reader;
@@ -104,7 +104,7 @@ impl Origin {
         let ((job, part), shards) = (split(request), ctx.map.shards.len() as u32);
         let Some(scanning) = self.scanning(job) else { return };
         if shards == 0 {
-            return self.parked.push(request);
+            return self.put_off(ctx, request, Pause::Sweep);
         }
         if matches!(scanning.stage, Stage::Doubting(_)) {
             return self.ask_about_doubt(ctx, request);
@@ -116,7 +116,7 @@ impl Origin {
         let (count, strand) = (walk.missing(), &mut walk.strands[part]);
         let steward = ctx.shard(strand.cursor.shard()).placement.steward;
         let Some(session) = ctx.peers.responsive(steward, ctx.now) else {
-            return self.parked.push(request);
+            return self.put_off(ctx, request, Pause::Sweep);
         };
         session.send(&Message::Scan { request, cursor: strand.cursor, count });
         (strand.steward, strand.version) = (Some(steward), ctx.map.version);
