@@ -31,6 +31,10 @@ impl Node {
             let (wall, between) = (head.wall.get(), [session.confirmed_left, self.ctx.now]);
             self.wall_clocks.heard(peer.incarnation, UnixMillis(wall), between);
         }
+        // To confirm a ping later would take another wake-up.
+        if messages.is_empty() && !head.has(Head::BARE) {
+            session.send_alone();
+        }
         self.leases_heard(peer, head);
         if head.has(Head::LOOKS_UP) {
             self.life.steward.spare.hear_of_lookups(self.ctx.now);
