@@ -107,11 +107,6 @@ pub(crate) struct Flights {
 }
 
 impl Flights {
-    #[inline]
-    pub fn len(&self) -> usize {
-        self.all.len()
-    }
-
     /// Returns the token for the node.
     #[inline]
     pub fn begin(&mut self, token: u64, give_up: GiveUp) -> u64 {

@@ -1,6 +1,5 @@
 //! The result of one request, for a thread or for a task.
 
-use std::cell::Cell;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Wake, Waker};
@@ -9,7 +8,6 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 use hotshard_format::write::Error;
-use hotshard_link::Spin;
 use hotshard_link::clock::boot_nanos;
 use hotshard_node::Done;
 
@@ -44,16 +42,10 @@ impl<T> Pending<T> {
     #[inline]
     pub fn wait(mut self) -> Result<T, Error> {
         if let State::Sent { mailbox, give_up, .. } = &mut self.0 {
-            thread_local!(static SPIN: Cell<Spin> = Cell::default());
-            let sleep = || {
-                let waker = Waker::from(Arc::new(Unpark(thread::current())));
-                while let Some(left) = arm(mailbox, give_up, &waker) {
-                    thread::park_timeout(left);
-                }
-            };
-            let mut spin = SPIN.get();
-            spin.wait(|| mailbox.is_filled(), sleep);
-            SPIN.set(spin);
+            let waker = Waker::from(Arc::new(Unpark(thread::current())));
+            while let Some(left) = arm(mailbox, give_up, &waker) {
+                thread::park_timeout(left);
+            }
         }
         self.end()
     }

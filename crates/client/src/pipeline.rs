@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hotshard_format::time::{LEAST_WRITE_TIME, Moment};
 use hotshard_format::write::Error;
-use hotshard_link::{Spin, clock};
+use hotshard_link::clock;
 use hotshard_node::Deadline;
 use hotshard_node::{Done, Job};
 
@@ -57,7 +57,6 @@ pub struct Pipeline {
     /// Jobs that have ended without the node.
     answered: Vec<(u64, Done)>,
     drove: bool,
-    spin: Spin,
     flow: Option<Flow>,
 }
 
@@ -82,7 +81,6 @@ impl Pipeline {
             alarm: None,
             answered: Vec::new(),
             drove: false,
-            spin: Spin::default(),
             flow: Some(Flow::default()),
         }
     }
@@ -184,9 +182,6 @@ impl Pipeline {
                 *token = self.flights.begin(*token, GiveUp::of_write(deadline.in_doubt));
             }
             self.store.shared().submit(self.unsent.take());
-            if self.flights.len() == 1 {
-                self.spin.worked(clock::boot_nanos());
-            }
         }
         if self.is_armed && (has_jobs || !self.answered.is_empty()) {
             self.set_alarm();
@@ -240,20 +235,10 @@ impl Pipeline {
         out.append(&mut self.answered);
         Self::collect(&mut self.flights, &self.mailbox, out);
         self.is_armed &= out.len() == before;
-        if out.len() == before + 1 && self.flights.is_empty() {
-            self.spin.worked(clock::boot_nanos());
-        }
         if let Some(flow) = &mut self.flow {
             let writes = out[before..].iter().filter(|(_, done)| matches!(done, Done::Write(_)));
             writes.for_each(|_| flow.end_write());
         }
-    }
-
-    /// Whether an event loop with nothing to do should look again rather than sleep. That is so for a
-    /// moment while single requests follow each other closely, and no other thread wants the core.
-    #[doc(hidden)]
-    pub fn spins(&mut self) -> bool {
-        self.flights.len() <= 1 && self.spin.again()
     }
 
     /// Call this before sleeping. It returns false if results wait already. Otherwise the

@@ -14,12 +14,11 @@ const MAX_PENALTY_NANOS: u64 = 1_000_000_000;
 
 /// Spins only while work is dense and the core is free. On a busy core a thread that yields waits
 /// out the other's time slice, where one that sleeps is woken ahead of it.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Spin {
     last_work: u64,
     until: u64,
     crowded_until: u64,
-    was_short: bool,
 }
 
 impl Spin {
@@ -29,20 +28,6 @@ impl Spin {
             self.until = now + WINDOW_NANOS;
         }
         self.last_work = now;
-    }
-
-    /// Waits for something that may be quick: spins until `is_over` if the last wait was short, and
-    /// then calls `sleep`.
-    pub fn wait(&mut self, is_over: impl Fn() -> bool, sleep: impl FnOnce()) {
-        let began = boot_nanos();
-        if self.was_short {
-            self.worked(began);
-            while !is_over() && self.again() {}
-        }
-        if !is_over() {
-            sleep();
-        }
-        self.was_short = boot_nanos() - began < WINDOW_NANOS;
     }
 
     /// Whether [`Self::again`] would look again at `now`.

@@ -91,9 +91,7 @@ impl Backend for Embedded {
 
     fn arm(&mut self) -> bool {
         self.driving.idle(Instant::now());
-        let stays_awake =
-            if self.shares_core { self.driving.drives } else { self.pipeline.spins() };
-        !stays_awake && self.pipeline.arm()
+        !self.driving.drives && self.pipeline.arm()
     }
 
     fn wall(&self) -> UnixMillis {
