@@ -12,3 +12,5 @@ These decisions are about puts, spends, transactions, ids and when a write is fi
 | [steward-time](steward-time.md) | 2027-01-06 | What a write and a relocation cost a steward, and why there are so many relocations. |
 | [operation-gaps](operation-gaps.md) | 2027-01-05 | Why some operations were much slower than others. Partly replaced by [put-believed-a-records-flags](../../bugs/writes/put-believed-a-records-flags.md). |
 | [field-expiry](field-expiry.md) | 2027-01-08 | How single fields expire, and how a spend from several fields keeps its reply. |
+| [origin-time](origin-time.md) | 2027-01-08 | What a write costs its caller and its origin, and what a lone put and a load wait for. |
+| [sessions](sessions.md) | 2027-01-08 | How a poll avoids looking at every peer, and how idle links are pinged less. |
