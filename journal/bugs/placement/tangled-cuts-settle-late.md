@@ -23,6 +23,7 @@ None was tried.
 ## The tests
 
 `those_cuts_always_settle_in_time` and `a_recovery_that_waited_for_a_cut_server_gets_nobody_evicted` in the simulator are expected to fail.
+The first has passed since [repair copies segments](../../design/space/twins.md#what-it-changed-in-the-tests).
 
 ## The cost
 

@@ -8,3 +8,4 @@ These decisions are about free room in the pool, and what happens when it runs s
 | [room-for-tables](room-for-tables.md) | 2027-01-05 | How a large table finds room in a pool that is being cleaned. |
 | [full-pool-verdict](full-pool-verdict.md) | 2027-01-06 | When the pool is called full, and what a stale table keeps. |
 | [crowded-pool](crowded-pool.md) | 2027-01-06 | How budgets stay spendable in a filling pool, and how a new server is filled. |
+| [twins](twins.md) | 2027-01-08 | How repair and drains copy whole segments, on any node. |
