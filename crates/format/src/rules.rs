@@ -183,6 +183,8 @@ pub enum Rule {
     OnlyCountedNotes,
     /// A ledger takes a shard's pages from its former steward before any from the next.
     FeedInOrder,
+    /// It takes no page that was written under a newer map than its own.
+    MapBeforePage,
     /// A segment with pages stays readable until every ledger has stored them.
     RetainFeed,
 }

@@ -45,7 +45,7 @@ Serial numbers for a ledger to find its own gaps by were planned, and turned out
 
 ## The disk
 
-Each library stored 4 s of 500,000 spends a second, of 96 bytes each, in 160 synced commits. These are single runs on three cores of a machine with a load of over 100, so only the CPU time means much.
+With the program in commit 4258e79d, each library stored 4 s of 500,000 spends a second, of 96 bytes each, in 160 synced commits. These are single runs on three cores of a machine with a load of over 100, so only the CPU time means much.
 
 | Library | A row for each spend and budget: µs of CPU, bytes written | One block for each commit: µs, bytes | Other processes can read meanwhile |
 |---|---|---|---|
@@ -73,3 +73,5 @@ Nothing tells a value from an old dump from a newer live one. A flag on loaded r
 - The design said that a ledger must have the map of a page's version before it takes the page. The code forgot it. Seed 88 of the random plans took an heir's spend ahead of its giver's, since the border had not arrived.
 - Following a live segment with the recovery's reader would have read 256 KiB from each replica whenever an append had reached only one. The ledger asks both footers and reads up to the lower end instead.
 - An absence in which two servers were lost, one after the other, gave a gap in 3 of 40 runs, because retained segments are not repaired. That limit stays, and the manual states it.
+- A backlog of a million spends took 11.4, 10.7 and 7.9 s, with the ledger idle. One bound of 2 MiB covered all of a steward's waiting pages, so pages from later segments filled it, and each sync got a single batch.
+  With a bound for each segment it takes 0.85, 0.80 and 1.06 s from the start of the process, on three shared cores. No test had looked at the pace.

@@ -143,6 +143,9 @@ impl World {
         if delivery.position.number == self.feed.position.number {
             return assert!(delivery.pages.is_empty() && delivery.begins.is_none());
         }
+        self.tally.add("deliveries", 1);
+        self.tally
+            .add("bytes fed", delivery.pages.iter().map(|page| page.groups.len() as u64).sum());
         self.feed.position = delivery.position;
         if delivery.begins.is_some() {
             self.tally.add("gaps in the feed", self.feed.beginnings.min(1));

@@ -24,7 +24,7 @@ use crate::pace::Every;
 
 /// The least time between two deliveries, each of which costs a sync.
 const DELIVERY: Duration = Duration::from_millis(25);
-const DELIVERY_BYTES: usize = 8 << 20;
+const DELIVERY_BYTES: usize = 16 << 20;
 /// For how long a page is sought that must be in the log. Its segment may not be listed yet, or its only
 /// replica may be on a silent server.
 const SEEK_FOR: Duration = Duration::from_secs(15);
@@ -255,13 +255,15 @@ impl Follower {
         let items = ctx.map.feed.items_for(self.position.id);
         let mut borders =
             items.filter(|(_, it)| it.is_some() && upheld(Rule::FeedInOrder)).peekable();
+        let unseen =
+            if upheld(Rule::MapBeforePage) { ctx.map.version.next() } else { MapVersion(u64::MAX) };
         let (mut pages, mut bytes) = (Vec::new(), 0);
         while bytes < DELIVERY_BYTES {
             while borders
                 .next_if(|(it, border)| self.sources[&it.writer].is_past(it, *border))
                 .is_some()
             {}
-            let limit = borders.peek().map_or(ctx.map.version.next(), |(topic, _)| topic.version);
+            let limit = borders.peek().map_or(unseen, |(topic, _)| topic.version);
             let before = pages.len();
             pages.extend(self.sources.values_mut().filter_map(|source| source.take(limit)));
             if pages.len() == before {

@@ -46,13 +46,15 @@ pub struct Tracker {
     pub read: (Moment, Life),
     /// It is needed until the pages below this number are stored.
     pub pages: u64,
+    /// The bytes of its pages that are read and not yet taken.
+    pub waiting: usize,
 }
 
 impl Tracker {
     pub fn new(at: Address, complete: Moment) -> Self {
         let (step, read) =
             (Step::Resting { until: complete, searches: false }, (complete, Life::Open));
-        Self { at, step, began: read, read, pages: 0 }
+        Self { at, step, began: read, read, pages: 0, waiting: 0 }
     }
 
     pub fn is_resting(&self) -> bool {

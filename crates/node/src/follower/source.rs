@@ -13,11 +13,13 @@ use super::Gap;
 use super::segment::{Life, Tracker};
 use crate::context::Context;
 
-/// With this much waiting, it reads on only in search of what the first page waits for.
-const MOST_WAITING: usize = 2 << 20;
-const SEGMENTS_AT_ONCE: usize = 4;
+/// With this much of a segment waiting, it reads on there only in search of what the first page waits for.
+/// One bound for all segments would let later pages crowd out those that come next.
+const MOST_WAITING: usize = 4 << 20;
+const SEGMENTS_AT_ONCE: usize = 3;
 
 struct Waiting {
+    segment: Topic,
     /// The version of the page before it, and its own.
     versions: [MapVersion; 2],
     time: UnixMillis,
@@ -35,7 +37,6 @@ pub struct Source {
     /// Unknown until the first page of that version or a later one is found.
     pub next: Option<u64>,
     waiting: BTreeMap<u64, Waiting>,
-    bytes: usize,
     committed: BatchNumber,
     end: Option<Progress>,
     /// The furthest that a border has shown the feed to reach.
@@ -70,12 +71,13 @@ impl Source {
             if is_over && !(life == Life::Orphaned && self.lacks_page()) {
                 continue;
             }
-            while (self.bytes < MOST_WAITING || self.first_decided().is_none())
+            while (tracker.waiting < MOST_WAITING || self.first_decided().is_none())
                 && let Some(batch) = tracker.next(ctx, life)?
             {
-                self.add(batch.stored, tracker);
+                self.add(batch.stored, *topic, tracker);
             }
-            busy += usize::from(!tracker.is_resting() && !is_over);
+            let has_enough = tracker.waiting > 0 && self.first_decided().is_some();
+            busy += usize::from(has_enough || !tracker.is_resting() && !is_over);
             if busy == SEGMENTS_AT_ONCE {
                 break;
             }
@@ -95,7 +97,7 @@ impl Source {
         }
     }
 
-    fn add(&mut self, batch: Stored, tracker: &mut Tracker) {
+    fn add(&mut self, batch: Stored, segment: Topic, tracker: &mut Tracker) {
         let mut page = None;
         for entry in batch.entries {
             match entry {
@@ -114,6 +116,7 @@ impl Source {
                         && !self.waiting.contains_key(&before.pages);
                     let (versions, after) = ([before.version, version], tracker.read.0);
                     let new = Waiting {
+                        segment,
                         versions,
                         time,
                         groups: Vec::new(),
@@ -128,7 +131,7 @@ impl Source {
                 }
                 Entry::Feed(Part::Group(batch, group)) => {
                     if let Some(page) = &mut page {
-                        self.bytes += group.len();
+                        tracker.waiting += group.len();
                         page.batches = page.batches.max(batch.next());
                         page.groups.push((batch, group));
                     }
@@ -155,7 +158,7 @@ impl Source {
         let (number, page) = self.waiting.pop_first()?;
         (self.next, self.lacking) = (Some(number + 1), None);
         let length = page.groups.iter().map(|(_, group)| group.len()).sum();
-        self.bytes -= length;
+        self.segments.entry(page.segment).and_modify(|tracker| tracker.waiting -= length);
         let mut groups = Vec::with_capacity(length);
         for (batch, group) in &page.groups {
             if *batch < self.committed || !upheld(Rule::OnlyCountedNotes) {

@@ -48,7 +48,7 @@ pub fn away_through_moves_and_deaths(seed: u64) -> Plan {
 }
 
 /// The ledger reads an heir's pages before it hears of the move.
-fn late_map(seed: u64) -> Plan {
+pub fn late_map(seed: u64) -> Plan {
     let mut plan = followed(seed);
     let deaf = Fault::Hold { others: Hosts::COORDINATORS, way: Way::In, span: 200 * MILLI };
     let others = Hosts::only(Host::Server(seed as usize % 3));
@@ -99,4 +99,19 @@ fn the_feed_is_right_under_random_faults() {
     });
     println!("{:#?}", Vec::from_iter(tally.counts.iter().filter(|it| it.0.contains(" fe"))));
     assert!(tally.counts["changes fed together"] > 0);
+}
+
+#[test]
+fn a_backlog_is_taken_in_few_deliveries() {
+    let counts = assert_passes(2, |seed| {
+        let mut plan = followed(seed);
+        (plan.setup.shards, plan.setup.segment_bytes) = (1, 4 << 20);
+        plan.setup.region_bytes = 256 << 20;
+        (plan.load.rate, plan.load.write_percent, plan.load.most_value_bytes) =
+            (4000, 100, 64 << 10);
+        plan.scenes = vec![at(0, LEDGER, &[(0, LEDGER, crash(2000))])];
+        plan
+    })
+    .counts;
+    assert!(counts["bytes fed"] > 2 * (12 << 20) && counts["deliveries"] < 2 * 100, "{counts:#?}");
 }

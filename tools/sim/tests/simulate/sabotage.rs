@@ -283,6 +283,7 @@ rules! {
     notes_first: NotesFirst, feed::death_between_appends;
     only_counted_notes: OnlyCountedNotes, feed::death_between_appends;
     feed_in_order: FeedInOrder, feed::away_through_moves_and_deaths;
+    map_before_page: MapBeforePage, feed::late_map;
     retain_feed: RetainFeed, feed::away_while_cleaning;
     shared_clock: SharedClock, steward_in_the_past;
 }
