@@ -181,7 +181,9 @@ impl Steward {
     /// When it needs a poll for the sake of writes that have theirs.
     pub fn cycle_due(&self, ctx: &Context) -> Moment {
         let Writes { inbox, queues, .. } = &self.writes;
-        if !inbox.has_proven() && !queues.has_ready() {
+        if let Some(by) = inbox.closes_by {
+            if queues.is_reading() { by } else { ctx.now }
+        } else if !inbox.has_proven() && !queues.has_ready() {
             Moment::NEVER
         } else {
             inbox.cycle_due(ctx)
@@ -219,12 +221,16 @@ impl Steward {
         let due = self.writes.inbox.cycle_due(ctx);
         if due <= ctx.now {
             self.serve(ctx);
-            self.log.close(ctx);
+            self.writes.inbox.closes_by.get_or_insert(ctx.now + ctx.gathering / 2);
             if !self.is_behind() {
                 self.writes.inbox.emptied = ctx.now;
             }
         } else {
             ctx.wake_at(due);
+        }
+        let Writes { inbox, queues, .. } = &mut self.writes;
+        if inbox.closes_by.take_if(|by| *by <= ctx.now || !queues.is_reading()).is_some() {
+            self.log.close(ctx);
         }
         self.log.append(ctx);
         self.log.poll(ctx, self.shards.ids.len());

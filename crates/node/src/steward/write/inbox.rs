@@ -60,6 +60,8 @@ pub struct Inbox {
     first: u64,
     /// When the last cycle had taken up all that there was.
     pub emptied: Moment,
+    /// Its batches stay open for the key queues that read, until this time at the latest.
+    pub closes_by: Option<Moment>,
 }
 
 impl Inbox {

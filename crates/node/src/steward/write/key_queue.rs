@@ -251,6 +251,8 @@ pub struct KeyQueues {
     stalled: Vec<QueueId>,
     awaiting_log: VecDeque<LogWait>,
     awaiting_pass: VecDeque<(QueueId, u16)>,
+    /// How many queues are `Reading`.
+    reading: usize,
     retry: Every,
     hopeless: Every,
     /// The sum of the queues' `pass`.
@@ -271,6 +273,10 @@ impl KeyQueues {
 
     pub fn has_ready(&self) -> bool {
         !self.ready.is_empty()
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.reading > 0
     }
 
     pub fn awaits_log(&self) -> bool {
@@ -367,6 +373,7 @@ impl KeyQueues {
             ),
             "a key queue was resumed while it waited for something else"
         );
+        self.reading -= usize::from(queue.stage == Stage::Reading);
         queue.stage = Stage::Running;
         let (before, pass) = (queue.bytes, queue.pass);
         let wait = steps(queue);
@@ -376,7 +383,7 @@ impl KeyQueues {
         self.passes -= u32::from(pass - queue.pass);
         self.bytes -= (before - queue.bytes) as usize;
         match wait {
-            Some(Wait::Read) => queue.stage = Stage::Reading,
+            Some(Wait::Read) => (queue.stage, self.reading) = (Stage::Reading, self.reading + 1),
             Some(Wait::Turn) => {
                 queue.stage = Stage::Ready;
                 self.ready.push_back(id);
@@ -549,6 +556,10 @@ impl KeyQueues {
             assert!(queue.stage != Stage::AwaitingPublish || is_changing(id.of));
             assert_eq!(queue.bytes, queue.writes.iter().map(bytes).sum());
         }
+        assert_eq!(
+            self.reading,
+            self.active.iter().filter(|it| it.1.stage == Stage::Reading).count()
+        );
         assert_eq!(self.passes, self.active.iter().map(|(_, queue)| u32::from(queue.pass)).sum());
         assert_eq!(self.bytes, self.active.iter().map(|(_, queue)| queue.bytes as usize).sum());
     }
