@@ -10,6 +10,7 @@ These decisions are about puts, spends, transactions, ids and when a write is fi
 | [strict-writes](strict-writes.md) | 2027-01-06 | How a write is made final by the time it ends. |
 | [steward-parts](steward-parts.md) | 2027-01-06 | How the steward is divided into parts that own their state. |
 | [steward-time](steward-time.md) | 2027-01-06 | What a write and a relocation cost a steward, and why there are so many relocations. |
+| [batches-and-cycles](batches-and-cycles.md) | 2027-01-08 | How a steward takes writes a batch at a time and puts with no read, and why the proof stays. |
 | [operation-gaps](operation-gaps.md) | 2027-01-05 | Why some operations were much slower than others. Partly replaced by [put-believed-a-records-flags](../../bugs/writes/put-believed-a-records-flags.md). |
 | [field-expiry](field-expiry.md) | 2027-01-08 | How single fields expire, and how a spend from several fields keeps its reply. |
 | [origin-time](origin-time.md) | 2027-01-08 | What a write costs its caller and its origin, and what a lone put and a load wait for. |

@@ -1,6 +1,6 @@
 # How a put checks its key
 
-> Replaced by [put-believed-a-records-flags](../../bugs/writes/put-believed-a-records-flags.md). A put reads and checks the whole old record again.
+> Replaced by [put-believed-a-records-flags](../../bugs/writes/put-believed-a-records-flags.md). A put now goes by [a proof in the slot](batches-and-cycles.md), or else reads and checks the whole old record.
 
 Date: 2027-01-05
 
