@@ -77,6 +77,6 @@ A cycle of two periods takes 14 frames a period, and at most two periods and thr
 | Close the batches as soon as the inbox is empty | A change that had to read waited for the next cycle. Batches now wait for reads, for up to half the gathering time. The gain was not measured. |
 | "That is why readers found 109 of 4,133 keys expired" | They still found 91. A trace showed that about four in each run were found while nodes ran. The rest had expired while all nodes were dead, and the first walk of the new steward came late. |
 | Leave the slot of a lost record beside the key's new one | By reading: once the key is deleted, that slot's proof says that it exists. A put now replaces it. |
-| Refuse every write that has waited 250 ms for the log | With other timing, the last of a burst of 12 large puts was refused though nothing waited behind it. A write is now refused only while others keep coming. |
+| Refuse every write that has waited 250 ms for the log | With other timing, the last of a burst of 12 large puts was refused though nothing waited behind it. Refusing only while others keep coming failed too, probably since those that wait again pass for new. A line of up to 32 keys now waits until its writes are overdue. |
 | Drop advice that meets a rebuild | With other timing, a drain's advice fell between the losses of two servers, and the last index stayed where it was for a second. Such advice is now kept for 500 ms. |
 | "The sabotage of `RefuseLostIds` tests that rule" | It caught nothing in 2,000 seeds. With both of two servers lost, writes hardly ever resumed, and no old id was repeated. The new script spares a table, runs that lost data now repeat old ids too, and run 40 fails. |

@@ -39,6 +39,8 @@ use crate::steward::shard::{STRIDE, ShardState};
 
 /// The longest wait for a log that moves.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// So few that wait are no overload, and to refuse them would relieve nothing. They wait until they are overdue.
+const SHORT_LINE: usize = STRIDE;
 /// A step for a write that goes through this many KiB needs a pass. Passes are out for only so many
 /// KiB at once, which bounds the records that are being read, and what a light step waits behind.
 const HEAVY: u16 = 16;
@@ -482,17 +484,16 @@ impl KeyQueues {
         self.awaiting_log.pop_front().map(|wait| wait.id)
     }
 
-    /// Refuses the writes that have waited too long for a log that is now committed this far. That
-    /// only helps those that have come since, so the end of a burst waits on.
+    /// Refuses the writes that have waited too long for a log that is now committed this far.
     #[inline]
     pub fn end_long_waits(&mut self, ctx: &mut Context, committed: BatchNumber) {
         let now = ctx.now;
-        let is_fed = self.awaiting_log.back().is_some_and(|last| now - last.since < PATIENCE / 2);
+        let is_long = self.awaiting_log.len() > SHORT_LINE;
         while let Some(wait) = self.awaiting_log.pop_front_if(|first| now - first.since > PATIENCE)
         {
             // A log that stands still waits for a server to be given up, and will then catch up.
             let due =
-                if is_fed && wait.committed < committed { Moment::NEVER } else { ctx.shown() };
+                if is_long && wait.committed < committed { Moment::NEVER } else { ctx.shown() };
             self.run(wait.id, now, |queue| {
                 queue.refuse_due(ctx, due);
                 Some(Wait::Retry)
