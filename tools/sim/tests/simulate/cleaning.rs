@@ -40,13 +40,18 @@ fn a_steward_walks_an_index_once_however_many_rounds_there_are() {
             plan
         });
         assert!(tally.counts["relocations"] > 500, "{:#?}", tally.counts);
-        // Each of the 12 pages has three stewards in turn, since the run ends with crashes.
-        assert!(tally.counts["pages_walked"] <= 3 * 12, "{:#?}", tally.counts);
+        // Heirs walk in the crashes that end a run.
+        let [pages, freed] = ["pages_walked", "segments freed"].map(|name| tally.counts[name]);
+        assert!(pages * 10 < freed, "{pages} pages were walked to free {freed} segments");
     }
 }
 
 #[test]
 fn with_little_memory_an_index_is_walked_again() {
     let tally = assert_passes(2, overwrites_with_little_memory);
-    assert!(tally.counts["pages_walked"] > 100, "{:#?}", tally.counts);
+    assert!(
+        tally.counts["pages_walked"] * 10 > tally.counts["segments freed"],
+        "{:#?}",
+        tally.counts
+    );
 }

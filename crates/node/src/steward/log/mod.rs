@@ -133,6 +133,11 @@ pub struct Log {
 }
 
 impl Log {
+    #[cfg(test)]
+    pub fn with_room() -> Self {
+        Self { credit: usize::MAX, ..Self::default() }
+    }
+
     #[inline]
     pub fn is_backed_up(&self) -> bool {
         self.credit == 0

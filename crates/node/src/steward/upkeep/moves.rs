@@ -32,8 +32,9 @@ const GAP: u32 = 512;
 const LONGEST: u32 = 4 << 10;
 /// A group takes no more records once it has this many bytes.
 const GROUP_BYTES: u32 = 16 << 10;
-/// The most groups that one poll logs, which take about 100 µs.
-const GROUPS_AT_ONCE: usize = 16;
+/// Reads are paced, but after a stall their answers come together. A poll logs this many records, or one for
+/// each microsecond since the last if that is more.
+const AT_ONCE: usize = 512;
 
 pub type Parts<'a> = (&'a mut Shards, &'a mut Log, &'a mut Writes);
 
@@ -149,7 +150,8 @@ impl Moves {
 
     /// Logs the groups that have been read, while the log has room.
     pub fn log_some(&mut self, ctx: &mut Context, (shards, log, writes): Parts<'_>) {
-        for _ in 0..GROUPS_AT_ONCE {
+        let mut allowance = AT_ONCE.max((ctx.now - ctx.last_pool_round).as_micros() as usize);
+        while allowance > 0 {
             let has_ended =
                 |it: &Group| it.reply.get().is_some() || ctx.pool.is_stuck(it.server, ctx.now);
             let next = self.reading.iter().position(has_ended);
@@ -158,6 +160,7 @@ impl Moves {
             shards
                 .prefetch_for_writes(group.items.iter().map(|(item, _)| item.of))
                 .prefetch_searches();
+            allowance = allowance.saturating_sub(group.items.len());
             let (mut last, mut records) = (BatchNumber(0), 0);
             for (item, place) in group.items {
                 let bytes = group.reply.get().and_then(|bytes| bytes.get(place as usize..));
@@ -225,5 +228,35 @@ fn ask_key_queue(shards: &mut Shards, writes: &mut Writes, item: Item) {
     if let Some(shard) = shards.get_mut(item.of.shard()) {
         writes.queues.ask_relocation(shard, item.of.tag());
         shard.cleaning.relocates = true;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::ShardId;
+
+    use super::*;
+    use crate::steward::with_tables;
+
+    /// A walk finds each record in another victim, so its groups have one record each.
+    #[test]
+    fn a_poll_is_bounded_in_records_and_not_in_groups() {
+        let (mut moves, (mut shards, mut writes)) = (Moves::default(), Default::default());
+        let item = Item::new(ShardId(0), Slot::in_batch(7, 0, 64, false));
+        let start = Address { segment: item.segment, born: Default::default(), offset: 0 };
+        for _ in 0..AT_ONCE + 5 {
+            let reply = Reply::default();
+            reply.clone().set(None);
+            moves.reading.push_back(Group {
+                start,
+                items: vec![(item, 0)],
+                server: ServerId(1),
+                reply,
+            });
+        }
+        let ctx = &mut with_tables([]);
+        ctx.map.settings.segment_bytes = 1 << 20;
+        moves.log_some(ctx, (&mut shards, &mut Log::with_room(), &mut writes));
+        assert_eq!(moves.under_way(BatchNumber(0)), 5);
     }
 }
