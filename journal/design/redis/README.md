@@ -6,6 +6,8 @@ These decisions are about the Redis port. The [bugs](../../bugs/redis/README.md)
 |---|---|---|
 | [redis-parser](redis-parser.md) | 2027-01-05 | Why the Redis port has a parser of its own. |
 | [redis-pipelining](redis-pipelining.md) | 2027-01-05 | How a pipeline's commands run at the same time. Partly replaced by [redis-read-order](redis-read-order.md) and [hashes](../writes/hashes.md). |
-| [redis-read-order](redis-read-order.md) | 2027-01-06 | How pipelined reads of one key stay in order. |
+| [redis-read-order](redis-read-order.md) | 2027-01-06 | How pipelined reads of one key stay in order. Partly replaced by [redis-versions](redis-versions.md). |
 | [redis-parts](redis-parts.md) | 2027-01-06 | Why a large `MSET` ended as `UNKNOWN` with no fault, and how merged puts lost a value. |
 | [redis-bytes](redis-bytes.md) | 2027-01-06 | How the bytes that the Redis port holds are bounded. |
+| [redis-versions](redis-versions.md) | 2027-01-08 | What the port costs for each key, and how versions spare it a second lookup. |
+| [slow-clients](slow-clients.md) | 2027-01-08 | When a slow client is closed, how it is told, and what probes are answered. |

@@ -15,3 +15,4 @@ These decisions are about puts, spends, transactions, ids and when a write is fi
 | [field-expiry](field-expiry.md) | 2027-01-08 | How single fields expire, and how a spend from several fields keeps its reply. |
 | [origin-time](origin-time.md) | 2027-01-08 | What a write costs its caller and its origin, and what a lone put and a load wait for. |
 | [sessions](sessions.md) | 2027-01-08 | How a poll avoids looking at every peer, and how idle links are pinged less. |
+| [long-values](long-values.md) | 2027-01-08 | How `EXISTS` and its kin do without a long value, and what still grows with it. |
