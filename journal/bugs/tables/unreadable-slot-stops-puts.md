@@ -44,4 +44,4 @@ At first it passed with nothing spared, because the record lay in a segment that
 - Its shard keeps the stale table. So it has one current table, cannot grow, and keeps 25 bytes of log for each change, which in the end can fill a pool.
 - Beyond about 4,096 such slots in a shard, cleaning stops as before. With many fewer, a small pool may still have most of its segments spared.
 
-The case `unreadable_table_stops_puts` shows what is left: with a whole table of zeros and its twin away, the other shard's puts stopped after 257 overwrites. No fix was tried for that.
+The case `unreadable_table_stops_puts` shows what is left: with a whole table of zeros and its twin away, the other shard's puts stopped after 257 overwrites. That was [fixed later](../../design/log/cleaning-inventory.md).
