@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use hotshard_format::Fingerprint;
-use hotshard_format::ids::ShardId;
+use hotshard_format::ids::{MapVersion, ShardId};
 
 use super::allowance::Allowance;
 use super::timers::Timers;
@@ -56,6 +56,8 @@ pub struct Reaper {
     /// The tags and sizes of expiring records in the last pages.
     found: Vec<(u32, u32)>,
     rest: Every,
+    /// The last change of any shard's row that it has seen.
+    shards_changed: MapVersion,
 }
 
 impl Reaper {
@@ -105,6 +107,10 @@ impl Reaper {
     }
 
     fn plan_walk(&mut self, ctx: &Context, shards: &mut Shards, timers: &mut Timers) {
+        // A shard that has just come may have keys that expired while nobody served it.
+        if std::mem::replace(&mut self.shards_changed, ctx.shards_changed) != ctx.shards_changed {
+            self.rest.reset();
+        }
         if self.queue.is_empty() && self.walking.is_none() && self.rest.due(ctx.now, REST) {
             if timers.take_dropped(ctx, REST) {
                 shards.for_each(|shard| shard.lacks_timers = true);
