@@ -9,6 +9,7 @@ mod correct;
 mod replica;
 
 use arrayvec::ArrayVec;
+use hotshard_format::MAX_VALUE;
 use hotshard_format::batch::{Entry, HEAD, IN_TAIL, Stamped, Stored};
 use hotshard_format::checksum::{Address, Checksums};
 use hotshard_format::footer::Footer;
@@ -116,6 +117,8 @@ pub struct LogReader {
     /// It also reads the replicas that the map comes to have.
     takes_new: bool,
     longest_read: u32,
+    /// It reads to the footer's end at once.
+    is_hurried: bool,
     /// The one to read first comes first.
     replicas: ArrayVec<Replica, 2>,
     /// While a damaged batch is being skipped: its offset, and what its heads say.
@@ -143,6 +146,7 @@ impl LogReader {
             leap: Leap::No,
             takes_new: true,
             longest_read: CHUNKS.1,
+            is_hurried: false,
             replicas,
             skipping: None,
             corrector,
@@ -169,9 +173,10 @@ impl LogReader {
         Self { takes_new: false, ..self }
     }
 
-    /// Leaves out the segment's first batches, as far as its footer says that they are trimmed.
+    /// Leaves out the segment's first batches, as far as its footer says that they are trimmed. Writes wait for
+    /// the rest and each read queues anew, so those are as long as any that a link must carry.
     pub fn untrimmed(self) -> Self {
-        Self { leap: Leap::Wanted, ..self }
+        Self { leap: Leap::Wanted, longest_read: MAX_VALUE as u32, is_hurried: true, ..self }
     }
 
     pub fn in_pieces_of(self, longest_read: u32) -> Self {
@@ -290,14 +295,28 @@ impl LogReader {
     ) {
         let is_under_way = self.at.offset > 0 || self.known_end.is_some();
         let is_first = self.servers().take(which).all(|server| self.unasked.contains(&server));
-        let ahead = if is_under_way && is_first { CHUNKS.1 } else { CHUNKS.0 };
-        let length = length.max(ahead).min(self.room(ctx));
-        let replica = &mut self.replicas[which];
-        if allowed(replica.server) {
-            if self.known_end.is_none() {
-                replica.fetch_footer(ctx, self.at);
+        let footer = self.replicas[which].footer().filter(|_| self.is_hurried);
+        let footed = footer.map(|it| it.end.saturating_sub(self.at.offset));
+        let ahead = match footed {
+            Some(left @ 1..) if is_first => left.saturating_add(CHUNKS.0),
+            _ if is_under_way && is_first => CHUNKS.1,
+            _ => CHUNKS.0,
+        };
+        let (room, first) = (self.room(ctx), (which, 0, length.max(ahead)));
+        // The other replica must show the end too, which need not take a round trip of its own.
+        let is_last = |left: &u32| which == 0 && *left > 0 && ahead <= self.longest_read;
+        let end = footed.filter(is_last).map(|left| (1, left, CHUNKS.0));
+        for (which, skipped, length) in std::iter::once(first).chain(end) {
+            let (at, length) = (self.at.plus(skipped), length.min(room.saturating_sub(skipped)));
+            if let Some(replica) = self.replicas.get_mut(which)
+                && allowed(replica.server)
+                && !self.unasked.contains(&replica.server)
+            {
+                if self.known_end.is_none() {
+                    replica.fetch_footer(ctx, at);
+                }
+                self.asked_bytes += u64::from(replica.fetch(ctx, at, length, self.longest_read));
             }
-            self.asked_bytes += u64::from(replica.fetch(ctx, self.at, length, self.longest_read));
         }
     }
 

@@ -345,6 +345,7 @@ impl Origin {
 
     /// Ends the jobs whose time is up. The more jobs there are, the less often they are searched.
     fn expire(&mut self, ctx: &mut Context) {
+        self.end_orphans(ctx);
         let mut next = Moment::NEVER;
         let mut late = Vec::new();
         for (id, running) in self.jobs.iter_mut() {

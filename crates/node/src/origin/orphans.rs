@@ -2,7 +2,7 @@
 //!
 //! Once its tail is decided, that says what became of each: if its reply is there it
 //! was applied, and if not it never will be and may go to the new steward. Direct readers may miss one
-//! that was applied until the recovery is done, so its caller is told only then.
+//! that was applied until the recovery is done, so its caller is told only then, or when its time is up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -50,6 +50,18 @@ impl Origin {
         for (request, result) in found.into_iter().flat_map(|(_, results)| results) {
             self.written(ctx, request, result);
         }
+    }
+
+    /// Ends the writes whose time is up with the results that are known. They are final by now, like any that
+    /// ends as unknown, so no reader's lease can outlast them.
+    pub(super) fn end_orphans(&mut self, ctx: &mut Context) {
+        let mut due = Vec::new();
+        for results in self.orphans.found.values_mut() {
+            due.extend(results.extract_if(.., |(request, _)| {
+                self.jobs.get(split(*request).0).is_some_and(|running| running.ends() <= ctx.now)
+            }));
+        }
+        due.into_iter().for_each(|(request, result)| self.written(ctx, request, result));
     }
 
     fn read_tails(&mut self, ctx: &mut Context) {

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use hotshard_format::batch::{Entry, IN_TAIL, Update};
+use hotshard_format::batch::{Entry, IN_TAIL, Stored, Update};
+use hotshard_format::checksum::Address;
 use hotshard_format::ids::{BatchNumber, Epoch, Incarnation, ShardId};
 use hotshard_map::{Map, Span};
 
 use crate::context::Context;
-use crate::log_reader::{Checked, Found, SpanReader};
+use crate::log_reader::{Found, SpanReader};
 
 pub struct Changes {
     batches: SpanReader,
@@ -24,6 +25,10 @@ impl Changes {
         Self { batches: SpanReader::new(records), epochs, last: BTreeMap::new() }
     }
 
+    pub(super) fn none() -> Self {
+        Self { batches: SpanReader::new(&[]), epochs: Vec::new(), last: BTreeMap::new() }
+    }
+
     /// Goes on. At the end it gives out the changes, once, and says whether those were all.
     pub fn poll(
         &mut self,
@@ -31,7 +36,7 @@ impl Changes {
     ) -> Option<(impl Iterator<Item = Update> + use<>, bool)> {
         loop {
             match self.batches.next(ctx)? {
-                Found::Batch(batch) => self.add(batch),
+                Found::Batch(batch) => self.add(batch.at, batch.stored),
                 end => {
                     let changes = std::mem::take(&mut self.last).into_values();
                     return Some((changes.map(|(_, update)| update), matches!(end, Found::End)));
@@ -40,7 +45,7 @@ impl Changes {
         }
     }
 
-    fn add(&mut self, Checked { at, stored, .. }: Checked) {
+    pub(super) fn add(&mut self, at: Address, stored: Stored) {
         for entry in stored.entries {
             let Entry::Update(update @ Update { shard, epoch, position, slot }) = entry else {
                 continue;

@@ -5,17 +5,21 @@
 
 use std::collections::BTreeMap;
 
-use hotshard_format::batch::{Batch, Builder, Entry, IN_TAIL, Marks, Update};
+use hotshard_format::batch::{Batch, Builder, Entry, IN_TAIL, Marks, Stored, Update};
 use hotshard_format::checksum::Address;
 use hotshard_format::footer::{FOOTER, Footer};
 use hotshard_format::ids::{Incarnation, SegmentId, ServerId};
 use hotshard_format::slot::Slot;
-use hotshard_map::{Proposal, Recovery, Span};
+use hotshard_map::{Proposal, Recovery, Span, Tail};
 use hotshard_wire::verb::Verb;
 
+use super::Changes;
 use super::survivors::Survivors;
 use crate::context::Context;
 use crate::purpose::{Purpose, Step};
+
+/// A copy of up to this many bytes is read back for its replay, which checks it and holds nobody up.
+const SHORT: u64 = 128 << 10;
 
 /// A batch of the copy, with its place in the room.
 struct Piece {
@@ -126,23 +130,39 @@ impl Copying {
             self.asked = Some(attempt);
             return Some(Proposal::Room { evicted, attempt, segments: segments as u32, avoid });
         }
-        let spans = |of_replies| {
-            let pieces = self.pieces.iter().filter(|piece| piece.is_replies == of_replies);
-            pieces
-                .map(|piece| Span {
-                    segment: row.room[piece.segment],
-                    offset: piece.offset,
-                    length: piece.batch.length(),
-                })
-                .collect()
-        };
-        let tail = || log.tail(spans(false), spans(true));
+        let tail = || log.tail(self.spans(row, false), self.spans(row, true));
         (self.unanswered == 0).then(|| Proposal::EndLog {
             evicted,
             attempt,
             tail: tail(),
             border: log.border(),
         })
+    }
+
+    fn spans(&self, row: &Recovery, of_replies: bool) -> Vec<Span> {
+        let span = |&Piece { segment, offset, ref batch, .. }| Span {
+            segment: row.room[segment],
+            offset,
+            length: batch.length(),
+        };
+        self.pieces.iter().filter(|piece| piece.is_replies == of_replies).map(span).collect()
+    }
+
+    /// The changes of the decided `tail`, if that is this copy and is long. Origins read its replies meanwhile, and would
+    /// queue behind a reading of all its records.
+    pub fn changes(&mut self, ctx: &Context, row: &Recovery, tail: &Tail) -> Option<Changes> {
+        (self.attempt == Some(row.attempt) && row.room.len() >= self.segments()).then_some(())?;
+        let length: u64 = tail.records.iter().map(|span| u64::from(span.length)).sum();
+        (length > SHORT && tail.records == self.spans(row, false)).then_some(())?;
+        let mut changes = Changes::none();
+        for piece in self.pieces.iter_mut().filter(|piece| !piece.is_replies) {
+            let segment = row.room[piece.segment];
+            let at =
+                Address { segment, born: ctx.map.segment(segment)?.born, offset: piece.offset };
+            let bytes = piece.batch.bytes_for(at, &ctx.checksums);
+            changes.add(at, Stored::decode(bytes, at, &ctx.checksums).ok()?);
+        }
+        Some(changes)
     }
 
     fn write(&mut self, ctx: &mut Context, evicted: Incarnation, row: &Recovery) -> Option<()> {

@@ -95,8 +95,13 @@ impl Task {
     fn poll(&mut self, ctx: &mut Context, evicted: Incarnation, row: &Recovery) {
         if let Some(tail) = row.tail.as_ref().filter(|_| !matches!(self.stage, Stage::Replaying(_)))
         {
+            let own = match &mut self.stage {
+                Stage::Copying(copying, _) => copying.changes(ctx, row, tail),
+                _ => None,
+            };
+            let changes = own.unwrap_or_else(|| Changes::new(&ctx.map, evicted, &tail.records));
             (self.stage, self.repeat) =
-                (Stage::Replaying(Replaying::new(ctx, evicted, tail)), Every::default());
+                (Stage::Replaying(Replaying::new(changes)), Every::default());
         }
         if let Stage::Reading(reading) = &mut self.stage
             && let Some(log) = reading.poll(ctx, evicted, row)

@@ -2,7 +2,7 @@
 //! the same time as the evicted node's late swaps. A stale table reads the tail when it catches up.
 
 use hotshard_format::ids::Incarnation;
-use hotshard_map::{Proposal, Recovery, Tail};
+use hotshard_map::{Proposal, Recovery};
 
 use super::Changes;
 use crate::advance::Advancing;
@@ -15,11 +15,8 @@ pub struct Replaying {
 }
 
 impl Replaying {
-    pub fn new(ctx: &Context, evicted: Incarnation, tail: &Tail) -> Self {
-        Self {
-            changes: Changes::new(&ctx.map, evicted, &tail.records),
-            slots: Advancing::default(),
-        }
+    pub fn new(changes: Changes) -> Self {
+        Self { changes, slots: Advancing::default() }
     }
 
     /// Goes on, and returns the proposal that is due.

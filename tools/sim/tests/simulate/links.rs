@@ -175,3 +175,19 @@ fn keys_that_keep_expiring_hold_up_no_cleaning() {
     assert!(tally.counts["relocations"] > 200, "{:#?}", tally.counts);
     assert_none(&tally, &["maps with no room", "TRYAGAIN in spite of time"]);
 }
+
+/// The recovery shares the servers' links with all other stewards' writes.
+#[test]
+fn a_double_failure_in_an_overload_gives_no_unknown() {
+    assert_passes(4, |seed| {
+        let mut plan = overload(seed, 4, (4000, 20_000), 500 * MICRO);
+        (plan.setup.servers, plan.setup.first_buckets) = (4, 512);
+        for (.., rush) in plan.scenes.iter_mut().flat_map(|scene| &mut scene.acts) {
+            let Fault::Rush { write_percent, .. } = rush else { continue };
+            *write_percent = [100, 50][seed as usize % 2];
+        }
+        let victims = [Who::Host(Host::Node(2)), server(2), Who::Leader];
+        plan.scenes.push(at(2500, Who::AnyNode, &victims.map(|who| (0, who, crash(3000)))));
+        plan
+    });
+}

@@ -219,7 +219,8 @@ impl Writes {
             return asker.turn_away(ctx, Unreadable::ForNow);
         }
         let (length, key) = (key.len() + lent.payload(), Key::from_slice(key));
-        let queued = Queued { of, asker, key, write: lent.into_owned(), deadline, dates, length };
+        let (write, came) = (lent.into_owned(), ctx.now);
+        let queued = Queued { of, asker, key, write, deadline, dates, came, length };
         match patience {
             1.. => {
                 self.bulk.push(ctx, of, queued, patience);

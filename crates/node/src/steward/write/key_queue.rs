@@ -41,6 +41,9 @@ use crate::steward::shard::{STRIDE, ShardState};
 const PATIENCE: Duration = Duration::from_millis(250);
 /// So few that wait are no overload, and to refuse them would relieve nothing. They wait until they are overdue.
 const SHORT_LINE: usize = STRIDE;
+/// That wait in an overload, and how long one lasts after a refusal. A longer queue would carry no more, and its
+/// writes could not outlast this node's eviction and recovery.
+const OVERLOAD: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// A step for a write that goes through this many KiB needs a pass. Passes are out for only so many
 /// KiB at once, which bounds the records that are being read, and what a light step waits behind.
 const HEAVY: u16 = 16;
@@ -235,6 +238,14 @@ impl KeyQueue {
             false
         });
     }
+
+    /// Refuses the writes that `came` earlier.
+    fn shed(&mut self, ctx: &mut Context, came: Moment) {
+        while let Some(queued) = self.writes.pop_front_if(|first| first.came < came) {
+            self.bytes -= bytes(&queued);
+            queued.asker.reply(ctx, Err(Error::TryAgain));
+        }
+    }
 }
 
 struct LogWait {
@@ -257,6 +268,7 @@ pub struct KeyQueues {
     reading: usize,
     retry: Every,
     hopeless: Every,
+    overloaded_until: Moment,
     /// The sum of the queues' `pass`.
     passes: u32,
     /// The sum of the queues' `bytes`.
@@ -437,7 +449,8 @@ impl KeyQueues {
     #[inline]
     pub fn refuse_hopeless(&mut self, ctx: &mut Context) {
         let is_any_put_off = ctx.turn.is_spent() || !self.awaiting_pass.is_empty();
-        let is_pool_slow = ctx.pool.backlog() >= HOPELESS.0;
+        let is_overloaded = ctx.now < self.overloaded_until;
+        let is_pool_slow = is_overloaded || ctx.pool.backlog() >= HOPELESS.0;
         if !(is_any_put_off || is_pool_slow) || !self.hopeless.due(ctx.now, HOPELESS.0) {
             return;
         }
@@ -450,6 +463,11 @@ impl KeyQueues {
             let queue = self.active.get_mut(id).expect("a queue ends only when it runs");
             let before = queue.bytes;
             queue.refuse_due(ctx, ctx.shown() + HOPELESS.1);
+            let has_turn =
+                matches!(queue.stage, Stage::Ready | Stage::Reading | Stage::AwaitingLog);
+            if is_overloaded && !has_turn {
+                queue.shed(ctx, ctx.now.before(PATIENCE));
+            }
             self.bytes -= (before - queue.bytes) as usize;
         }
     }
@@ -488,14 +506,19 @@ impl KeyQueues {
     #[inline]
     pub fn end_long_waits(&mut self, ctx: &mut Context, committed: BatchNumber) {
         let now = ctx.now;
+        let patience = if now < self.overloaded_until { OVERLOAD.0 } else { PATIENCE };
         let is_long = self.awaiting_log.len() > SHORT_LINE;
-        while let Some(wait) = self.awaiting_log.pop_front_if(|first| now - first.since > PATIENCE)
+        while let Some(wait) = self.awaiting_log.pop_front_if(|first| now - first.since > patience)
         {
             // A log that stands still waits for a server to be given up, and will then catch up.
-            let due =
-                if is_long && wait.committed < committed { Moment::NEVER } else { ctx.shown() };
+            let mut due = ctx.shown();
+            if is_long && wait.committed < committed {
+                (due, self.overloaded_until) = (Moment::NEVER, now + OVERLOAD.1);
+            }
+            let came = if now < self.overloaded_until { now.before(PATIENCE) } else { Moment(0) };
             self.run(wait.id, now, |queue| {
                 queue.refuse_due(ctx, due);
+                queue.shed(ctx, came);
                 Some(Wait::Retry)
             });
         }

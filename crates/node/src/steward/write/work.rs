@@ -23,6 +23,7 @@ pub struct Queued {
     /// On its origin's clock.
     pub deadline: Moment,
     pub dates: Dates,
+    pub came: Moment,
     /// Of its key and all that the write carries.
     pub length: usize,
 }
