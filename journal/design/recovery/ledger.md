@@ -68,6 +68,20 @@ The 76 s came from the mark that a key's ids may be lost. A restore gives the id
 
 Nothing tells a value from an old dump from a newer live one. A flag on loaded records was considered, but a dump can also be newer than a stopped ledger. So `load` leaves a ledger's keys out of a dump from an earlier era, and `restore --replace` is for the case where it could not know.
 
+## What was measured
+
+These ran on three cores that other work shared.
+
+| What | Result |
+|---|---|
+| The ledger's CPU for a spend, on one hot budget | 0.62, 0.72 and 0.87 µs |
+| A spend in the feed | 64 bytes on one hot budget, and 78 on 20,000 |
+| `tail` of 3 million spends | 0.7 s |
+| `restore` of 3 million ids on one key, and of 200,000 keys with as many ids | 3.1 s and 3.2 s |
+| A power cut in the fault scenario, in five runs | The oldest lost spend had been acknowledged 14 to 46 ms before. Spending went on within 46 ms of the restore. |
+| `auction-ids` at 300,000 lookups a second, in µs of CPU for each, without the ledger's own | 4.6, 3.8 and 4.1 with no ledger, and 5.2, 4.8 and 4.7 with one. The generator's part rose too, so some of that is the crowding. |
+| 1,200 random plans in the simulator | 495,545 notes, all right, and 186 gaps. In 119 earlier plans of the themes `Calm`, `Promise`, `Copies` and `Moves`, there was no gap. |
+
 ## What went wrong
 
 - The design said that a ledger must have the map of a page's version before it takes the page. The code forgot it. Seed 88 of the random plans took an heir's spend ahead of its giver's, since the border had not arrived.
