@@ -40,6 +40,8 @@ pub(crate) struct Claim {
     pub version: u64,
     /// That of the slot which it was last led to.
     pub of_slot: Version,
+    /// An owner gave the slot, and is still a member. Only its tables get the tail of one that is evicted.
+    pub is_told: bool,
     pub way: Way,
     pub has_copy: bool,
 }
@@ -153,7 +155,8 @@ impl Batch {
         let is_timely = host.time_missed() == self.missed
             && circles.passed_by.iter().any(|server| host.upholds(self.lease, *server));
         let is_checked = self.check <= circles.passed && map.is_same_since(self.asked);
-        if is_timely && is_checked && self.fresh_on.is_none() {
+        let has_all_owners = map.globals.last_eviction <= self.asked;
+        if is_timely && is_checked && has_all_owners && self.fresh_on.is_none() {
             return Some(lookups);
         }
         for (part, claim) in self.claims.iter().enumerate() {
@@ -161,6 +164,7 @@ impl Batch {
             let holds = is_timely
                 && claim.check <= circles.passed
                 && shard.is_same_since(self.asked)
+                && (!claim.is_told || map.members.contains_key(&shard.placement.steward))
                 && circles.watermarks.settles(shard, claim.version);
             if !holds && claim.check != CheckNumber::default() {
                 lookups.take_back(part);

@@ -13,7 +13,8 @@
 //!
 //! - the steward's lease was held before the slot was read, so no write that has ended can still change it;
 //! - a circle's floor words were read after that, so the table was still getting every write;
-//! - the slot is settled, so the other table has it too, and no later read can return what it replaced.
+//! - the slot is settled, so the other table has it too, and no later read can return what it replaced;
+//! - an owner that gave the slot has not been evicted since.
 //!
 //! The reader knows only the usual case. It leaves any other key open, and its driver gives the batch to the node.
 

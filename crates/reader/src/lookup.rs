@@ -151,13 +151,14 @@ impl<'a, H: Host> Lookup<'a, H> {
         grant.uses = grant.uses.saturating_add(1);
         let Grant { record, version, .. } = *grant;
         self.own_claim().of_slot = version;
-        self.told().fetch(record)
+        self.told().fetch(record, true)
     }
 
     /// An owner tells only of what it has published.
     #[inline]
     fn told(&mut self) -> &mut Self {
-        self.own_claim().way = Way::Owner;
+        let claim = self.own_claim();
+        (claim.way, claim.is_told) = (Way::Owner, true);
         self.claim(None);
         self
     }
@@ -184,18 +185,19 @@ impl<'a, H: Host> Lookup<'a, H> {
 
     #[inline]
     fn found(&mut self, slot: Slot) -> Option<()> {
-        // If the record of any other slot is lost, its key may get a second one.
-        self.own_claim().has_copy &= slot.proof().is_some();
         self.own_claim().of_slot = Version::of(slot, self.shard);
-        self.fetch(self.host.map().known_record(slot, self.batch.asked)?)
+        self.fetch(self.host.map().known_record(slot, self.batch.asked)?, slot.proof().is_some())
     }
 
+    /// Unless its slot is known to be the key's only one, it takes the whole record from the pool to show that.
+    /// If a slot has no proof and its record is lost, its key may get a second.
     #[inline]
-    fn fetch(&mut self, (at, length): (Address, u32)) -> Option<()> {
+    fn fetch(&mut self, (at, length): (Address, u32), is_only: bool) -> Option<()> {
+        self.own_claim().has_copy &= is_only;
         let large = if length as usize >= LARGE { length as usize } else { 0 };
         let (has_copy, means) = (self.own_claim().has_copy, &mut *self.means);
         let lookups = self.batch.lookups.as_mut()?;
-        if large > 0 && lookups.is_for_length(self.key.part.into()) {
+        if large > 0 && is_only && lookups.is_for_length(self.key.part.into()) {
             let start = Record::start_length(lookups.key(self.key.part.into()));
             return self.read_record(at, length.min(start as u32));
         }
@@ -232,6 +234,7 @@ impl<'a, H: Host> Lookup<'a, H> {
     pub fn record_read(&mut self, at: Address, bytes: &[u8]) -> Option<()> {
         let Some(record) = Record::decode(bytes, at, self.host.checksums()) else {
             let (start, length) = Record::decode_start(bytes, at, self.host.checksums())?;
+            (bytes.len() == Record::start_length(start.key)).then_some(())?;
             return self.batch.answer_length(self.host, self.key, start, length);
         };
         self.batch.answer(self.host, self.key, record)?;

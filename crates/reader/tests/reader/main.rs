@@ -101,6 +101,34 @@ fn a_newer_map_serves_only_for_a_shard_whose_tables_are_the_same() {
     }
 }
 
+/// Its shards are retabled only when they are dealt out, and by then its tail may have been reported.
+#[test]
+fn an_owners_word_does_not_count_by_a_map_that_has_evicted_it() {
+    for (route, expected) in [(Route::Table, "value"), (Route::Owner, "open")] {
+        for calm_lookups in [0, 3] {
+            let mut pool = pool_by(route, START);
+            pool.location = Some(Location::Granted(pool.slot_at(Pool::places("a")[0])));
+            (0..calm_lookups).for_each(|_| drop(calmly(&mut pool, &["a"])));
+            let evict = |pool: &mut Pool, _| {
+                pool.write(region::FLOOR, &6u64.to_le_bytes());
+                (pool.map.version, pool.map.globals.last_eviction) = (MapVersion(6), MapVersion(6));
+                pool.map.members.clear();
+            };
+            assert_eq!(shown(pool.look_up(&["a"], evict)).0, [expected]);
+        }
+    }
+}
+
+/// If the rest of that record is damaged in both replicas, a put gives its key a second slot.
+#[test]
+fn the_start_of_a_record_answers_only_for_a_slot_that_proves_its_key() {
+    let (mut pool, at) = (pool(START), Pool::places("a")[0]);
+    let offset = pool.put("a", Record { value: &[7; 9000], ids: &[1], ..record("a") }, at, START);
+    pool.write(offset + 5000, b"x");
+    pool.put("a", record("a"), at + 2, START);
+    assert_eq!(calmly(&mut pool, &["#a"]).0, ["open"]);
+}
+
 #[test]
 fn nothing_counts_without_the_stewards_lease() {
     let mut pool = pool(START);

@@ -32,7 +32,7 @@ impl Reads {
     }
 
     #[inline]
-    fn locate(
+    pub fn locate(
         &mut self,
         ctx: &mut Context,
         shards: &mut Shards,
@@ -45,7 +45,8 @@ impl Reads {
         let may_grant =
             shard.cache.may_have(of.tag()) && shard.grants_copies() && !shard.is_changing(of.tag());
         let location = match (&found[..], shard.cache.get_mut(of.tag())) {
-            ([], _) => Location::Absent,
+            // A cached record has no slot while it is restored, after a loss of the tables.
+            ([], None) => Location::Absent,
             (&[(_, slot)], None) if !slot.is_lost() => {
                 self.warm_if_hot(ctx, of, slot);
                 Location::At(slot)

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use hotshard_format::ids::{MapVersion, SegmentId, ServerId, ShardId};
+use hotshard_format::Fingerprint;
+use hotshard_format::ids::{MapVersion, Seat, SegmentId, ServerId, ShardId};
+use hotshard_format::location::Location;
 use hotshard_format::record::Record;
 use hotshard_format::slot::Slot;
 use hotshard_format::table::BUCKET_CELLS;
@@ -71,6 +73,16 @@ fn a_record_whose_buckets_have_filled_is_given_up() {
     let shard = shard(&mut steward);
     assert!(!shard.is_restoring() && shard.in_upkeep == 0);
     assert!(shard.cache.get(CACHED).is_none() && shard.cache.bytes == 0);
+}
+
+#[test]
+fn an_owner_does_not_call_a_record_absent_while_it_is_restored() {
+    let (mut steward, mut ctx) = without_tables();
+    accept_loss(&mut steward, &mut ctx);
+    let locations = [CACHED, CACHED + 1].map(|tag| {
+        steward.reads.locate(&mut ctx, &mut steward.shards, Seat(1), Fingerprint::new(ID, tag))
+    });
+    assert!(matches!(locations, [None, Some(Location::Absent)]), "{locations:?}");
 }
 
 #[test]
