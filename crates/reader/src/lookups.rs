@@ -514,8 +514,14 @@ impl Lookups {
         };
     }
 
-    /// Opens the key at `index` again, since its answer turned out not to count.
+    /// Opens the key at `index` again, since its answer turned out not to count. Its next answer gets the room.
     pub(crate) fn take_back(&mut self, index: usize) {
+        if let State::Value(Stored { at, length, .. }) = self.items[index].state {
+            self.allowance.iter_mut().for_each(|left| left.values += length as usize);
+            if length as usize >= LARGE {
+                self.large_bytes -= std::mem::take(&mut self.large[at as usize]).len();
+            }
+        }
         self.set_version(index, Version::default());
         self.open += usize::from(!self.is_open(index));
         self.items[index].state = State::Open(Asked::default());
@@ -638,6 +644,18 @@ mod tests {
             [None, Some(8), Some(6), None]
         );
         assert_eq!(lookups.unanswered(), 0);
+    }
+
+    #[test]
+    fn an_answer_that_is_taken_back_leaves_its_room_to_the_next() {
+        let (mut lookups, answer) =
+            (Lookups::new(), Answer::Value { value: &[7; LARGE], expires: None });
+        lookups.push(b"k").unwrap();
+        lookups.allow(LARGE);
+        lookups.set(0, answer);
+        lookups.take_back(0);
+        lookups.set(0, answer);
+        assert_eq!((lookups.answer(0), lookups.held()), (answer, 1 + LARGE));
     }
 
     #[test]

@@ -124,6 +124,12 @@ impl MissedTime {
         self.leads.get(&Witness::Server(server)).is_some_and(by_server)
     }
 
+    /// Whether any server has shown its clock, without which none [upholds](Self::upholds) a lease.
+    #[inline]
+    pub fn knows_a_server(&self) -> bool {
+        self.leads.keys().any(|witness| matches!(witness, Witness::Server(_)))
+    }
+
     /// Whether a reply from this server would show a freeze. Up to release 0.2.0 a server shows no clock.
     #[inline]
     pub fn is_shown_by(&self, server: ServerId, now: Moment) -> bool {

@@ -102,6 +102,7 @@ impl Node {
         let can_read = ctx.config.tuning.has_reader()
             && lookups.unanswered() > 0
             && Host::seat(ctx).is_some()
+            && ctx.missed.knows_a_server()
             && !ctx.map.shards.is_empty()
             && !ctx.map.circles.current.is_empty();
         self.origin.with_reader = self.reader.held;
