@@ -8,10 +8,20 @@ use hotshard_format::write::{Error, Outcome, Write, parse_counter};
 use hotshard_node::{Delivery, Follower, Keeper};
 
 use crate::dice::{Dice, MICRO, MILLI, Nanos};
-use crate::plan::Gaps;
+use crate::plan::{Gaps, Plan};
 use crate::report::Check;
 use crate::run::Phase;
 use crate::world::World;
+
+impl Plan {
+    /// Adds a ledger that follows some of the keys, or all.
+    pub fn with_ledger(mut self) -> Self {
+        self.setup.ledger = Some((["", "k1", "k"][self.seed as usize % 3], Gaps::Allowed));
+        // The check of cuts goes by the status, which leaves out a node that is only a ledger.
+        self.setup.guest &= self.cuts.is_empty();
+        self
+    }
+}
 
 /// The delivery that is on its way to the disk.
 #[derive(Clone, Default)]

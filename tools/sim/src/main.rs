@@ -35,6 +35,9 @@ struct Args {
     /// Also use fields that expire, budgets in fields, and caps
     #[arg(long)]
     campaigns: bool,
+    /// Also run a ledger, and check its feed
+    #[arg(long)]
+    ledger: bool,
     /// Draw small and full pools, two servers, long tails and large tables
     #[arg(long, conflicts_with = "theme")]
     scarce: bool,
@@ -68,6 +71,7 @@ fn main() -> ExitCode {
             let plan = if args.scarce { Plan::scarce(seed) } else { Plan::random(seed) };
             let plan = if args.racks { plan.with_racks() } else { plan };
             let plan = if args.campaigns { plan.with_campaigns() } else { plan };
+            let plan = if args.ledger { plan.with_ledger() } else { plan };
             let plan = if args.freeze { plan.with_freezes() } else { plan };
             let plan = if args.slow { plan.with_slowness() } else { plan };
             let plan = if args.damage { plan.with_damaged_logs() } else { plan };

@@ -91,10 +91,7 @@ fn the_feed_has_no_gap_through_moves_deaths_and_the_ledgers_absence() {
 fn the_feed_is_right_under_random_faults() {
     let seeds = std::env::var("FEED_SEEDS").map_or(51, |seeds| seeds.parse().unwrap());
     let tally = assert_passes(seeds, |seed| {
-        let mut plan = Plan::random(seed);
-        plan.setup.ledger = Some((["", "k1", "k"][seed as usize % 3], Gaps::Allowed));
-        // The check of cuts goes by the status, which leaves out a node that is only a ledger.
-        plan.setup.guest &= plan.cuts.is_empty();
+        let plan = Plan::random(seed).with_ledger();
         if seed.is_multiple_of(4) { plan.with_campaigns() } else { plan }
     });
     println!("{:#?}", Vec::from_iter(tally.counts.iter().filter(|it| it.0.contains(" fe"))));
