@@ -101,6 +101,41 @@ fn each_kind_of_change_is_in_the_feed_and_nothing_else_is() {
     fails(&mut hotshard(["tail", "/nowhere"]), "give the folder of a ledger");
 }
 
+fn spend_9000_times(local: &Local) {
+    let store = local.embed();
+    for first in (0..9000).step_by(1000) {
+        let spend =
+            |nth: u32| Write::SpendOnce { amount: 1, id: WriteId::new(nth.to_string()).unwrap() };
+        let list = Write::Atomic((first..first + 1000).map(spend).collect());
+        eventually("the spends are taken", || {
+            store.write("budget:busy", list.clone()).wait().is_ok()
+        });
+    }
+    store.leave(crate::support::PATIENCE);
+}
+
+#[test]
+fn a_cached_budget_whose_ids_were_found_lost_gets_them_back() {
+    let mut local = with_ledger();
+    let redis = &mut local.redis(0);
+    ask::<()>(redis, "SET budget:busy 10000");
+    (0..100).for_each(|_| ask::<()>(redis, "INCRBY budget:busy 0"));
+    spend_9000_times(&local);
+    tail(&local, "ledger-0", 9101);
+    (0..3).for_each(|server| local.cluster.kill(Role::MemoryServer, server).unwrap());
+    (0..3).for_each(|server| local.cluster.restart(Role::MemoryServer, server).unwrap());
+    eventually("a repeat finds its id lost", || is_refused_as_lost(redis, "budget:busy", "0"));
+    succeeds(&mut local.command("accept-loss"));
+    assert_eq!(local.json("restore ledger-0")["ids"], 9000);
+    assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND budget:busy 1 0"), (1, 9999));
+    assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND budget:busy 1 new"), (1, 999));
+}
+
+fn is_refused_as_lost(redis: &mut Connection, key: &str, id: &str) -> bool {
+    let result = redis::cmd("HS.SPEND").arg((key, 1, id)).exec(redis);
+    result.is_err_and(|error| error.code() == Some("DATALOSS"))
+}
+
 #[test]
 fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     let mut local = with_ledger();
@@ -116,16 +151,7 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     ] {
         ask::<()>(redis, line);
     }
-    let store = local.embed();
-    for first in (0..9000).step_by(1000) {
-        let spend =
-            |nth: u32| Write::SpendOnce { amount: 1, id: WriteId::new(nth.to_string()).unwrap() };
-        let list = Write::Atomic((first..first + 1000).map(spend).collect());
-        eventually("the spends are taken", || {
-            store.write("budget:busy", list.clone()).wait().is_ok()
-        });
-    }
-    store.leave(crate::support::PATIENCE);
+    spend_9000_times(&local);
     tail(&local, "ledger-0", 9009);
     assert_eq!(local.json("restore ledger-0")["restored"], 0);
 
@@ -153,6 +179,13 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     };
     ask::<()>(&mut local.redis(0), "SET budget:2 5000");
     assert_eq!(local.json("load old.dump --if-absent")["skipped"], 4);
+    // A restore has come only as far as the first list of a key's ids.
+    let (store, first) = (local.embed(), Write::Atomic(vec![Write::Remember([1; _])]));
+    eventually("the list is taken", || store.write("budget:busy", first.clone()).wait().is_ok());
+    store.leave(crate::support::PATIENCE);
+    eventually("a later id is refused", || {
+        is_refused_as_lost(&mut local.redis(0), "budget:busy", "8999")
+    });
     let summary = local.json("restore ledger-0");
     assert_eq!(["restored", "deleted", "ids"].map(|it| summary[it].clone()), [3, 1, 9004]);
     check(&local, 5000);
@@ -160,8 +193,7 @@ fn budgets_deletes_and_ids_come_back_after_a_power_cut() {
     let redis = &mut local.redis(2);
     ask::<()>(redis, "MSET budget:new 9 unfollowed 9");
     assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND budget:new 1 bid-1"), (1, 8));
-    let refused = redis::cmd("HS.SPEND").arg(("unfollowed", 1, "bid-1")).exec(redis);
-    assert_eq!(refused.unwrap_err().code(), Some("DATALOSS"));
+    assert!(is_refused_as_lost(redis, "unfollowed", "bid-1"));
 
     // The ledger has followed the restore, and now serves a new cluster that was loaded first.
     tail(&local, "ledger-0", 6);

@@ -90,20 +90,24 @@ impl<'a> Gate<'a> {
             return Passage::Apply;
         }
         self.is_restoring = matches!(write.steps()[0], Write::Remember(_));
-        if recent.chunks().are_lost() {
+        let were_lost = recent.chunks().are_lost();
+        if were_lost {
             // A record that was damaged since has a later mark.
             let is_accepted =
                 Some(recent.chunks().until()) <= lost_until(ctx, ctx.map.ageing.accepted_loss);
-            if !is_accepted || !self.has_ids_back(ctx) {
+            if !(self.is_restoring || is_accepted && self.has_ids_back(ctx)) {
                 return Passage::Refuse(Error::DataLoss);
             }
-            recent.regain();
+            match write.steps().last() {
+                Some(Write::Remember(_)) => recent.regain_some(ctx),
+                _ => recent.regain(),
+            }
         }
         if count > most_in_list(&ctx.map.settings) {
             return Passage::Refuse(Error::ListTooLong);
         }
         let most = most.max(count + 1);
-        let unknown = self.check_chunks(ctx, own(), recent, ids);
+        let unknown = if were_lost { None } else { self.check_chunks(ctx, own(), recent, ids) };
         let listed = recent.list().len();
         let can_spill = listed < chunk_length(1, most) || self.has_room(ids);
         let passage = match unknown {
@@ -163,12 +167,20 @@ impl<'a> Gate<'a> {
     ) -> Option<Passage> {
         let (shard, key, seed, chunks) =
             (self.shard, self.key, ctx.map.settings.seed, recent.chunks());
+        // Chunks that were lost before the restore have been given up since, which reading them again shows.
+        let era = Some(ctx.map.last_forfeit);
+        let is_outdated = |history: &History| history.lost && history.restored != era;
+        if self.history.as_deref().is_some_and(is_outdated) && self.has_ids_back(ctx) {
+            self.history = None;
+        }
         if self.history.is_none() && !chunks.numbers().is_empty() {
             if !ids.admits(History::cost(chunks), ctx.now) {
                 return self.check_search(ctx, own, recent);
             }
             (self.unloaded, self.search) = (None, None);
+            let restored = era.filter(|_| self.has_ids_back(ctx));
             let history = self.history.insert(Box::new(History::new(chunks)));
+            history.restored = restored;
             history.load(|number| ids.ask(shard, key, number, seed));
         }
         let history = self.history.as_mut()?;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use hotshard_format::ids::BatchNumber;
+use hotshard_format::ids::{BatchNumber, MapVersion};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::seen::{Chunks, Horizon, Seen, Until};
 use hotshard_format::time::Moment;
@@ -64,6 +64,8 @@ pub struct History {
     spill: Option<Spill>,
     /// Both replicas of a chunk are gone, so no id can be called new.
     pub lost: bool,
+    /// The accepted loss that a ledger had made up for when the chunks were first read.
+    pub restored: Option<MapVersion>,
     pub gaps: Gaps,
     /// The key's key queue waits for a chunk.
     pub awaited: bool,
@@ -92,6 +94,7 @@ impl History {
             found: FxHashMap::default(),
             spill: None,
             lost: false,
+            restored: None,
             gaps: Gaps::default(),
             awaited: false,
             used: Moment::default(),

@@ -55,6 +55,13 @@ impl Recent {
         (self.bytes, self.mark) = Default::default();
     }
 
+    /// The same, while more ids are to come. It names a chunk that was never written, so the key can hold
+    /// ids, but calls none new until the restore has ended.
+    pub fn regain_some(&mut self, ctx: &Context) {
+        let unused = ctx.map.last_forfeit.0 << u32::BITS;
+        self.set_chunks(Chunks::new(unused..unused + 1, 0, self.chunks().until()));
+    }
+
     /// Adds an id unless it is known, and says whether it did.
     pub fn restore(&mut self, seen: Seen) -> bool {
         self.find(seen.id()).is_none().then(|| self.push(seen)).is_some()
