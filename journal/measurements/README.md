@@ -23,3 +23,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [promise-check-last-fixes](promise-check-last-fixes.md) | 2027-01-08 | Whether they hold after the fixes since 0.2.0. |
 | [breaking-the-fixes-for-silent-loss](breaking-the-fixes-for-silent-loss.md) | 2027-01-08 | Whether bequests, ids with a kind, missing values and readiness hold. |
 | [breaking-the-new-protocol](breaking-the-new-protocol.md) | 2027-01-08 | Whether finality, floors, watermarks, racks and late parts hold together. |
+| [figures-release-2](figures-release-2.md) | 2027-01-08 | Release 0.2.0 against Valkey Cluster, with 40 bidders and with 10. |

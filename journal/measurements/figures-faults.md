@@ -24,7 +24,7 @@ These figures were in the manual of release 0.1.0, and describe the code as it w
 | A batch with a short deadline [does not wait](../../docs/library.md#deadlines) for a silent owner, and is served again once it wakes. | `silent-owner` | Reply p99 9 ms from 60 ms into a pause; 1% of keys late from 20 ms after it | 1.2 ms and 0.07% at worst in 12 pauses |
 | While a memory server is paused or dead, lookups in owned shards stay quick. | `server-down` | p99 10 ms | 5 runs: 2.0 to 4.5 ms paused, 1.3 to 3.6 ms dead |
 | A dead, paused or cut-off sharer delays a write by no more than the 100 ms pair lease. | `sharer`, `cut-off-sharer`, `no-shards` | 110 ms | 98, 100 and 99 ms |
-| A full pool answers `OOM`, serves reads and deletes, and takes puts again after deletes. While a table is [stale](../../docs/internals/space.md#stale-tables), it answers `TRYAGAIN` instead. | `full-pool` | Takes half its size | 246 of 384 MiB; puts again 14 ms after the deletes |
+| A full pool answers `OOM`, serves reads and deletes, and takes puts again after deletes. While a table is [stale](../../docs/internals/recovery.md#stale-tables), it answers `TRYAGAIN` instead. | `full-pool` | Takes half its size | 246 of 384 MiB; puts again 14 ms after the deletes |
 | [Overload](../../docs/internals/architecture.md#overload) gives refusals and bounded memory, and costs no node or server its place. | `overload`, `overload-reads`, `overload-and-crash` | 512 MiB a node; no eviction, live server down or `UNKNOWN` | 168 MiB; none |
 | A rolling restart gives other nodes' clients no error. | `rolling-restart` | 0 | 0; longest request 47 ms |
 | Memory stays flat and every key right over 30 minutes of faults at 60% full. | `soak` | 10 overwrites of the pool, growth 1.1 | 14.5 overwrites, 134 faults, 22.0M operations. Growth 1.00 for every role; longest stall 1.08 s, no `UNKNOWN` on surviving nodes. One cut of a node brought [two stalls](../design/testing/fault-findings.md#the-check-of-0aa655a) and `TRYAGAIN`, which ended 2.05 s after it |
@@ -66,7 +66,7 @@ on commit 04c57ed and the same VM, each with 4 nodes and 5 memory servers. Six t
 | 16 of 64 MB, moved by `rank` | 1,536 MiB | 5.4 to 6.2 s | 0.88 s | 1.4 s |
 | 16 of 64 MB, pooled | 1,536 MiB | 5.5 to 9.2 s | 0.66 s | 0.6 s |
 
-A small pool can [run out of room](../../docs/internals/space.md#stale-tables) before the server is back. While a table is stale, puts then wait and may get `TRYAGAIN`, but not `OOM`.
+A small pool can [run out of room](../../docs/internals/recovery.md#stale-tables) before the server is back. While a table is stale, puts then wait and may get `TRYAGAIN`, but not `OOM`.
 `large-tables` has four servers of 576 MiB and four tables of 100 MB, and its clients fill that room in about 2 s. In 5 runs on 0aa655a, tables were stale for
 1.5 to 1.75 s, nothing was refused, and the longest request took 0.46 s.
 

@@ -197,7 +197,7 @@ This kills a real node and a memory server together, on one 32-vCPU EPYC VM. No 
 | 65,536 | 3 | 0.5 to 0.6 s | 1.8 to 2.3 s | 0.59 to 0.65 cores |
 | 1,024 | 1 | 0.6 s | 0.6 s | 0.11 cores |
 
-New segments are not cleaned while any [table is stale](../../docs/internals/space.md#stale-tables), so the free space has to last until the dead
+New segments are not cleaned while any [table is stale](../../docs/internals/recovery.md#stale-tables), so the free space has to last until the dead
 server's tables are rebuilt. With tiny tables, nine nodes rebuild about 9,000 a second. With `--memory-servers 3` and no
 `--memory`, the pool has 2.2 GB and is three quarters used, and puts were refused for 5 s or more. At the full size the cleaner
 keeps a twentieth of the pool free, which by arithmetic lasts 30 s or more at the peak rate.

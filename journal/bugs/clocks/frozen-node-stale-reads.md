@@ -12,7 +12,7 @@ Only the node's own clock ended its leases: the one for its shards, and the pair
 
 ## The fix
 
-Every answer now does, and copies stay. [The architecture](../../../docs/internals/architecture.md#why-no-read-depends-on-a-clock) has the rules.
+Every answer now does, and copies stay. [The architecture](../../../docs/internals/architecture.md#proofs) has the rules.
 
 - A steward holds what it would answer from memory until it has a proof that it was not evicted when the request came. That covers lookups, scans, counts and writes that change nothing.
 - A copy or a direct read counts once the steward has vouched, with one request for a whole send round. A copy still saves the steward's work for each key, and the pool's read.

@@ -12,7 +12,7 @@ These runs of 0.3.0 showed it, each with a healthy `status`.
 | The oldest node is 120 ms away, and another dies | A stall of 3.0 to 3.2 s | 0.55 s |
 | A follower's syncs take 200 ms, and the leader, a node and a server die | A stall of 3.2 to 3.5 s, and 6 to 18 `UNKNOWN` | 1.81 s, and no `UNKNOWN` |
 
-The runs after the change had three cores of a host with a load of over 100. [The rules](../../../docs/internals/lateness.md) are in the manual. This entry says why they are so.
+The runs after the change had three cores of a host with a load of over 100. [The rules](../../../docs/internals/coordinators.md#late-parts) are in the manual. This entry says why they are so.
 
 ## The choices
 

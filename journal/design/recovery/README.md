@@ -10,3 +10,4 @@ These decisions are about noticing a failure, taking over from it, and going on 
 | [accepting-loss](accepting-loss.md) | 2027-01-06 | How a cluster goes on after data is lost. |
 | [share-of-lost-keys](share-of-lost-keys.md) | 2027-01-06 | How many keys the loss of two servers takes, and why. |
 | [ledger](ledger.md) | 2027-01-08 | How every change to a budget reaches a disk once and in order, with no write waiting for that. |
+| [rare-cases](rare-cases.md) | 2027-01-08 | The full rules for proofs, ids, expiry, stale tables and last indexes in 0.4.0. |

@@ -12,3 +12,4 @@ These decisions are about the hash tables in the pool, with their growth, repair
 | [bequests](bequests.md) | 2027-01-08 | Why a giver keeps an index until its heir has it, and what makes a supplied bucket right. |
 | [checked-cells](checked-cells.md) | 2027-01-08 | Pool format 4: a 64-bit check in each cell, one home bucket, and a dense index. |
 | [converting-tables](converting-tables.md) | 2027-01-08 | How a running pool gets from the former tables to those of format 4. |
+| [rare-damage](rare-damage.md) | 2027-01-08 | The full rules for damaged records, slots and logs, and for the sizes of tables, in 0.4.0. |

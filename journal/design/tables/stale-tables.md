@@ -26,7 +26,7 @@ Only the last was built. The others fail a requirement, by the arithmetic given.
 
 ## The choice
 
-[Stale tables](../../../docs/internals/space.md#stale-tables), in 4c50afa. These points made it small:
+[Stale tables](../../../docs/internals/recovery.md#stale-tables), in 4c50afa. These points made it small:
 
 - A missed change is logged only after its own commit, with its final address. So the entry is true even
   if its batch never commits, is written twice, or comes from an evicted node. A reader needs no history.

@@ -14,3 +14,4 @@ These decisions are about the simulator, the fault runner, the benchmark and CI.
 | [generator](generator.md) | 2027-01-06 | Why load generators sleep, and how 40 bidders fit one machine. |
 | [limits-on-time-in-ci](limits-on-time-in-ci.md) | 2027-01-08 | How CI tells a busy host from a slow store, and where the tests spend their time. |
 | [cheaper-generator](cheaper-generator.md) | 2027-01-08 | How the load generator and plain calls were made cheaper, and what is left. |
+| [checks-in-full](checks-in-full.md) | 2027-01-08 | The faults, checks, tolerances and figures of both tools in 0.4.0. |

@@ -310,7 +310,7 @@ It is weaker in two ways: it does not cover the default, and a node's resident s
 **The small scenario** was meant for CI: 3 nodes, 4 servers of 576 MiB with `--prefault`, 4 tables of 100 MB, and 12,000 values of 20 KB. After 15 s of overwrites a server is killed, and
 restarted 1.5 s later. On 5d39bfe all 5 runs, on 1 to 5 cores, still had two tables on one copy after 60 s. On 04c57ed all 11 runs, on 1 to 8 cores, were whole again 3 to 14 s after the restart.
 But two had 555 and 32,108 `OOM`, against the default limit of none. In both the pool turned `Full` while the server was still down, 1.6 and 2.7 s after the kill. That fits
-[the log that a stale table keeps](../../../docs/internals/space.md#stale-tables), with each table a sixth of a region. 5d39bfe had no `OOM` in its five runs, so the sites may have a part in it. The scenario was not changed, and not added.
+[the log that a stale table keeps](../../../docs/internals/recovery.md#stale-tables), with each table a sixth of a region. 5d39bfe had no `OOM` in its five runs, so the sites may have a part in it. The scenario was not changed, and not added.
 
 Six earlier drafts, with tables of 34 and 50 MB, did not show the bug on 5d39bfe. They ran on 2 cores beside a build, without `--prefault`, and one was late on each commit: a recovery of 2.4 s
 with 59 `UNKNOWN` on 04c57ed, and a request of 2.6 s on 5d39bfe. A seventh, with two tables of 100 MB, failed on 5d39bfe and passed on 04c57ed in one run each.
@@ -339,7 +339,7 @@ The host was busy, and left each core about 60% of its speed.
 
 | Run | Result | Cause |
 |---|---|---|
-| `large-tables` | **Failed**: 57,415 `OOM` in 0.8 s | The restarted server took 1.2 s to touch its memory, so it was away for 2.7 s. The pool turned `Full` 2.0 s after the kill, and took puts again as soon as the server was back. That fits [the log that a stale table keeps](../../../docs/internals/space.md#stale-tables): 75a44db [did not end this](../space/room-for-tables.md#sites-that-filled-a-small-pool). |
+| `large-tables` | **Failed**: 57,415 `OOM` in 0.8 s | The restarted server took 1.2 s to touch its memory, so it was away for 2.7 s. The pool turned `Full` 2.0 s after the kill, and took puts again as soon as the server was back. That fits [the log that a stale table keeps](../../../docs/internals/recovery.md#stale-tables): 75a44db [did not end this](../space/room-for-tables.md#sites-that-filled-a-small-pool). |
 | `brief-pauses` | **Late**: 17 `UNKNOWN` | A node woke from a pause of 464 ms within about 1 ms of the leader's decision to evict it. The runner saw a healthy status 18 ms later, and counted the node as a survivor from then on. It learnt of its eviction after another 0.5 s, and all 17 were its own clients' writes at that moment. That is allowed of an evicted node; the fault is in the runner's `settle`. |
 | `soak` | Passed, with 67,712 `TRYAGAIN` | All came in one second, which began 1 s after one of the 13 cuts of a node. They are 529 tries of three sweeps of 128 keys, which retry every 5 ms. No other client was refused, and the longest hot write took 1.3 s. So puts probably queued for over 250 ms while space was `Tight`; a run that passes keeps no logs to confirm it. The 45,067 on 04c57ed may have been the same. |
 
