@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -91,4 +92,10 @@ fn flag_text(value: &Value) -> Option<String> {
 /// Parses a size such as `2GiB`, `500MB` or `4096`.
 pub fn bytes(text: &str) -> Result<u64, &'static str> {
     text.parse().map(|ByteSize(bytes)| bytes).map_err(|_| "expected a size such as 512MiB or 2GiB")
+}
+
+pub fn part(text: &str) -> Result<(NonZeroU32, NonZeroU32), &'static str> {
+    let parse = |(part, parts): (&str, &str)| Some((part.parse().ok()?, parts.parse().ok()?));
+    let part = text.split_once('/').and_then(parse).filter(|(part, parts)| part <= parts);
+    part.ok_or("expected a part such as 2/3, counted from 1")
 }

@@ -2,11 +2,13 @@
 //!
 //! A row that cannot be used as it stands stops the load. One that may be meant gets a note.
 
+use std::path::PathBuf;
+
 use anyhow::{Result, ensure};
 use hotshard_format::write::parse_counter;
 
-use super::Row;
 use super::missing::{PLACEHOLDERS, is_missing};
+use super::{Place, Row};
 
 /// How much of a key or a value a message shows.
 const SHOWN_BYTES: usize = 100;
@@ -18,6 +20,8 @@ const TOTALS: [&[u8]; 5] = [b"Total", b"TOTAL", b"Totals", b"Grand Total", b"Sum
 /// What the user should know about how a file is read: the first case of each kind.
 #[derive(Default)]
 pub struct Notes {
+    /// The file that is being read, if there are several.
+    pub file: Option<PathBuf>,
     kinds: Vec<&'static str>,
     texts: Vec<String>,
     taken: usize,
@@ -28,7 +32,8 @@ impl Notes {
     pub fn add(&mut self, subject: impl FnOnce() -> String, remark: &'static str) {
         if !self.kinds.contains(&remark) {
             self.kinds.push(remark);
-            self.texts.push(format!("{} {remark}", subject()));
+            let file = self.file.as_ref().map(|file| format!("{}: ", file.display()));
+            self.texts.push(format!("{}{} {remark}", file.unwrap_or_default(), subject()));
         }
     }
 
@@ -70,10 +75,10 @@ pub fn refuse_spoilt_key(key: &[u8]) -> Result<()> {
     Ok(())
 }
 
-/// Notes what is doubtful in the row on this line.
-pub fn note_row(row: &Row, line: u64, notes: &mut Notes) {
+/// Notes what is doubtful in the row.
+pub fn note_row(row: &Row, at: Place, notes: &mut Notes) {
     let key = &*row.key;
-    let the_key = || format!("line {line}: the key {}", quoted(key));
+    let the_key = || format!("{at}: the key {}", quoted(key));
     if has_hidden_characters(key) {
         notes.add(the_key, "has a space at an end or a hidden character, and is stored as written");
     }
@@ -83,11 +88,11 @@ pub fn note_row(row: &Row, line: u64, notes: &mut Notes) {
     if is_formatted_number(key) {
         notes.add(the_key, "looks like an id that was formatted, and is stored as written");
     }
-    row.values().for_each(|value| note_value(value, line, notes));
+    row.values().for_each(|value| note_value(value, at, notes));
 }
 
-fn note_value(value: &[u8], line: u64, notes: &mut Notes) {
-    let the_value = || format!("line {line}: the value {}", quoted(value));
+fn note_value(value: &[u8], at: Place, notes: &mut Notes) {
+    let the_value = || format!("{at}: the value {}", quoted(value));
     if is_rounded_number(value) {
         notes.add(the_value, "may have been rounded; it is stored as text, and is no counter");
     }

@@ -16,7 +16,7 @@
 //! is the version xor the era. So a block that is changed, lost, repeated or out of place is caught, and so is
 //! a file that ends early.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, Read, Write};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hotshard_control::Era;
@@ -26,9 +26,11 @@ use hotshard_format::time::UnixMillis;
 use hotshard_format::write::Expiry;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Notes, Row, Rows};
+use super::{MAX_ROW_BYTES, Notes, Row, Rows, buffered, compression, head, jsonl, peek};
 
 pub const MAGIC: &[u8; 14] = b"hotshard dump\n";
+/// How the extension begins that an earlier dump gets if it must be kept.
+pub const KEPT: &str = "kept-";
 const VERSION: u16 = 4;
 /// By their numbers in an entry.
 const KINDS: [Kind; 2] = [Kind::String, Kind::Hash];
@@ -36,6 +38,30 @@ const KINDS: [Kind; 2] = [Kind::String, Kind::Hash];
 /// A block is closed once it is this long. With the longest entry it stays under the limit.
 const FULL_BLOCK: usize = 256 << 10;
 const MAX_BLOCK: usize = 2 << 20;
+
+/// What a file is that a new dump would replace.
+#[derive(PartialEq, Eq)]
+pub enum Earlier {
+    Empty,
+    /// In either format. It has no era if it is old or damaged.
+    Dump(Option<Era>),
+    Other,
+}
+
+impl Earlier {
+    pub fn of(file: impl Read) -> Result<Self> {
+        let input = peek(compression::unpacked(file)?, MAGIC.len() as u64 + 1)?;
+        if MAGIC.starts_with(head(&input)) {
+            return Ok(Self::Empty);
+        }
+        if head(&input).starts_with(MAGIC) {
+            return Ok(Self::Dump(Reader::new(input).ok().and_then(|dump| dump.era)));
+        }
+        let mut line = Vec::new();
+        buffered(input.take(MAX_ROW_BYTES as u64)).read_until(b'\n', &mut line)?;
+        Ok(jsonl::era_of(&line).map_or(Self::Other, |era| Self::Dump(Some(era))))
+    }
+}
 
 pub struct Writer<W> {
     output: W,
@@ -85,7 +111,7 @@ impl<W: Write> Writer<W> {
 pub struct Reader<R> {
     input: R,
     version: u16,
-    pub era: Option<Era>,
+    era: Option<Era>,
     /// How much of the file has been read.
     offset: u64,
     block: Vec<u8>,
@@ -149,10 +175,6 @@ impl<R: Read> Reader<R> {
 }
 
 impl<R: Read> Rows for Reader<R> {
-    fn predates(&self, era: Option<Era>) -> bool {
-        self.era != era
-    }
-
     fn next_row(&mut self, _: &mut Notes) -> Result<Option<Row<'_>>> {
         if self.taken == self.block.len() && !self.next_block()? {
             return Ok(None);
@@ -161,7 +183,7 @@ impl<R: Read> Rows for Reader<R> {
         let row = split_entry(&mut rest, self.version)
             .with_context(|| format!("the dump has a bad entry before byte {}", self.offset))?;
         self.taken = self.block.len() - rest.len();
-        row.within_limits().map(Some)
+        Row { era: self.era, ..row }.within_limits().map(Some)
     }
 }
 
@@ -175,6 +197,6 @@ fn split_entry<'a>(rest: &mut &'a [u8], version: u16) -> Option<Row<'a>> {
         at => Expiry::At(UnixMillis(at)),
     };
     let (key, value) = (take(key_length.into())?, take(value_length as usize)?);
-    let row = Row { key: key.into(), kind, value: value.into(), expiry, gaps: None };
+    let row = Row { key: key.into(), kind, value: value.into(), expiry, ..Row::default() };
     (kind == Kind::String || Fields::new(value).is_whole()).then_some(row)
 }

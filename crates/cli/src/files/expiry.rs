@@ -10,6 +10,7 @@ use super::gaps::ExpiryGap;
 
 pub const TTL: &str = "ttl_seconds";
 pub const EXPIRES: &str = "expires_at_ms";
+pub const FIELD_EXPIRES: &str = "field_expires_at_ms";
 
 /// In September 2001. Today's time in seconds is below it, and so are the digits of a date and a
 /// minute. Either would drop the key in silence.
@@ -40,6 +41,14 @@ pub fn parse(
         _ => ExpiryGap::Stated,
     };
     Ok((expiry, gap))
+}
+
+/// A point in time. The store takes later ones than a file may have, so a dump may have those too.
+pub fn time(millis: &[u8], is_dumped: bool) -> Result<Option<UnixMillis>> {
+    match whole_number(EXPIRES, millis)? {
+        Some(at @ EARLIEST_MILLIS..) if is_dumped => Ok(Some(UnixMillis(at))),
+        at => of_fields(b"", millis).map(|_| at.map(UnixMillis)),
+    }
 }
 
 fn of_fields(ttl_seconds: &[u8], expires_at_ms: &[u8]) -> Result<Expiry> {

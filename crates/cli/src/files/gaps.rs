@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::Result;
 use hotshard_format::fields::Fields;
 use hotshard_format::record::{Content, Kind};
 use hotshard_format::write::{Expiry, parse_counter};
@@ -13,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::doubts::is_stand_in;
 use super::expiry::TTL;
-use super::{Row, quoted};
+use super::{Notes, Place, Row, Rows, quoted};
 
 /// The most names that are learnt. A file with that many is taken to have all names.
 const MOST_NAMES: usize = 1 << 16;
@@ -21,7 +22,7 @@ const MOST_NAMES: usize = 1 << 16;
 /// What a row of text may lack. A row of a dump lacks nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Gaps {
-    pub line: u64,
+    pub at: Place,
     /// It has no value, and is to be skipped.
     pub value: bool,
     /// It has fewer columns than the header, so those that it has may have shifted.
@@ -61,6 +62,15 @@ fn add(names: &mut BTreeSet<u64>, name: u64) {
 }
 
 impl Columns {
+    /// Reads to the end.
+    pub fn of(rows: &mut dyn Rows) -> Result<Self> {
+        let (mut columns, mut notes) = (Self::default(), Notes::default());
+        while let Some(mut row) = rows.next_row(&mut notes)? {
+            columns.compare(&mut row);
+        }
+        Ok(columns)
+    }
+
     /// Learns from the row, and marks what it lacks of all that has been learnt.
     pub fn compare(&mut self, row: &mut Row) {
         let Some(gaps) = &mut row.gaps else { return };
@@ -105,13 +115,29 @@ impl Row<'_> {
 
     /// Whether there is a live key that it could [harm](Self::harm_to).
     pub fn may_harm(&self) -> bool {
-        self.gaps
-            .is_some_and(|it| it.columns || it.fields || it.digits || it.expiry == ExpiryGap::Blank)
+        let gaps = self.gaps.unwrap_or_default();
+        match self.merges {
+            _ if self.deletes() => gaps.columns,
+            // Fields that fail on a string would not stop the change of expiry that goes with them.
+            true if self.kind == Kind::Hash && self.expiry != Expiry::Keep => true,
+            true => gaps.columns || gaps.digits,
+            false => gaps.columns || gaps.digits || gaps.fields || gaps.expiry == ExpiryGap::Blank,
+        }
+    }
+
+    /// The harm of merging it into a key of the other kind.
+    pub fn clash(&self) -> String {
+        let (own, other) =
+            if self.kind == Kind::Hash { ("fields", "a string") } else { ("a value", "a hash") };
+        format!(
+            "{own} cannot be merged into {}, which holds {other}. Mend the row",
+            quoted(&self.key)
+        )
     }
 
     /// What the row would take from its key that the file's author may not have meant it to.
     pub fn harm_to(&self, live: Content<'_>) -> Option<String> {
-        let (gaps, key) = (self.gaps?, quoted(&self.key));
+        let (gaps, key) = (self.gaps.unwrap_or_default(), quoted(&self.key));
         let spoils = |new: &[u8], old: &[u8]| {
             (gaps.digits && parse_counter(old).is_some() && is_stand_in(new)).then(|| {
                 let (new, old) = (quoted(new), quoted(old));
@@ -123,6 +149,7 @@ impl Row<'_> {
         };
         let loses_expiry = live.expires.is_some() && self.expiry == Expiry::Never;
         match (self.kind, live.kind) {
+            (own, other) if self.merges && own != other => Some(self.clash()),
             _ if gaps.columns && (live.value != &*self.value || loses_expiry) => Some(format!(
                 "the row has fewer fields than the header, and would give {key} the value {} and \
                  {} expiry. Give it all its fields",
@@ -138,7 +165,7 @@ impl Row<'_> {
                 let new = BTreeMap::from_iter(Fields::new(&self.value).iter());
                 Fields::new(live.value).iter().find_map(|(name, old)| match new.get(name) {
                     Some(new) => spoils(new, old),
-                    None => gaps.fields.then(|| {
+                    None => (gaps.fields && !self.merges).then(|| {
                         let (name, old) = (quoted(name), quoted(old));
                         format!(
                             "the field {name} is missing, so {key} would lose its value {old}. \

@@ -1,10 +1,10 @@
 //! Values that a file does not have, in the ways in which exporters say so.
 
 use anyhow::{Context, Result, bail};
-use hotshard_format::fields::Fields;
-use hotshard_format::record::Kind;
+use base64::prelude::{BASE64_STANDARD, Engine};
 
-use super::{Options, Row, quoted};
+use super::members::Bytes;
+use super::{Options, quoted};
 
 /// The spellings that nobody would choose as a key either. MySQL, Hive and PostgreSQL write the first.
 pub const PLACEHOLDERS: [&[u8]; 8] =
@@ -43,29 +43,69 @@ const LONGEST: usize = 9;
 
 pub const SKIP_HINT: &str = "or pass --skip-missing to leave such keys as they are";
 
-/// Whether the row has a value, and one for each field. If not, that is an error unless such rows
-/// are to be skipped.
-pub fn has_values(row: &Row, options: &Options) -> Result<bool> {
-    let check = |value: &[u8]| {
-        if !is_missing(value) || options.literal.iter().any(|text| text.as_bytes() == value) {
-            return Ok(true);
+/// One value, as its file has it.
+#[derive(Default)]
+pub enum Cell<'a> {
+    #[default]
+    Null,
+    Text(Bytes<'a>),
+    /// Not yet decoded, since a word such as `NULL` is valid base64 too.
+    Base64(Bytes<'a>),
+    Binary(Bytes<'a>),
+}
+
+impl<'a> Cell<'a> {
+    pub fn as_written(&self) -> &[u8] {
+        match self {
+            Self::Null => b"",
+            Self::Text(bytes) | Self::Base64(bytes) | Self::Binary(bytes) => bytes,
         }
-        if options.skip_missing {
-            return Ok(false);
-        }
-        bail!(
-            "the value {} is what an export writes for a missing one. Fill it in, {SKIP_HINT}, or \
-             --literal='{}' to store it as text",
-            quoted(value),
-            String::from_utf8_lossy(value).replace('\'', r"'\''")
-        )
-    };
-    if row.kind == Kind::String {
-        return check(&row.value);
     }
-    Fields::new(&row.value).iter().try_fold(true, |so_far, (name, value)| {
-        Ok(check(value).with_context(|| format!("the field {}", quoted(name)))? && so_far)
-    })
+
+    pub fn into_written(self) -> Option<Bytes<'a>> {
+        match self {
+            Self::Null => None,
+            Self::Text(bytes) | Self::Base64(bytes) | Self::Binary(bytes) => Some(bytes),
+        }
+    }
+
+    pub fn looks_missing(&self) -> bool {
+        match self {
+            Self::Null => true,
+            // Some writers give text this type. In other bytes, zeros and spaces are no padding.
+            Self::Binary(bytes) => {
+                bytes.is_empty()
+                    || bytes.iter().all(|it| it.is_ascii_graphic() && !b"\"'".contains(it))
+                        && is_missing(bytes)
+            }
+            Self::Text(text) | Self::Base64(text) => is_missing(text),
+        }
+    }
+
+    /// The bytes to store. It is an error if they are missing, unless such values are to be skipped.
+    pub fn present(self, is_exact: bool, options: &Options) -> Result<Option<Bytes<'a>>> {
+        let is_literal = || options.literal.iter().any(|it| it.as_bytes() == self.as_written());
+        let is_real = is_exact || !self.looks_missing() || is_literal();
+        match self {
+            Self::Base64(text) if is_real => Ok(Some(from_base64(&text)?)),
+            Self::Text(bytes) | Self::Binary(bytes) if is_real => Ok(Some(bytes)),
+            _ if options.skip_missing => Ok(None),
+            Self::Null => bail!("the value is null or missing. Fill it in, {SKIP_HINT}"),
+            _ => bail!(
+                "the value {} is what an export writes for a missing one. Fill it in, {SKIP_HINT}, \
+                 or --literal='{}' to store it as text",
+                quoted(self.as_written()),
+                String::from_utf8_lossy(self.as_written()).replace('\'', r"'\''")
+            ),
+        }
+    }
+}
+
+/// Spark and the databases break long base64 into lines.
+pub fn from_base64(text: &[u8]) -> Result<Bytes<'static>> {
+    let joined = Vec::from_iter(text.iter().copied().filter(|byte| !b"\r\n".contains(byte)));
+    let complaint = || format!("{} is not standard base64", quoted(text));
+    Ok(BASE64_STANDARD.decode(joined).with_context(complaint)?.into())
 }
 
 /// Padding and a further pair of quotes make no difference.

@@ -1,29 +1,39 @@
 //! The files that `load` reads and `dump` writes. Each is streamed, one row at a time.
 
+mod columns;
+pub mod compression;
 mod csv;
 mod doubts;
 pub mod dump;
 mod expiry;
+pub mod folders;
 mod format;
 mod gaps;
-mod jsonl;
+pub mod jsonl;
+mod members;
 mod missing;
+mod parquet;
 pub mod parts;
 mod text;
 
 use std::borrow::Cow;
+use std::fmt;
+use std::fs::File;
 use std::io::{BufReader, Chain, Cursor, Read};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use hotshard_control::Era;
 use hotshard_format::fields::Fields;
 use hotshard_format::record::Kind;
 use hotshard_format::write::{Error, Expiry};
 use hotshard_format::{MAX_KEY, MAX_VALUE};
+use indicatif::ProgressBar;
 
+use self::columns::ColumnOptions;
 use self::csv::CsvOptions;
 pub use self::doubts::{Notes, quoted};
-pub use self::format::Format;
+pub use self::format::{Format, extension};
 pub use self::gaps::{Columns, Gaps};
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -41,6 +51,9 @@ pub struct Options {
     /// The file's format [default: by its first bytes, else jsonl if named so, else csv]
     #[arg(long)]
     pub format: Option<Format>,
+    /// Set only a row's fields, and keep the hash's others. An expiry stays unless the row has one
+    #[arg(long)]
+    pub merge: bool,
     /// Leave a key as it is if its row's value is missing, as an empty one, NULL, \N or NaN is
     #[arg(long, conflicts_with = "as_written")]
     pub skip_missing: bool,
@@ -52,19 +65,48 @@ pub struct Options {
     #[arg(long)]
     pub as_written: bool,
     #[command(flatten)]
+    columns: ColumnOptions,
+    #[command(flatten)]
     csv: CsvOptions,
 }
 
+/// Where a row is in its file, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    #[default]
+    InDump,
+    Line(u64),
+    Row(u64),
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::InDump => write!(formatter, "in the dump"),
+            Self::Line(number) => write!(formatter, "line {number}"),
+            Self::Row(number) => write!(formatter, "row {number}"),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the file is empty")]
+pub struct Empty;
+
 /// One key with what it is to hold.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Row<'a> {
     pub key: Cow<'a, [u8]>,
     pub kind: Kind,
     /// A string's bytes, or a hash's encoded fields.
     pub value: Cow<'a, [u8]>,
     pub expiry: Expiry,
-    /// For a row of text.
+    /// It is laid over what the key holds, and does not replace it.
+    pub merges: bool,
+    /// For a row that is not from a dump.
     pub gaps: Option<Gaps>,
+    /// For one that is, unless the dump is too old to have one.
+    pub era: Option<Era>,
 }
 
 impl Row<'_> {
@@ -74,22 +116,22 @@ impl Row<'_> {
         Ok(self)
     }
 
-    /// Looks a row of text over for what its author cannot have meant.
-    fn screened(mut self, line: u64, options: &Options, notes: &mut Notes) -> Result<Self> {
-        let mut gaps = Gaps { line, ..self.gaps.unwrap_or_default() };
-        if !options.as_written {
-            doubts::refuse_spoilt_key(&self.key)?;
-            gaps.value = gaps.value || !missing::has_values(&self, options)?;
-            gaps.digits = self.values().any(doubts::may_be_spoilt_counter);
-            if gaps.value {
-                let key = || format!("line {line}: the key {}", quoted(&self.key));
-                notes.add(key, "lacks a value, and is left as it is; so are others like it");
-            } else {
-                doubts::note_row(&self, line, notes);
-            }
+    /// As in the store, a hash with no fields does not exist.
+    pub fn deletes(&self) -> bool {
+        self.kind == Kind::Hash && self.value.is_empty()
+    }
+
+    pub fn merge(&mut self) {
+        self.merges = !self.deletes();
+        let is_stated = self.gaps.is_some_and(|gaps| gaps.expiry == gaps::ExpiryGap::Stated);
+        if self.expiry == Expiry::Never && !is_stated {
+            self.expiry = Expiry::Keep;
         }
-        self.gaps = Some(gaps);
-        self.within_limits()
+    }
+
+    /// Whether it is from a dump that was not made in this era.
+    pub fn predates(&self, era: Option<Era>) -> bool {
+        self.gaps.is_none() && self.era != era
     }
 
     /// A string's value, or those of a hash's fields.
@@ -106,25 +148,41 @@ impl Row<'_> {
 pub trait Rows {
     /// The next row, or `None` at a proper end. An error says where the fault is.
     fn next_row(&mut self, notes: &mut Notes) -> Result<Option<Row<'_>>>;
-
-    /// Whether it is a dump that was not made in this era.
-    fn predates(&self, _: Option<hotshard_control::Era>) -> bool {
-        false
-    }
 }
 
-/// Starts reading.
+/// Starts reading a file, and shows on the bar how many of its bytes have been read.
+pub fn open_path(
+    path: &Path,
+    options: &Options,
+    notes: &mut Notes,
+    bar: &ProgressBar,
+) -> Result<Box<dyn Rows>> {
+    let input = peek(File::open(path)?, format::HEAD_BYTES)?;
+    let found = Format::of_binary(head(&input)).unwrap_or_default();
+    if path.is_file() && options.format.or(found) == Some(Format::Parquet) {
+        let file = input.into_inner().1;
+        return Ok(Box::new(parquet::Reader::new(file, options, notes, bar.clone())?));
+    }
+    open(bar.wrap_read(input), path, options, notes)
+}
+
+/// Starts reading a stream.
 pub fn open<'a>(
     input: impl Read + 'a,
     path: &Path,
     options: &Options,
     notes: &mut Notes,
 ) -> Result<Box<dyn Rows + 'a>> {
-    let input = peek(input, format::HEAD_BYTES)?;
-    ensure!(!head(&input).is_empty(), "the file is empty");
+    let input = peek(compression::unpacked(input)?, format::HEAD_BYTES)?;
     let chosen = options.format.or(Format::of_binary(head(&input))?);
-    if chosen.unwrap_or_else(|| Format::named_by(path)) == Format::Dump {
-        return Ok(Box::new(dump::Reader::new(input)?));
+    match chosen.unwrap_or_else(|| Format::named_by(path)) {
+        Format::Dump => return Ok(Box::new(dump::Reader::new(input)?)),
+        Format::Parquet if chosen.is_some() => bail!(
+            "this is a Parquet file, which is read from its end. Give its path, with no pipe and no \
+             compression around it"
+        ),
+        Format::Parquet => bail!("this is not a Parquet file, or its start is damaged"),
+        Format::Csv | Format::Jsonl => ensure!(!head(&input).is_empty(), Empty),
     }
     let input = peek(text::decoded(input), format::HEAD_BYTES)?;
     Ok(match chosen.map_or_else(|| Format::of_text(head(&input), path), Ok)? {

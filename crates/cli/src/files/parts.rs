@@ -36,7 +36,8 @@ pub fn check(path: &Path, parts: u64, options: &Options, bar: &ProgressBar) -> O
 fn format_in_utf8(path: &Path, options: &Options) -> Result<Format> {
     let input = peek(File::open(path)?, format::HEAD_BYTES)?;
     let chosen = options.format.or(Format::of_binary(head(&input))?);
-    let is_text = chosen.unwrap_or_else(|| Format::named_by(path)) != Format::Dump;
+    let is_text =
+        matches!(chosen.unwrap_or_else(|| Format::named_by(path)), Format::Csv | Format::Jsonl);
     let marked = Encoding::for_bom(head(&input));
     anyhow::ensure!(is_text && marked.is_none_or(|(it, _)| it == UTF_8), "it cannot be cut");
     let input = peek(text::decoded(input), format::HEAD_BYTES)?;
@@ -79,9 +80,5 @@ fn check_part(
             Box::new(csv::Reader::new(start, options, &mut notes)?.skip_to(input)?)
         }
     };
-    let mut columns = Columns::default();
-    while let Some(mut row) = rows.next_row(&mut notes)? {
-        columns.compare(&mut row);
-    }
-    Ok(columns)
+    Columns::of(&mut *rows)
 }

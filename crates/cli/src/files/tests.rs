@@ -8,6 +8,7 @@ use proptest::prelude::*;
 use super::*;
 
 mod missing;
+mod pipelines;
 
 #[derive(Parser)]
 struct Flags {
@@ -23,13 +24,17 @@ fn read(line: &str, content: impl AsRef<[u8]>) -> Result<Vec<Row<'static>>, Stri
 fn read_noting(line: &str, content: &[u8], notes: &mut Notes) -> Result<Vec<Row<'static>>> {
     let name = Path::new(line.split(' ').next().unwrap());
     let mut rows = open(content, name, &Flags::parse_from(line.split(' ')).options, notes)?;
+    all_of(&mut *rows, notes)
+}
+
+fn all_of(rows: &mut dyn Rows, notes: &mut Notes) -> Result<Vec<Row<'static>>> {
     let own = |it: Row| Row { kind: it.kind, ..row(&it.key, &it.value, it.expiry) };
     std::iter::from_fn(|| rows.next_row(notes).map(|it| it.map(own)).transpose()).collect()
 }
 
 fn row(key: impl AsRef<[u8]>, value: impl AsRef<[u8]>, expiry: Expiry) -> Row<'static> {
     let (key, value) = (key.as_ref().to_vec().into(), value.as_ref().to_vec().into());
-    Row { key, kind: Kind::String, value, expiry, gaps: None }
+    Row { key, kind: Kind::String, value, expiry, ..Row::default() }
 }
 
 fn hash(key: &str, fields: &[(&str, &str)], expiry: Expiry) -> Row<'static> {
@@ -168,8 +173,8 @@ fn a_bad_file_is_reported_with_its_line_and_cause() {
         ("a.csv", b"key,value,ttl_seconds\na,1,1800000000\n", "line 2: ttl_seconds is 1800000000,"),
         ("a.csv", b"key,value,ttl_seconds\na,1200,60\nb,12", "line 3: the file seems cut short"),
         ("-", b"*3\r\n$3\r\nSET\r\n$1\r\na\r\n$1\r\n1\r\n", "these are Redis commands"),
-        ("a.csv --format csv", b"\x1f\x8b\x08\0", "this is a gzip file"),
-        ("a.dump", b"\x28\xb5\x2f\xfd\x04", "this is a zstd file"),
+        ("a.csv --format csv", b"\x1f\x8b\x08\0", "cannot read: the gzip file is damaged or cut"),
+        ("a.dump", b"\x28\xb5\x2f\xfd\x04", "cannot read: the zstd file is damaged or cut"),
         ("- --no-header", b"PAR1\x15\x04,\x15", "this is a Parquet file"),
         ("a.rdb", b"REDIS0011\xfa\tredis-ver", "this is a Redis or Valkey RDB file"),
         ("a.xlsx", b"PK\x03\x04\x14\0", "this is an xlsx"),

@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, value_name = "TEXT", num_args = 1.., required = true)]
     prefix: Vec<String>,
     /// Keep only this one of N parts of those keys, so that N ledgers share them out
-    #[arg(long, value_name = "I/N", default_value = "1/1", value_parser = part)]
+    #[arg(long, value_name = "I/N", default_value = "1/1", value_parser = settings::part)]
     part: (NonZeroU32, NonZeroU32),
     /// For how long changes are kept. Values are kept for good
     #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
@@ -46,12 +46,6 @@ pub struct Args {
     advertise: Option<String>,
     #[command(flatten)]
     common: Common,
-}
-
-fn part(text: &str) -> Result<(NonZeroU32, NonZeroU32), &'static str> {
-    let parse = |(part, parts): (&str, &str)| Some((part.parse().ok()?, parts.parse().ok()?));
-    let part = text.split_once('/').and_then(parse).filter(|(part, parts)| part <= parts);
-    part.ok_or("expected a part such as 2/3, counted from 1")
 }
 
 pub fn run(mut args: Args) -> Result<()> {

@@ -4,16 +4,14 @@
 //! keys that the cluster has lost since, so it is kept beside the new one.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Read};
+use std::io::ErrorKind;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hotshard_control::Era;
 use tempfile::NamedTempFile;
 
-use crate::files::dump::{MAGIC, Reader};
-
-const KEPT: &str = "kept-";
+use crate::files::dump::{Earlier, KEPT};
 
 /// A file that takes its place only once it is whole and on disk.
 pub struct Draft {
@@ -26,9 +24,10 @@ impl Draft {
         let mut path = path::absolute(path)?;
         if path.exists() {
             ensure!(path.is_file(), "it is not a regular file; use - to write to standard output");
-            let mut head = Vec::new();
-            File::open(&path)?.take(MAGIC.len() as u64).read_to_end(&mut head)?;
-            ensure!(MAGIC.starts_with(&head), "it exists and is not a dump");
+            ensure!(
+                Earlier::of(File::open(&path)?)? != Earlier::Other,
+                "it exists and is not a dump"
+            );
             path = path.canonicalize()?;
         }
         let folder = path.parent().context("it has no folder")?;
@@ -55,8 +54,7 @@ impl Draft {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
             opened => opened?,
         };
-        let holds_keys = earlier.metadata()?.len() > MAGIC.len() as u64;
-        Ok(holds_keys && !Reader::new(earlier).is_ok_and(|dump| dump.era == Some(era)))
+        Ok(![Earlier::Empty, Earlier::Dump(Some(era))].contains(&Earlier::of(earlier)?))
     }
 }
 

@@ -11,6 +11,8 @@ use hotshard_client::Expiry;
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::files::Row;
+
 /// For all streams together. They take about 300 MB.
 const MOST_KEYS: usize = 28_000_000;
 const FATE_BITS: u32 = 2;
@@ -23,12 +25,14 @@ pub enum Fate {
     Expired,
     /// The key had a value, and was left as it was.
     Existed,
+    Deleted,
 }
 
 impl Fate {
-    pub fn of_storing(expiry: Expiry) -> Self {
+    pub fn of_storing(row: &Row) -> Self {
         let now = || UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        match expiry {
+        match row.expiry {
+            _ if row.deletes() => Self::Deleted,
             Expiry::At(at) if u128::from(at.0) <= now() => Self::Expired,
             _ => Self::Stored,
         }
@@ -38,7 +42,7 @@ impl Fate {
 /// The number of distinct keys with each fate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counts {
-    keys: [u64; 3],
+    keys: [u64; 4],
     /// Repeats were counted in a sample of the keys.
     pub is_estimate: bool,
 }
@@ -94,8 +98,8 @@ pub struct Census {
     /// It follows the keys whose hashes end in this many zero bits.
     halvings: u32,
     /// By fate: all rows, and those that another row of their key makes moot.
-    rows: [u64; 3],
-    moot: [u64; 3],
+    rows: [u64; 4],
+    moot: [u64; 4],
 }
 
 impl Census {
@@ -118,7 +122,7 @@ impl Census {
         let row = Seen::new(hash, fate);
         let moot = match fate {
             Fate::Existed => (!self.seen.insert(row)).then_some(row),
-            Fate::Stored | Fate::Expired => self.seen.replace(row),
+            Fate::Stored | Fate::Expired | Fate::Deleted => self.seen.replace(row),
         };
         if let Some(moot) = moot {
             self.moot[moot.fate()] += 1 << self.halvings;
@@ -154,13 +158,13 @@ mod tests {
         use Fate::*;
         let rows = [(1, Stored), (2, Expired), (1, Expired), (2, Stored), (2, Existed)];
         let counts = count(10, rows.into_iter().chain([(3, Existed), (3, Existed), (4, Stored)]));
-        assert_eq!(counts, Counts { keys: [2, 1, 1], is_estimate: false });
+        assert_eq!(counts, Counts { keys: [2, 1, 1, 0], is_estimate: false });
     }
 
     #[test]
     fn past_its_bound_it_estimates_only_the_repeats() {
         let distinct = count(4000, (0..100_000).map(|key| (key, Fate::Stored)));
-        assert_eq!(distinct, Counts { keys: [100_000, 0, 0], is_estimate: true });
+        assert_eq!(distinct, Counts { keys: [100_000, 0, 0, 0], is_estimate: true });
         let repeating = count(4000, (0..130_000).map(|row| (row % 100_000, Fate::Stored)));
         assert!(repeating.of(Fate::Stored).abs_diff(100_000) < 3000, "{repeating:?}");
     }

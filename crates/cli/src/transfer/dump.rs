@@ -2,41 +2,72 @@
 
 use std::ffi::OsString;
 use std::io::{self, IsTerminal, Write};
+use std::iter::StepBy;
+use std::num::{NonZeroU32, NonZeroU64};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hotshard_client::{Done, Entry, Error, Job, Page, REQUEST_LIMIT, Store};
 use hotshard_control::Era;
 use hotshard_format::record::Record;
 use indicatif::ProgressBar;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::backup::Draft;
 use super::census::{Census, Counts, Fate};
 use super::losses::Outset;
+use super::pace::Pace;
 use super::summary::Summary;
 use super::{Membership, PAUSE, Progress, allow_retry, flush_and_wait, join_all};
 use super::{pipeline, progress_bar};
-use crate::files::Notes;
+use crate::files::compression::{Packing, plain_name};
 use crate::files::dump::Writer;
+use crate::files::{self, Notes, extension, jsonl};
 use crate::output::{Output, note};
 use crate::signals::Stop;
-use crate::stdio;
+use crate::{settings, stdio};
 
-const PAGE_KEYS: u32 = 500;
+const PAGE_KEYS: u64 = 500;
+/// With `--rate`, pages are so small that a second has this many.
+const PACE_STEPS: u64 = 100;
 /// How many shards each stream reads at once.
 const PAGES_IN_FLIGHT: usize = 8;
 const QUEUED_PAGES: usize = 16;
 
+/// Names that promise what `dump` does not write.
+const OTHER_FORMATS: [&str; 14] = [
+    "csv", "tsv", "txt", "parquet", "orc", "avro", "xlsx", "rdb", "zip", "tar", "xz", "bz2", "lz4",
+    "snappy",
+];
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Format {
+    /// Binary, with checksums
+    Dump,
+    /// JSON Lines, which other programs can read too
+    Jsonl,
+}
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The file to write; - for standard output. An earlier dump is replaced only by a whole one,
-    /// and is kept as FILE.kept-N if data may have been lost since
+    /// and is kept as FILE.kept-N if data may have been lost since. A name that ends in .gz or
+    /// .zst is compressed
     file: PathBuf,
+    /// The file's format [default: jsonl if it is named so, else dump]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Save only this one of N parts of the keys. Each part can be run, and run again, by itself
+    #[arg(long, value_name = "I/N", default_value = "1/1", value_parser = settings::part)]
+    part: (NonZeroU32, NonZeroU32),
+    /// The most keys to read each second, to spare a cluster that is serving traffic
+    #[arg(long, value_name = "KEYS")]
+    rate: Option<NonZeroU64>,
     /// Save only the keys that begin with this. Can be given several times
     #[arg(long, value_name = "TEXT")]
     prefix: Vec<OsString>,
@@ -46,9 +77,30 @@ pub struct Args {
     output: Output,
 }
 
+impl Args {
+    fn format(&self) -> Result<Format> {
+        let kind = extension(&plain_name(&self.file));
+        match self.format {
+            Some(format) => Ok(format),
+            None if files::Format::named_by(&self.file) == files::Format::Jsonl => {
+                Ok(Format::Jsonl)
+            }
+            None if OTHER_FORMATS.contains(&kind.as_str()) => bail!(
+                "dump writes no .{kind} files. End the name in .jsonl for text that other programs \
+                 can read, or in .dump for a backup, and add .gz or .zst to compress it"
+            ),
+            None => Ok(Format::Dump),
+        }
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
+    let is_text = args.format()? == Format::Jsonl;
     if args.file == Path::new("-") {
-        ensure!(!io::stdout().is_terminal(), "a dump is binary; name a file or use a pipe");
+        ensure!(
+            is_text || !io::stdout().is_terminal(),
+            "a dump is binary; name a file or use a pipe"
+        );
         ensure!(!args.output.json, "--json needs standard output, so the dump must go to a file");
         let output = stdio::as_file(io::stdout()).context("cannot write to standard output")?;
         let (summary, _) = dump(&args, &output)?;
@@ -82,9 +134,16 @@ fn dump(args: &Args, output: impl Write) -> Result<(Summary, Era)> {
     let guests = args.membership.join()?;
     let outset = Outset::note(&args.membership)?;
     let era = outset.status.era.context(Error::DataLoss)?;
-    let shards = Shards { count: guests.0[0].status().shards, next: AtomicU32::new(0) };
-    let bar = progress_bar("dumping", Some(shards.count.into()))?;
-    let mut writer = Writer::new(output, era)?;
+    let (pace, (part, parts)) = (args.rate.map(Pace::new), args.part);
+    let all = (part.get() - 1..guests.0[0].status().shards).step_by(parts.get() as usize);
+    let bar = progress_bar("dumping", Some(all.len() as u64))?;
+    let page_keys = pace.as_ref().map_or(PAGE_KEYS, |it| it.step(PACE_STEPS).min(PAGE_KEYS)) as u32;
+    let shards = Shards { left: Mutex::new(all), page_keys };
+    let mut output = Packing::new(output, &args.file)?;
+    let mut writer = match args.format()? {
+        Format::Dump => Sink::Dump(Writer::new(output.writer(), era)?),
+        Format::Jsonl => Sink::Jsonl(output.writer(), era),
+    };
     let (progress, counts) = thread::scope(|scope| {
         let (sender, pages) = mpsc::sync_channel(QUEUED_PAGES);
         let (shards, bar) = (&shards, &bar);
@@ -94,30 +153,62 @@ fn dump(args: &Args, output: impl Write) -> Result<(Summary, Era)> {
         };
         let senders = std::iter::repeat_n(sender, guests.0.len());
         let streams = guests.0.iter().zip(senders).map(start).collect();
-        let written = write_pages(pages, &mut writer, bar, &stop);
+        let written = write_pages(pages, &mut writer, pace, bar, &stop);
         let scanned = join_all(streams);
         written.and_then(|progress| Ok((progress, scanned?)))
     })?;
     // A key that was lost and then given up fails no page.
     ensure!(outset.is_same_era()?, "data was lost while the dump ran");
     writer.finish()?;
+    output.finish()?;
     Ok((Summary::new(progress, counts).timed(start.elapsed()), era))
 }
 
+enum Sink<W> {
+    Dump(Writer<W>),
+    Jsonl(W, Era),
+}
+
+impl<W: Write> Sink<W> {
+    fn add(&mut self, record: Record) -> io::Result<()> {
+        match self {
+            Self::Dump(writer) => writer.add(record),
+            Self::Jsonl(output, era) => jsonl::dump::write(output, record, *era),
+        }
+    }
+
+    fn finish(self) -> io::Result<()> {
+        match self {
+            Self::Dump(writer) => writer.finish(),
+            Self::Jsonl(mut output, _) => output.flush(),
+        }
+    }
+}
+
+/// What is to be saved of a page, and how many keys it had.
+#[derive(Default)]
+struct Sifted {
+    entries: Vec<Entry>,
+    read: u64,
+}
+
 fn write_pages(
-    pages: Receiver<Result<Vec<Entry>>>,
-    writer: &mut Writer<impl Write>,
+    pages: Receiver<Result<Sifted>>,
+    writer: &mut Sink<impl Write>,
+    mut pace: Option<Pace>,
     bar: &ProgressBar,
     stop: &Stop,
 ) -> Result<Progress> {
     let mut progress = Progress::default();
     for page in pages {
         ensure!(!stop.is_requested(), "interrupted");
-        for Entry { key, kind, value, expires } in page? {
+        let Sifted { entries, read } = page?;
+        for Entry { key, kind, value, expires } in entries {
             writer.add(Record { key: &key, kind, value: &value, expires, ..Record::default() })?;
             progress.add(&key, &value);
         }
         progress.show(bar);
+        pace.iter_mut().for_each(|pace| pace.wait_after(read));
     }
     Ok(progress)
 }
@@ -129,27 +220,21 @@ struct Sieve<'a> {
 }
 
 impl Sieve<'_> {
-    fn pass(&mut self, mut entries: Vec<Entry>) -> Vec<Entry> {
+    fn pass(&mut self, mut entries: Vec<Entry>) -> Sifted {
+        let read = entries.len() as u64;
         if !self.prefixes.is_empty() {
             let prefixes = self.prefixes.iter().map(|prefix| prefix.as_encoded_bytes());
             entries.retain(|entry| prefixes.clone().any(|prefix| entry.key.starts_with(prefix)));
         }
         entries.iter().for_each(|entry| self.census.add(Census::hash(&entry.key), Fate::Stored));
-        entries
+        Sifted { entries, read }
     }
 }
 
 /// Hands each shard to one stream.
 struct Shards {
-    count: u32,
-    next: AtomicU32,
-}
-
-impl Shards {
-    fn take(&self) -> Option<u32> {
-        let after = |next| (next < self.count).then_some(next + 1);
-        self.next.fetch_update(Ordering::Relaxed, Ordering::Relaxed, after).ok()
-    }
+    left: Mutex<StepBy<Range<u32>>>,
+    page_keys: u32,
 }
 
 /// The next page of a shard, and since when it has been failing.
@@ -169,7 +254,7 @@ fn scan(
     store: &Store,
     shards: &Shards,
     mut sieve: Sieve,
-    pages: &SyncSender<Result<Vec<Entry>>>,
+    pages: &SyncSender<Result<Sifted>>,
     bar: &ProgressBar,
 ) -> Result<Counts> {
     let mut pipeline = pipeline(store);
@@ -178,7 +263,7 @@ fn scan(
     let (mut due, mut results) = (Vec::new(), Vec::new());
     loop {
         while asked.len() + due.len() < PAGES_IN_FLIGHT
-            && let Some(shard) = shards.take()
+            && let Some(shard) = shards.left.lock().next()
         {
             due.push((shard.into(), Bookmark::at(Page::cursor_of_shard(shard))));
         }
@@ -186,7 +271,7 @@ fn scan(
             thread::sleep(PAUSE);
         }
         for (shard, bookmark) in due.drain(..) {
-            let job = Job::Scan { cursor: bookmark.cursor, count: PAGE_KEYS };
+            let job = Job::Scan { cursor: bookmark.cursor, count: shards.page_keys };
             pipeline.submit(shard, job, REQUEST_LIMIT);
             asked.insert(shard, bookmark);
         }
@@ -208,7 +293,7 @@ fn scan(
                 Err(error) => {
                     let allowed = allow_retry(error, &mut bookmark.failing_since);
                     due.push((shard, bookmark));
-                    let entries = allowed.map(|()| Vec::new());
+                    let entries = allowed.map(|()| Sifted::default());
                     entries.with_context(|| format!("cannot read shard {shard}"))
                 }
             };

@@ -10,7 +10,7 @@ use super::census::{Counts, Fate};
 use crate::files::Notes;
 use crate::output::short;
 
-/// `rows` is the sum of the five counts that follow it.
+/// `rows` is the sum of the six counts that follow it.
 #[derive(Default, Serialize)]
 pub struct Summary {
     rows: u64,
@@ -20,6 +20,8 @@ pub struct Summary {
     expired: u64,
     /// Keys that had a value already, and were left as they were.
     existed: u64,
+    /// Keys that are absent, because a row said so.
+    deleted: u64,
     /// Rows that count for nothing, because another has the same key.
     repeated: u64,
     /// Rows that were left out for lack of a value.
@@ -35,10 +37,14 @@ pub struct Summary {
 
 impl Summary {
     pub(super) fn new(Progress { rows, bytes }: Progress, counts: Counts) -> Self {
-        let [keys, expired, existed] =
-            [Fate::Stored, Fate::Expired, Fate::Existed].map(|fate| counts.of(fate));
-        let (repeated, exact) = (rows - keys - expired - existed, !counts.is_estimate);
-        Self { rows, keys, expired, existed, repeated, exact, bytes, ..Self::default() }
+        let [keys, expired, existed, deleted] =
+            [Fate::Stored, Fate::Expired, Fate::Existed, Fate::Deleted].map(|fate| counts.of(fate));
+        let (repeated, exact) = (rows - keys - expired - existed - deleted, !counts.is_estimate);
+        Self { rows, keys, expired, existed, deleted, repeated, exact, bytes, ..Self::default() }
+    }
+
+    pub fn has_repeats(&self) -> bool {
+        self.repeated > 0
     }
 
     pub fn with_skipped(self, skipped: u64) -> Self {
@@ -80,6 +86,7 @@ impl Summary {
         let repeats = format!("repeated a key; the {winner} row of a key wins");
         let reasons = [
             (self.repeated, "row", repeats.as_str()),
+            (self.deleted, "key", "had a row that deletes it"),
             (self.expired, "key", "had expired already"),
             (self.existed, "key", "had a value already, which stays"),
             (self.skipped, "row", "had no value to store"),

@@ -9,8 +9,8 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use hotshard_client::{
-    Condition, Done, Error, Expiry, Fields, Job, Kind, Outcome, Pipeline, REQUEST_LIMIT, Store,
-    Write,
+    Condition, Done, Error, Expiry, ExpiryGuard, Fields, FieldsBuf, Job, Kind, Outcome, Pipeline,
+    REQUEST_LIMIT, Store, Write,
 };
 use rustc_hash::FxHashMap;
 
@@ -40,17 +40,19 @@ struct Head {
     bounds: [u32; 3],
     kind: Kind,
     expiry: Expiry,
+    merges: bool,
     gaps: Option<Gaps>,
+    file: usize,
 }
 
 impl Batch {
-    pub fn push(&mut self, hash: u64, row: &Row) {
+    pub fn push(&mut self, hash: u64, file: usize, row: &Row) {
         let bounds = [&[][..], &row.key, &row.value].map(|part| {
             self.bytes.extend_from_slice(part);
             self.bytes.len() as u32
         });
-        let &Row { kind, expiry, gaps, .. } = row;
-        self.rows.push(Head { hash, bounds, kind, expiry, gaps });
+        let &Row { kind, expiry, merges, gaps, .. } = row;
+        self.rows.push(Head { hash, bounds, kind, expiry, merges, gaps, file });
     }
 
     pub fn weight(&self) -> usize {
@@ -68,16 +70,36 @@ impl Batch {
 struct Held {
     batch: Rc<Batch>,
     index: u32,
-    /// Its key has been looked at, and it goes as a plain put.
-    is_harmless: bool,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Fresh,
+    /// Its key has been looked at, and it does no harm.
+    Harmless,
+    /// It cannot be merged into its key, and replaces it.
+    Replacing,
 }
 
 impl Held {
     fn row(&self) -> Row<'_> {
-        let Head { bounds, kind, expiry, gaps, .. } = self.batch.rows[self.index as usize];
+        let Head { bounds, kind, expiry, merges, gaps, .. } = self.batch.rows[self.index as usize];
         let part =
             |nth: usize| self.batch.bytes[bounds[nth] as usize..bounds[nth + 1] as usize].into();
-        Row { key: part(0), kind, value: part(1), expiry, gaps: gaps.filter(|_| !self.is_harmless) }
+        let merges = merges && self.stage != Stage::Replacing;
+        Row { key: part(0), kind, value: part(1), expiry, merges, gaps, era: None }
+    }
+
+    /// Whether it is first stored only if its key is absent, and otherwise compared with it.
+    fn looks_first(&self, live: Live<'_>) -> bool {
+        matches!(live, Live::Spare(_)) && self.stage == Stage::Fresh && self.row().may_harm()
+    }
+
+    fn spare(&self, spared: &Spared, harm: String) -> Fate {
+        let Head { file, gaps, .. } = self.batch.rows[self.index as usize];
+        spared.add(file, gaps.unwrap_or_default().at, harm);
+        Fate::Existed
     }
 
     /// Returns the bytes that this frees in the window.
@@ -93,13 +115,6 @@ pub enum Live<'a> {
     Overwrite,
     /// It is replaced, unless its row would [harm](Row::harm_to) it.
     Spare(&'a Spared),
-}
-
-impl Live<'_> {
-    /// Whether the row is first stored only if its key is absent, and otherwise compared with it.
-    fn looks_first(self, row: &Row) -> bool {
-        matches!(self, Self::Spare(_)) && row.may_harm()
-    }
 }
 
 struct Flight {
@@ -156,7 +171,7 @@ impl Writer<'_> {
         self.held_bytes += batch.weight();
         let batch = Rc::new(batch);
         for (index, &Head { hash, .. }) in (0..).zip(&batch.rows) {
-            let held = Held { batch: batch.clone(), index, is_harmless: false };
+            let held = Held { batch: batch.clone(), index, stage: Stage::Fresh };
             match self.flights.entry(hash) {
                 Entry::Vacant(vacant) => {
                     let flight = Flight {
@@ -169,7 +184,9 @@ impl Writer<'_> {
                 }
                 Entry::Occupied(occupied) => {
                     let (behind, row) = (&mut occupied.into_mut().behind, held.row());
-                    let replaces = !matches!(self.live, Live::Keep) && !self.live.looks_first(&row);
+                    let replaces = !matches!(self.live, Live::Keep)
+                        && !row.merges
+                        && !held.looks_first(self.live);
                     let is_moot = |last: &mut Held| last.row().key == row.key && replaces;
                     self.held_bytes -= behind.pop_back_if(is_moot).map_or(0, Held::end);
                     behind.push_back(held);
@@ -191,19 +208,31 @@ impl Writer<'_> {
             unreachable!("only the rows in flight are submitted");
         };
         let flight = entry.get_mut();
-        match result {
+        let looked = flight.held.looks_first(self.live);
+        // A list succeeds even if its steps fail.
+        let failure = result.as_ref().ok().and_then(|it| it.steps().find_map(Result::err));
+        let fate = match failure.map_or(result, Err) {
             Ok(outcome) => match (self.live, outcome.steps().next().and_then(Result::ok)) {
-                (Live::Spare(spared), Some(ref found)) if let Some(live) = found.inspected() => {
+                (Live::Spare(spared), Some(ref found))
+                    if looked && let Some(live) = found.inspected() =>
+                {
                     let Some(harm) = flight.held.row().harm_to(live) else {
-                        (flight.held.is_harmless, flight.failing_since) = (true, None);
+                        (flight.held.stage, flight.failing_since) = (Stage::Harmless, None);
                         flight.submit(&mut self.pipeline, hash, self.live);
                         return Ok(());
                     };
-                    spared.add(flight.held.row().gaps.unwrap_or_default().line, harm);
-                    self.fates.push((hash, Fate::Existed));
+                    flight.held.spare(spared, harm)
                 }
-                _ => self.fates.push((hash, flight.fate(&outcome))),
+                _ => flight.fate(&outcome, self.live),
             },
+            Err(Error::WrongType) if let Live::Spare(spared) = self.live => {
+                flight.held.spare(spared, flight.held.row().clash())
+            }
+            Err(Error::WrongType) if flight.held.row().merges => {
+                (flight.held.stage, flight.failing_since) = (Stage::Replacing, None);
+                flight.submit(&mut self.pipeline, hash, self.live);
+                return Ok(());
+            }
             Err(error) => {
                 allow_retry(error, &mut flight.failing_since)
                     .with_context(|| format!("cannot store {}", quoted(&flight.held.row().key)))?;
@@ -211,7 +240,8 @@ impl Writer<'_> {
                 self.retries.push_back((Instant::now() + PAUSE, hash));
                 return Ok(());
             }
-        }
+        };
+        self.fates.push((hash, fate));
         let done = match flight.behind.pop_front() {
             Some(next) => {
                 let done = mem::replace(&mut flight.held, next);
@@ -230,13 +260,21 @@ impl Flight {
     fn submit(&self, pipeline: &mut Pipeline, hash: u64, live: Live<'_>) {
         let row = self.held.row();
         let Row { ref key, kind, ref value, expiry, .. } = row;
-        let looks_first = live.looks_first(&row);
+        let looks_first = self.held.looks_first(live);
         let if_absent = looks_first || matches!(live, Live::Keep);
         let condition = if if_absent { Condition::Absent } else { Condition::Always };
+        let put = |return_old| Write::Put {
+            value: value.to_vec(),
+            condition: condition.clone(),
+            expiry,
+            return_old,
+        };
         let write = match kind {
-            Kind::String => {
-                Write::Put { value: value.to_vec(), condition, expiry, return_old: false }
-            }
+            // Asking for the old value makes a put fail on a hash.
+            Kind::String if row.merges && !if_absent => Write::Atomic(vec![put(true)]),
+            Kind::String => put(false),
+            Kind::Hash if row.deletes() && !if_absent => Write::Delete { return_old: false },
+            Kind::Hash if row.merges && !if_absent => merge(Fields::new(value), expiry),
             Kind::Hash => Write::PutHash { fields: Fields::new(value).into(), condition, expiry },
         };
         // If the earlier try applied, this one finds the key there, and only its value tells whose it is.
@@ -246,12 +284,30 @@ impl Flight {
         pipeline.submit(hash, job, REQUEST_LIMIT);
     }
 
-    fn fate(&self, outcome: &Outcome) -> Fate {
+    fn fate(&self, outcome: &Outcome, live: Live<'_>) -> Fate {
         let is_ours = |found: Outcome| found.old.is_none_or(|old| *old == *self.held.row().value);
         let stored = match outcome.steps().next() {
+            _ if !matches!(live, Live::Keep) => true,
+            _ if self.held.row().deletes() => !outcome.existed,
             Some(inspected) => inspected.is_ok_and(is_ours),
             None => outcome.applied,
         };
-        if stored { Fate::of_storing(self.held.row().expiry) } else { Fate::Existed }
+        if stored { Fate::of_storing(&self.held.row()) } else { Fate::Existed }
     }
+}
+
+/// Sets the fields in one change. The key and each field keep their expiry unless they are given one.
+fn merge(given: Fields<'_>, expiry: Expiry) -> Write {
+    let [plain, timed]: [FieldsBuf; 2] = [false, true]
+        .map(|is_timed| given.entries().filter(|it| it.expires.is_some() == is_timed).collect());
+    let put =
+        Write::PutFields { fields: plain, expiry: Expiry::Keep, if_key: None, if_fields: None };
+    if timed.fields().is_empty() && expiry == Expiry::Keep {
+        return put;
+    }
+    let mut steps = vec![put, Write::SetFields { fields: timed, replace: true }];
+    if expiry != Expiry::Keep {
+        steps.push(Write::Expire { expiry, guard: ExpiryGuard::default() });
+    }
+    Write::Atomic(steps)
 }

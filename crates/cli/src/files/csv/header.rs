@@ -2,15 +2,13 @@
 
 use std::io::BufRead;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
-use super::CsvOptions;
 use super::records::Records;
-use crate::files::expiry::{EXPIRES, TTL};
-use crate::files::{Notes, quoted};
+use crate::files::columns::{Layout, QUOTES};
+use crate::files::{Notes, Options, quoted};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
-const QUOTES: [char; 2] = ['"', '\''];
 /// How many records, such as a title, may come before the header.
 const MAX_PREAMBLE: usize = 10;
 
@@ -26,21 +24,19 @@ pub struct Shape {
     pub padded: bool,
     /// The header has a space after every separator, so rows are taken to be written that way too.
     pub spaced: bool,
-    pub key: usize,
+    pub layout: Layout,
+    /// The column that every row must reach, beside the key's.
     pub value: usize,
-    pub ttl: Option<usize>,
-    pub expires: Option<usize>,
-    /// The header's names, or without a header the usual ones.
-    names: Vec<String>,
     /// The line and the fields of each record above the header.
     pub preamble: Vec<(u64, Vec<Vec<u8>>)>,
 }
 
 impl Shape {
     /// Looks at the start of a file.
-    pub fn find(head: &[u8], options: &CsvOptions) -> Result<Self> {
-        let delimiters = options.delimiter.as_ref().map_or(&DELIMITERS[..], std::slice::from_ref);
-        if options.no_header {
+    pub fn find(head: &[u8], options: &Options) -> Result<Self> {
+        let delimiters =
+            options.csv.delimiter.as_ref().map_or(&DELIMITERS[..], std::slice::from_ref);
+        if options.csv.no_header {
             return Self::of_pairs(head, delimiters);
         }
         // The first line that is a header in any reading is the header. Later ones may be data.
@@ -51,11 +47,10 @@ impl Shape {
         }
         let first_line = head.trim_ascii_start().split(|byte| b"\r\n".contains(byte)).next();
         bail!(
-            "line 1: no header with the columns {:?} and {:?}; the file begins with {}. Name other \
-             columns with --key-column and --value-column, or pass --no-header if every line is a \
-             key and a value",
-            options.key_column,
-            options.value_column,
+            "line 1: no header with the columns {}; the file begins with {}. Name other \
+             columns with --key-column and --value-column or --field-columns, or pass --no-header \
+             if every line is a key and a value",
+            options.columns.needed(),
             quoted(first_line.unwrap_or_default())
         )
     }
@@ -64,7 +59,7 @@ impl Shape {
     fn search(
         head: &[u8],
         (delimiter, spaced): (u8, bool),
-        options: &CsvOptions,
+        options: &Options,
     ) -> Option<(u64, Result<Self>)> {
         let (mut records, mut preamble) = (Records::new(head, delimiter), Vec::new());
         records.skips_spaces = spaced;
@@ -85,34 +80,9 @@ impl Shape {
             let header = || format!("the header is on line {};", self.header_line);
             notes.add(header, "what is above it is ignored");
         }
-        let ignored: Vec<_> = self.ignored().map(|name| quoted(name.as_bytes())).collect();
-        match &ignored[..] {
-            [] => {}
-            [name] => notes.add(|| format!("the column {name}"), "is ignored"),
-            names => notes.add(|| format!("the columns {}", names.join(", ")), "are ignored"),
-        }
+        self.layout.note_ignored(notes);
         if self.spaced {
             notes.add(|| "as in the header,".into(), "spaces after a separator are dropped");
-        }
-    }
-
-    /// Refuses a file whose keys were meant to expire and would not.
-    pub fn refuse_unread_expiry(&self) -> Result<()> {
-        let means_expiry = |name: &&String| {
-            let (whole, name) = (plain(name), name.to_lowercase());
-            let mut words = name.split(|c: char| !c.is_alphabetic());
-            ["expir", "timetolive", "validuntil"].iter().any(|it| whole.contains(it))
-                || whole.starts_with("ttl")
-                || whole.ends_with("ttl")
-                || words.any(|word| word == "ttl" || word.starts_with("pttl"))
-        };
-        match self.ignored().find(means_expiry) {
-            Some(name) if self.ttl.or(self.expires).is_none() => bail!(
-                "line {}: the column {name:?} is not read, so the keys would never expire. Name it \
-                 {TTL} or {EXPIRES} and give it that unit, or pass --as-written to ignore it",
-                self.header_line
-            ),
-            _ => Ok(()),
         }
     }
 
@@ -120,30 +90,22 @@ impl Shape {
     /// rows below it would be misread.
     pub fn is_repeated_by(&self, record: &Records<impl BufRead>) -> Result<bool> {
         let has = |at: usize| {
-            let name = self.names[at].as_bytes();
+            let name = self.layout.names[at].as_bytes();
             record.fields().any(|field| letters(field).eq(letters(name)))
         };
-        if self.key == self.value || !has(self.value) || !has(self.key) {
+        if self.layout.key == self.value || !has(self.value) || !has(self.layout.key) {
             return Ok(false);
         }
         let same = |(field, name): (&[u8], &String)| field.eq_ignore_ascii_case(name.as_bytes());
         let width = record.fields().filter(|field| !field.is_empty()).count();
         ensure!(
-            record.fields().zip(&self.names).all(same)
+            record.fields().zip(&self.layout.names).all(same)
                 && record.is_spaced == self.spaced
-                && width == self.names.iter().filter(|name| !name.is_empty()).count(),
+                && width == self.layout.names.iter().filter(|name| !name.is_empty()).count(),
             "this is a header unlike the file's first line. Load files with different columns one \
              at a time, or pass --as-written if it is a row"
         );
         Ok(true)
-    }
-
-    fn ignored(&self) -> impl Iterator<Item = &String> {
-        let used = [Some(self.key), Some(self.value), self.ttl, self.expires];
-        let names = self.names.iter().enumerate();
-        names
-            .filter(move |(at, name)| !used.contains(&Some(*at)) && !name.is_empty())
-            .map(|it| it.1)
     }
 
     /// Without a header, the separator is the only one that splits the first row in two.
@@ -156,28 +118,22 @@ impl Shape {
         let [&delimiter] = found[..] else {
             bail!("line 1: cannot tell what separates the key from the value; pass --delimiter");
         };
-        let names = vec!["key".into(), "value".into()];
-        Ok(Self { delimiter, width: 2, value: 1, names, ..Self::default() })
+        Ok(Self { delimiter, width: 2, value: 1, layout: Layout::of_pairs(), ..Self::default() })
     }
 
     /// `None` if the record is not the header.
     fn of_header(
         record: &Records<&[u8]>,
         delimiter: u8,
-        options: &CsvOptions,
+        options: &Options,
     ) -> Result<Option<Self>> {
         let names: Vec<_> =
             record.fields().map(|name| String::from_utf8_lossy(name).into_owned()).collect();
         let header_line = record.line();
-        let column = |wanted: &str| {
-            let matches = |&at: &usize| plain(&names[at]) == plain(wanted);
-            let mut found = (0..names.len()).filter(matches);
-            let first = found.next();
-            ensure!(found.next().is_none(), "line {header_line}: two columns are named {wanted:?}");
-            Ok(first)
-        };
-        let (Some(key), Some(value)) =
-            (column(&options.key_column)?, column(&options.value_column)?)
+        let options = &options.columns;
+        let layout =
+            Layout::find(&names, &[], options).with_context(|| format!("line {header_line}"))?;
+        let Some((key, value, layout)) = layout.and_then(|it| Some((it.key, it.content()?, it)))
         else {
             return Ok(None);
         };
@@ -192,7 +148,6 @@ impl Shape {
         }
         let spaced = record.is_spaced && names.len() > 1;
         let padded = spaced || [key, value].iter().any(|&at| names[at].trim() != names[at]);
-        let (ttl, expires) = (column(TTL)?, column(EXPIRES)?);
         let width = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
         Ok(Some(Self {
             delimiter,
@@ -200,23 +155,14 @@ impl Shape {
             width,
             padded,
             spaced,
-            key,
+            layout,
             value,
-            ttl,
-            expires,
-            names,
             preamble: Vec::new(),
         }))
     }
 }
 
-/// A column's name without the ways in which people vary it: `TTL Seconds` is `ttl_seconds`.
-fn plain(name: &str) -> String {
-    name.to_lowercase()
-        .replace(|c: char| c.is_whitespace() || "_-".contains(c) || QUOTES.contains(&c), "")
-}
-
-/// Like [`plain`] for ASCII, and cheap enough for every field of every row.
+/// What counts in an ASCII name. This is cheap enough for every field of every row.
 fn letters(name: &[u8]) -> impl Iterator<Item = u8> {
     name.iter().filter(|byte| !b" _-\"'".contains(byte)).map(u8::to_ascii_lowercase)
 }

@@ -7,26 +7,21 @@ mod titles;
 use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Context, Result, bail, ensure};
-use hotshard_format::record::Kind;
 
 use self::header::Shape;
 use self::records::Records;
 use self::titles::Titles;
+use super::members::Members;
+use super::missing::Cell;
 use super::{
-    Gaps, MAX_ROW_BYTES, Notes, Options, Peeked, Row, Rows, buffered, expiry, head, peek, quoted,
+    MAX_ROW_BYTES, Notes, Options, Peeked, Place, Row, Rows, buffered, head, peek, quoted,
 };
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "CSV")]
 pub struct CsvOptions {
-    /// The column that holds the keys
-    #[arg(long, value_name = "NAME", default_value = "key")]
-    key_column: String,
-    /// The column that holds the values
-    #[arg(long, value_name = "NAME", default_value = "value")]
-    value_column: String,
     /// There is no header, and each row is a key and a value
-    #[arg(long, conflicts_with_all = ["key_column", "value_column"])]
+    #[arg(long, conflicts_with_all = ["key_column", "value_column", "field_columns"])]
     no_header: bool,
     /// What separates the fields: one character, or "tab" [default: the header's , ; | or tab]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
@@ -51,9 +46,9 @@ pub struct Reader<R> {
 impl<R: Read> Reader<R> {
     pub fn new(input: R, options: &Options, notes: &mut Notes) -> Result<Self> {
         let input = peek(input, MAX_ROW_BYTES as u64)?;
-        let (shape, as_written) = (Shape::find(head(&input), &options.csv)?, options.as_written);
+        let (shape, as_written) = (Shape::find(head(&input), options)?, options.as_written);
         if !as_written {
-            shape.refuse_unread_expiry()?;
+            shape.layout.refuse_unread_expiry().context(Place::Line(shape.header_line))?;
             titles::refuse_row_above_header(&shape)?;
         }
         shape.explain(notes);
@@ -77,7 +72,7 @@ impl<R: Read> Reader<R> {
     fn is_heading(&self, notes: &mut Notes) -> Result<bool> {
         let line = || format!("line {}", self.records.line());
         let is_rule = |field: &[u8]| field.iter().all(|byte| b"-: ".contains(byte));
-        let key = self.records.field(self.shape.key).unwrap_or_default();
+        let key = self.records.field(self.shape.layout.key).unwrap_or_default();
         if self.shape.is_repeated_by(&self.records).with_context(line)? {
             self.titles.refuse_doubtful().with_context(line)?;
             notes.add(line, "is a header, and is not stored; nor are others like it");
@@ -111,7 +106,7 @@ impl<R: Read> Reader<R> {
         Ok(())
     }
 
-    fn row<'a>(record: &'a Records<impl BufRead>, shape: &Shape) -> Result<Row<'a>> {
+    fn members<'a>(record: &'a Records<impl BufRead>, shape: &'a Shape) -> Result<Members<'a>> {
         let (found, width) = (record.fields().len(), shape.width);
         let delimiter = char::from(shape.delimiter);
         ensure!(
@@ -119,7 +114,8 @@ impl<R: Read> Reader<R> {
             "expected {width} fields but found {found}; put a field with {delimiter:?} in quotes, \
              and end each of joined files with a line break"
         );
-        let (Some(key), Some(value)) = (record.field(shape.key), record.field(shape.value)) else {
+        let (Some(key), Some(value)) = (record.field(shape.layout.key), record.field(shape.value))
+        else {
             let start = quoted(record.field(0).unwrap_or_default());
             bail!(
                 "expected {width} fields separated by {delimiter:?} but found {found}: {start}. \
@@ -130,16 +126,13 @@ impl<R: Read> Reader<R> {
             !(record.is_unended && found < width),
             "the file seems cut short: this row has {found} of {width} fields and no line break"
         );
-        ensure!(!key.is_empty(), "the key is empty");
         ensure!(
             !shape.padded || [key, value].iter().all(|field| field.trim_ascii() == *field),
             "there are spaces around the fields, as in the header. Keys and values are stored \
              exactly as written, so remove the spaces around the separators"
         );
-        let optional = |column: Option<_>| column.map(|at| record.field(at).unwrap_or_default());
-        let (expiry, gap) = expiry::parse(optional(shape.ttl), optional(shape.expires))?;
-        let gaps = Some(Gaps { expiry: gap, columns: found < width, ..Gaps::default() });
-        Ok(Row { key: key.into(), kind: Kind::String, value: value.into(), expiry, gaps })
+        let cell = |at| Ok(Cell::Text(record.field(at).unwrap_or_default().into()));
+        Ok(Members { is_short: found < width, ..shape.layout.members(cell)? })
     }
 }
 
@@ -151,8 +144,8 @@ impl<R: Read> Rows for Reader<R> {
                 let line = self.records.line();
                 let screened = if as_written { Ok(()) } else { self.screen(notes) };
                 let row = screened
-                    .and_then(|()| Self::row(&self.records, &self.shape))
-                    .and_then(|row| row.screened(line, &self.options, notes))
+                    .and_then(|()| Self::members(&self.records, &self.shape))
+                    .and_then(|it| it.into_row(Place::Line(line), &self.options, notes))
                     .with_context(|| format!("line {line}"))?;
                 self.titles.saw(&row, line, &self.shape);
                 return Ok(Some(row));

@@ -10,7 +10,7 @@ use crate::files::{Row, quoted};
 /// Refuses a file that has a row above its header, as one that was sorted does.
 pub fn refuse_row_above_header(shape: &Shape) -> Result<()> {
     for (line, fields) in &shape.preamble {
-        if let (Some(key), Some(value)) = (fields.get(shape.key), fields.get(shape.value))
+        if let (Some(key), Some(value)) = (fields.get(shape.layout.key), fields.get(shape.value))
             && is_surely_data(key, value)
         {
             bail!(
@@ -47,11 +47,12 @@ impl Titles {
         Self { doubtful: Some(0), has_spaces: None, has_skipped: true }
     }
 
-    pub fn saw(&mut self, Row { key, value, .. }: &Row, line: u64, shape: &Shape) {
+    pub fn saw(&mut self, row: &Row, line: u64, shape: &Shape) {
+        let Row { key, value, .. } = row;
         let has_space = key.contains(&b' ');
         let begins_title = |(_, fields): &(u64, Vec<Vec<u8>>)| fields.iter().any(|it| it == &**key);
         let is_doubtful = self.has_skipped
-            || value.is_empty()
+            || value.is_empty() && !row.deletes()
             || has_space && self.has_spaces == Some(false)
             || shape.preamble.iter().any(begins_title)
             || !shape.preamble.is_empty() && !is_surely_data(key, value);

@@ -1,29 +1,41 @@
 //! JSON Lines: one object a line.
 
+pub mod dump;
+
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use hotshard_format::fields::FieldsBuf;
-use hotshard_format::record::Kind;
+use hotshard_control::Era;
+use hotshard_format::write::Expiry;
+use indexmap::IndexMap;
 use memchr::memchr;
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::missing::SKIP_HINT;
-use super::{Gaps, JOINT, MAX_ROW_BYTES, Notes, Options, Row, Rows, expiry, quoted, text};
+use super::gaps::ExpiryGap;
+use super::members::{Bytes, Members, Named};
+use super::missing::{Cell, from_base64};
+use super::{JOINT, MAX_ROW_BYTES, Notes, Options, Place, Row, Rows, expiry, quoted, text};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with a key and a value")]
 struct Line<'a> {
     #[serde(borrow)]
-    key: &'a RawValue,
+    key: Option<&'a RawValue>,
+    key_base64: Option<&'a RawValue>,
     value: Option<&'a RawValue>,
+    value_base64: Option<&'a RawValue>,
     #[serde(borrow)]
     fields: Option<Fields<'a>>,
+    #[serde(borrow)]
+    fields_base64: Option<Fields<'a>>,
+    #[serde(borrow)]
+    field_expires_at_ms: Option<Fields<'a>>,
+    delete: Option<&'a RawValue>,
+    dump: Option<&'a str>,
     #[serde(borrow, default, deserialize_with = "even_if_null")]
     ttl_seconds: Option<&'a RawValue>,
     #[serde(borrow, default, deserialize_with = "even_if_null")]
@@ -36,7 +48,7 @@ fn even_if_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<&'de RawVa
 
 /// A hash's fields. A plain map would keep only the last value of a name that is given twice.
 #[derive(Default)]
-struct Fields<'a>(BTreeMap<String, &'a RawValue>);
+struct Fields<'a>(IndexMap<String, &'a RawValue>);
 
 impl<'de: 'a, 'a> Deserialize<'de> for Fields<'a> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -88,16 +100,22 @@ impl<R: BufRead> Rows for Reader<R> {
                 self.line.drain(..JOINT.len());
             }
             if !self.line.trim_ascii().is_empty() {
-                return parse(&self.line, self.options.skip_missing)
-                    .and_then(|row| row.screened(self.number, &self.options, notes))
+                let at = Place::Line(self.number);
+                return parse(&self.line)
+                    .and_then(|it| it.into_row(at, &self.options, notes))
                     .map(Some)
-                    .with_context(|| format!("line {}", self.number));
+                    .context(at);
             }
         }
     }
 }
 
-fn parse(line: &[u8], skip_missing: bool) -> Result<Row<'_>> {
+/// The era of a line that `dump` wrote.
+pub(super) fn era_of(line: &[u8]) -> Option<Era> {
+    parse(line).ok()?.era
+}
+
+fn parse(line: &[u8]) -> Result<Members<'_>> {
     ensure!(line.len() <= MAX_ROW_BYTES, "it is over {} MiB long", MAX_ROW_BYTES >> 20);
     let line = text::of_row(line)?.trim();
     ensure!(
@@ -110,41 +128,71 @@ fn parse(line: &[u8], skip_missing: bool) -> Result<Row<'_>> {
         quoted(line.as_bytes())
     );
     let line: Line = serde_json::from_str(line).map_err(|error| explain(line, error))?;
-    if line.key.get().starts_with(['{', '[']) || is_null(line.key) {
-        bail!("the key must be a string or a number");
-    }
-    let (ttl, expires) = (line.ttl_seconds.map(bytes), line.expires_at_ms.map(bytes));
-    let (expiry, gap) =
-        expiry::parse(ttl.transpose()?.as_deref(), expires.transpose()?.as_deref())?;
-    let mut gaps = Gaps { expiry: gap, ..Gaps::default() };
-    let mut missing = |what: String| {
-        ensure!(skip_missing, "{what}. Fill it in, {SKIP_HINT}");
-        gaps.value = true;
-        Ok((Kind::String, Cow::default()))
-    };
-    let (kind, value) = match (line.value, line.fields) {
-        (Some(value), None) => (Kind::String, bytes(value)?),
-        (None, Some(Fields(fields))) => match fields.iter().find(|(_, json)| is_null(json)) {
-            Some((name, _)) => missing(format!("the field {name:?}: the value is null"))?,
-            None if fields.is_empty() => missing("a hash needs at least one field".into())?,
-            None => (Kind::Hash, encode(fields)?.into()),
-        },
-        (None, None) => missing("the value is null or missing, and there are no fields".into())?,
-        (Some(_), Some(_)) => bail!("give a value or fields, not both"),
-    };
-    Ok(Row { key: bytes(line.key)?, kind, value, expiry, gaps: Some(gaps) })
+    line.members()
 }
 
-fn is_null(json: &RawValue) -> bool {
-    json.get() == "null"
+impl<'a> Line<'a> {
+    fn members(self) -> Result<Members<'a>> {
+        let era = self.era();
+        let key = match (self.key, self.key_base64) {
+            (Some(key), None) if !key.get().starts_with(['{', '[']) => bytes(key)?,
+            (None, Some(key)) => from_base64(&bytes(key)?)?,
+            (Some(_), Some(_)) => bail!("give key or key_base64, not both"),
+            _ => bail!("the key must be a string or a number"),
+        };
+        let (ttl, expires) = (self.ttl_seconds.map(bytes), self.expires_at_ms.map(bytes));
+        let expiry = match (ttl.transpose()?, expires.transpose()?) {
+            (None, Some(at)) if era.is_some() => {
+                (expiry::time(&at, true)?.map_or(Expiry::Never, Expiry::At), ExpiryGap::Stated)
+            }
+            (ttl, expires) => expiry::parse(ttl.as_deref(), expires.as_deref())?,
+        };
+        let in_base64 = self.fields_base64.is_some();
+        ensure!(!in_base64 || self.fields.is_none(), "give fields or fields_base64, not both");
+        let named = |Fields(mut fields): Fields<'a>, form| -> Result<Named<'a>> {
+            // Only in a dump does the order of an object's members mean anything.
+            if era.is_none() {
+                fields.sort_unstable_keys();
+            }
+            let member = |(name, json): (String, _)| {
+                let value =
+                    cell(Some(json), form).with_context(|| format!("the field {name:?}"))?;
+                let name = name.into_bytes();
+                Ok((if in_base64 { from_base64(&name)? } else { name.into() }, value))
+            };
+            fields.into_iter().map(member).collect()
+        };
+        let form: Form = if in_base64 { Cell::Base64 } else { Cell::Text };
+        Ok(Members {
+            key,
+            value: cell(self.value, Cell::Text)?,
+            base64: cell(self.value_base64, Cell::Base64)?,
+            fields: self.fields.or(self.fields_base64).map(|it| named(it, form)).transpose()?,
+            field_expiries: self
+                .field_expires_at_ms
+                .map_or(Ok(Vec::new()), |it| named(it, Cell::Text))?,
+            delete: cell(self.delete, Cell::Text)?,
+            expiry,
+            is_short: false,
+            era,
+        })
+    }
+
+    /// A data frame that has read a dump keeps its mark, but turns text into numbers and adds nulls.
+    fn era(&self) -> Option<Era> {
+        let era = u64::from_str_radix(self.dump?, 16).ok()?;
+        let fields = self.fields.iter().flat_map(|fields| fields.0.values());
+        let is_untouched = self.value.iter().chain(fields).all(|it| it.get().starts_with('"'))
+            && self.ttl_seconds.is_none()
+            && self.expires_at_ms.is_none_or(|at| at.get().parse::<u64>().is_ok());
+        is_untouched.then_some(Era(era))
+    }
 }
 
-fn encode(fields: BTreeMap<String, &RawValue>) -> Result<Vec<u8>> {
-    let mut encoded = FieldsBuf::new();
-    for (name, json) in fields {
-        encoded.push(&name, bytes(json).with_context(|| format!("the field {name:?}"))?);
-    }
-    Ok(encoded.into_bytes())
+type Form<'a> = fn(Bytes<'a>) -> Cell<'a>;
+
+fn cell<'a>(json: Option<&'a RawValue>, form: Form<'a>) -> Result<Cell<'a>> {
+    json.filter(|it| it.get() != "null").map_or(Ok(Cell::Null), |it| bytes(it).map(form))
 }
 
 /// A string's text, or any other value exactly as it was written.

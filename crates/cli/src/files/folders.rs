@@ -1,0 +1,83 @@
+//! Finds the files of a load among those that Spark, Hive and warehouses leave in a folder.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use walkdir::WalkDir;
+
+use super::columns::means_expiry;
+use super::dump::KEPT;
+use super::format::extension;
+use super::{Notes, Options};
+
+/// The folders of these tables also hold files whose rows have been replaced or deleted.
+const TABLES: [(&str, &str); 4] = [
+    ("_delta_log", "a Delta Lake table"),
+    (".hoodie", "a Hudi table"),
+    (".metadata.json", "an Iceberg table"),
+    ("_spark_metadata", "the output of a Spark stream"),
+];
+
+/// The files in the order given, and those of a folder in the order of their names.
+pub fn files(paths: &[PathBuf], options: &Options, notes: &mut Notes) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for path in paths {
+        if path.is_dir() {
+            files.extend(walk(path, options, notes).with_context(|| path.display().to_string())?);
+        } else {
+            files.push(path.clone());
+        }
+    }
+    // A shell's `out/*` names the mark too.
+    files.retain(|file| paths.len() == 1 || !file.ends_with("_SUCCESS"));
+    ensure!(!files.is_empty(), "there are no files with data");
+    Ok(files)
+}
+
+fn walk(folder: &Path, options: &Options, notes: &mut Notes) -> Result<Vec<PathBuf>> {
+    let (mut files, mut has_succeeded, mut is_of_a_job) = (Vec::new(), false, false);
+    let mut entries =
+        WalkDir::new(folder).min_depth(1).follow_links(true).sort_by_file_name().into_iter();
+    while let Some(entry) = entries.next().transpose()? {
+        let (name, path) = (entry.file_name().to_string_lossy(), entry.path());
+        let shown = || path.display().to_string();
+        if let Some((_, table)) = TABLES.iter().find(|(mark, _)| name.ends_with(mark)) {
+            bail!("this is {table}, whose files may hold old rows. Export it as plain Parquet");
+        }
+        ensure!(
+            name != "_temporary" && !name.starts_with(".spark-staging"),
+            "the job that writes it has not finished, since {} exists. Wait for it or run it again",
+            path.display()
+        );
+        if name == "_SUCCESS" {
+            has_succeeded = true;
+        } else if name.starts_with(['_', '.']) || extension(path).starts_with(KEPT) {
+            if extension(path) != "crc" && !name.ends_with("_metadata") {
+                notes.add(shown, "is not loaded; nor is any other hidden file or earlier dump");
+            }
+            if entry.file_type().is_dir() {
+                entries.skip_current_dir();
+            }
+        } else if !entry.file_type().is_dir() {
+            ensure!(entry.file_type().is_file(), "{} is not a regular file", path.display());
+            is_of_a_job |= name.starts_with("part-00");
+            files.extend((extension(path) != "crc").then(|| path.to_owned()));
+        } else if let Some((column, _)) = name.split_once('=') {
+            ensure!(
+                options.as_written || !options.columns.reads(column) && !means_expiry(column),
+                "the column {column:?} is only in the names of folders, which are not read. Partition \
+                 by another column, or pass --as-written to ignore it"
+            );
+            notes.add(
+                || format!("the column {column:?}"),
+                "is in the folders' names, and is ignored",
+            );
+        }
+    }
+    ensure!(!files.is_empty(), "the folder has no files with data");
+    if is_of_a_job && !has_succeeded {
+        let shown = || folder.display().to_string();
+        notes.add(shown, "has no _SUCCESS, so make sure that the job that wrote it has finished");
+    }
+    Ok(files)
+}

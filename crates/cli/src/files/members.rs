@@ -1,0 +1,138 @@
+//! Makes a row of what a file says about one key. CSV, JSON Lines and Parquet all come through here,
+//! so one rule judges their missing and doubtful values.
+
+use std::borrow::Cow;
+
+use anyhow::{Context, Result, bail, ensure};
+use hotshard_control::Era;
+use hotshard_format::fields::{Field, FieldsBuf};
+use hotshard_format::record::Kind;
+use hotshard_format::time::UnixMillis;
+use hotshard_format::write::Expiry;
+use indexmap::IndexMap;
+
+use super::expiry::{self, FIELD_EXPIRES};
+use super::gaps::ExpiryGap;
+use super::missing::{Cell, SKIP_HINT};
+use super::{Gaps, Notes, Options, Place, Row, doubts, quoted};
+
+pub const BASE64: &str = "value_base64";
+pub const FIELDS: &str = "fields";
+pub const DELETE: &str = "delete";
+
+pub type Bytes<'a> = Cow<'a, [u8]>;
+pub type Named<'a> = Vec<(Bytes<'a>, Cell<'a>)>;
+
+#[derive(Default)]
+pub struct Members<'a> {
+    pub key: Bytes<'a>,
+    pub value: Cell<'a>,
+    pub base64: Cell<'a>,
+    pub fields: Option<Named<'a>>,
+    pub field_expiries: Named<'a>,
+    pub delete: Cell<'a>,
+    pub expiry: (Expiry, ExpiryGap),
+    /// It has fewer columns than the header.
+    pub is_short: bool,
+    /// If it is just as `dump` wrote it, so that nothing in it is doubted.
+    pub era: Option<Era>,
+}
+
+impl<'a> Members<'a> {
+    pub fn into_row(mut self, at: Place, options: &Options, notes: &mut Notes) -> Result<Row<'a>> {
+        let is_exact = options.as_written || self.era.is_some();
+        if !is_exact {
+            doubts::refuse_spoilt_key(&self.key)?;
+        }
+        let content = self.take_content(is_exact, at, options, notes)?;
+        let (expiry, gap) = self.expiry;
+        let (value, columns) = (content.is_none(), self.is_short);
+        let mut gaps = Gaps { at, value, columns, expiry: gap, ..Gaps::default() };
+        let (kind, value) = content.unwrap_or_default();
+        let mut row = Row { key: self.key, kind, value, expiry, era: self.era, ..Row::default() };
+        if gaps.value {
+            let key = || format!("{at}: the key {}", quoted(&row.key));
+            notes.add(key, "lacks a value, and is left as it is; so are others like it");
+        } else if !is_exact {
+            gaps.digits = row.values().any(doubts::may_be_spoilt_counter);
+            doubts::note_row(&row, at, notes);
+        }
+        row.gaps = self.era.is_none().then_some(gaps);
+        row.within_limits()
+    }
+
+    /// `None` if the row is to be skipped.
+    fn take_content(
+        &mut self,
+        is_exact: bool,
+        at: Place,
+        options: &Options,
+        notes: &mut Notes,
+    ) -> Result<Option<(Kind, Bytes<'a>)>> {
+        // A table has every column in every row, so a blank one yields to one that is filled.
+        let value = match (std::mem::take(&mut self.value), std::mem::take(&mut self.base64)) {
+            (one, Cell::Null) | (Cell::Null, one) => one,
+            (one, other) | (other, one) if other.looks_missing() => one,
+            _ => bail!("give a value or {BASE64}, not both"),
+        };
+        let has_fields = || self.fields.iter().flatten().any(|(_, cell)| !cell.looks_missing());
+        if is_true(&self.delete)? {
+            ensure!(
+                value.looks_missing() && !has_fields(),
+                "{DELETE} is true, but the row has a value too. Leave one of them out"
+            );
+            return Ok(Some((Kind::Hash, Bytes::default())));
+        }
+        if self.fields.is_none() || !value.looks_missing() {
+            ensure!(!has_fields(), "give a value or fields, not both");
+            ensure!(self.expiries()?.is_empty(), "{FIELD_EXPIRES} is only for a row with fields");
+            return Ok(value.present(is_exact, options)?.map(|value| (Kind::String, value)));
+        }
+        let (mut expiries, fields) = (self.expiries()?, self.fields.take().unwrap_or_default());
+        ensure!(
+            !fields.is_empty() || options.skip_missing,
+            "a hash needs at least one field. Fill it in, {SKIP_HINT}"
+        );
+        let mut encoded = FieldsBuf::new();
+        for (name, cell) in fields {
+            let the_field = || format!("the field {}", quoted(&name));
+            let expires = expiries.swap_remove(&name);
+            match cell.present(is_exact, options).with_context(the_field)? {
+                Some(value) => encoded.extend([Field { name: &name, value: &value, expires }]),
+                None if options.merge => notes.add(
+                    || format!("{at}: {}", the_field()),
+                    "lacks a value, and is left as it is; so are other fields like it",
+                ),
+                None => return Ok(None),
+            }
+        }
+        if let Some((name, _)) = expiries.first() {
+            bail!("{FIELD_EXPIRES} names {}, which is not among the row's fields", quoted(name));
+        }
+        Ok((!encoded.fields().is_empty()).then(|| (Kind::Hash, encoded.into_bytes().into())))
+    }
+
+    fn expiries(&mut self) -> Result<IndexMap<Bytes<'a>, UnixMillis>> {
+        let mut times = IndexMap::new();
+        for (name, cell) in self.field_expiries.drain(..) {
+            let time = expiry::time(cell.as_written(), self.era.is_some())
+                .with_context(|| format!("the field {}", quoted(&name)))?;
+            times.extend(time.map(|time| (name, time)));
+        }
+        Ok(times)
+    }
+}
+
+fn is_true(cell: &Cell) -> Result<bool> {
+    let text = cell.as_written().trim_ascii();
+    let is = |words: [&str; 5]| words.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(text));
+    if cell.looks_missing() || is(["false", "f", "no", "0", "0.0"]) {
+        return Ok(false);
+    }
+    ensure!(
+        is(["true", "t", "yes", "1", "1.0"]),
+        "{DELETE} must be true or false, but is {}",
+        quoted(text)
+    );
+    Ok(true)
+}
