@@ -76,3 +76,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="HotshardLedgerBehind", instance="stuck"}', value: 1 }
           - { labels: '{alertname="HotshardLedgerGap", instance="prompt"}', value: 1 }
+
+  - name: two short repairs five minutes apart are not one that is stuck
+    interval: 1m
+    input_series:
+      - { series: hotshard_cluster_healthy, values: 1x10 }
+      - { series: hotshard_cluster_under_replicated, values: 0 300 0 0 0 0 400 0 }
+    promql_expr_test:
+      - { eval_time: 6m, expr: ALERTS, exp_samples: [] }
+
+  - name: a leader that may have been replaced counts as none
+    interval: 1m
+    input_series:
+      - { series: hotshard_cluster_healthy, values: 1x10 }
+      - { series: hotshard_coordinator_leading, values: 1x3 0x6 }
+    promql_expr_test:
+      - { eval_time: 3m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 6m
+        expr: count by (alertname, alertstate) (ALERTS)
+        exp_samples: [{ labels: '{alertname="HotshardNoLeader", alertstate="firing"}', value: 1 }]

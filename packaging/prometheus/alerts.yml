@@ -12,7 +12,7 @@ groups:
 
       - alert: HotshardRepairStuck
         expr: |
-          hotshard_cluster_under_replicated > 0
+          min_over_time(hotshard_cluster_under_replicated[5m]) > 0
           and hotshard_cluster_under_replicated >= hotshard_cluster_under_replicated offset 5m
           and hotshard_cluster_under_replicated offset 5m > 0
         labels: { severity: critical }
@@ -48,7 +48,7 @@ groups:
         expr: hotshard_cluster_pool_crowded == 1
         labels: { severity: critical }
         annotations:
-          summary: New keys and longer values are refused, so that the keys in the pool can still be written.
+          summary: New keys and longer values are refused, since the pool is crowded or full.
           action: Add a memory server, or delete keys.
 
       - alert: HotshardDamagedRecords
@@ -61,12 +61,12 @@ groups:
   - name: hotshard-service
     rules:
       - alert: HotshardNoLeader
-        expr: absent(hotshard_cluster_healthy)
+        expr: absent(hotshard_cluster_healthy) or max(hotshard_coordinator_leading) == 0
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: No coordinator that is scraped leads.
-          action: Without a majority of coordinators, every request is refused. Restart those that are down.
+          action: Without a majority of coordinators, every request is refused. Restart those that are down, and read the /health pages of the others.
 
       - alert: HotshardClusterUnhealthy
         expr: hotshard_cluster_healthy == 0

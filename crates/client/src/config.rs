@@ -1,10 +1,12 @@
 //! How a node joins, and why it might not.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::time::Duration;
 
-use hotshard_link::{ListenError, Secret};
+use hotshard_link::{
+    ListenError, Secret, Unreachable, check_reach, host_of, is_host_only, routes_to,
+};
 
 use crate::Tuning;
 
@@ -13,7 +15,8 @@ use crate::Tuning;
 pub struct Config {
     /// The `host:port` of every coordinator.
     pub coordinators: Vec<String>,
-    /// Where other nodes connect to this one. The default is a free port on loopback.
+    /// Where other nodes connect to this one. The default is a free port, on the address that faces
+    /// the coordinators.
     pub listen: SocketAddr,
     /// The `host:port` that other nodes dial, if it is not `listen`.
     pub advertise: Option<String>,
@@ -48,8 +51,13 @@ pub enum JoinError {
     #[error("{0:?} is not an address of the form host:port")]
     BadAddress(String),
     /// Other nodes would not know where to find this one.
-    #[error("other nodes cannot dial {0}; listen on one address, or give an address to advertise")]
+    #[error(
+        "no coordinator can be resolved and routed to, so this host's address is unknown; listen on one address and not on {0}, or give one to advertise"
+    )]
     NothingToAdvertise(SocketAddr),
+    /// The node's address is on loopback, and a coordinator is on another host.
+    #[error(transparent)]
+    Unreachable(#[from] Unreachable),
     /// [`Config::threads`] is out of range.
     #[error("a node has from 1 to {most} threads, not {0}", most = Config::MOST_THREADS)]
     Threads(usize),
@@ -65,11 +73,14 @@ impl Config {
     /// Each thread has a connection to each memory server, which takes 1,024 in all.
     pub const MOST_THREADS: usize = 8;
 
-    /// The defaults, which suit a cluster on this machine.
+    /// The default of [`listen`](Self::listen), which leaves the choice to the node.
+    pub const ANY_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
+
+    /// The defaults. A cluster on several hosts also needs its [`secret`](Self::secret).
     pub fn new(coordinators: impl IntoIterator<Item = impl ToString>) -> Self {
         Self {
             coordinators: coordinators.into_iter().map(|address| address.to_string()).collect(),
-            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            listen: Self::ANY_ADDRESS,
             advertise: None,
             secret: None,
             memory_budget: 1 << 30,
@@ -90,18 +101,98 @@ impl Config {
             return Err(JoinError::Threads(self.threads));
         }
         let mut addresses = self.coordinators.iter().chain(&self.advertise);
-        if let Some(address) = addresses.find(|address| !is_host_and_port(address)) {
+        if let Some(address) = addresses.find(|address| port_of(address).is_none()) {
             return Err(JoinError::BadAddress(address.clone()));
-        }
-        if self.advertise.is_none() && self.listen.ip().is_unspecified() {
-            return Err(JoinError::NothingToAdvertise(self.listen));
         }
         Ok(())
     }
+
+    /// Opens the node's port. Also returns the address that other nodes are to dial.
+    pub(crate) fn bind(&self) -> Result<(TcpListener, String), JoinError> {
+        let (listen, host) = self.choose(routes_to)?;
+        let listener = hotshard_link::listen(listen, self.secret.as_ref())?;
+        let bound = listener.local_addr()?;
+        let address = match (&self.advertise, host) {
+            (Some(given), _) => given.clone(),
+            (None, Some(host)) if host.contains(':') => format!("[{host}]:{}", bound.port()),
+            (None, Some(host)) => format!("{host}:{}", bound.port()),
+            (None, None) => bound.to_string(),
+        };
+        // Without a secret no other host lets it in, and the handshake says so.
+        if self.secret.is_some() {
+            check_reach(&address, &self.coordinators)?;
+        }
+        Ok((listener, address))
+    }
+
+    /// Where to listen, and the host to give out if neither that nor `advertise` says it.
+    fn choose<R: IntoIterator<Item = (IpAddr, IpAddr)>>(
+        &self,
+        routes_to: impl Fn(&str) -> R,
+    ) -> Result<(SocketAddr, Option<String>), JoinError> {
+        let (listen, is_default) = (self.listen, self.listen == Self::ANY_ADDRESS);
+        match self.advertise.as_deref().and_then(port_of) {
+            Some(port) if is_default => return Ok(((listen.ip(), port).into(), None)),
+            None if is_default && self.secret.is_none() => {
+                return Ok(((Ipv4Addr::LOCALHOST, 0).into(), None));
+            }
+            None if listen.ip().is_unspecified() => {}
+            _ => return Ok((listen, None)),
+        }
+        let routes = self
+            .coordinators
+            .iter()
+            .flat_map(|peer| routes_to(peer).into_iter().map(move |(own, _)| (own, peer)));
+        let (own, peer) = routes
+            .filter(|(own, _)| is_default || listen.is_ipv6() || own.is_ipv4())
+            .min_by_key(|(own, _)| own.is_loopback())
+            .ok_or(JoinError::NothingToAdvertise(listen))?;
+        Ok(if own.is_loopback() && !is_host_only(peer) {
+            // That is this host's own name, which leads to loopback only from here.
+            (listen, Some(host_of(peer).to_owned()))
+        } else if is_default {
+            ((own, 0).into(), None)
+        } else {
+            (listen, Some(own.to_string()))
+        })
+    }
 }
 
-fn is_host_and_port(address: &str) -> bool {
-    address.rsplit_once(':').is_some_and(|(host, port)| {
-        !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
-    })
+/// `None` unless it has the form `host:port`.
+fn port_of(address: &str) -> Option<u16> {
+    let (host, port) = address.rsplit_once(':')?;
+    port.parse().ok().filter(|&port| port != 0 && !host.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_gives_out_an_address_that_other_hosts_can_dial() {
+        let routes_to = |peer: &str| {
+            let ends = match host_of(peer) {
+                "far" => ["10.0.0.5", "10.0.0.1"],
+                "own" | "localhost" => ["127.0.0.1"; 2],
+                _ => return None,
+            };
+            Some(ends.map(|ip| ip.parse().unwrap()).into())
+        };
+        let choose = |coordinators: &str, listen: &str, advertise: Option<&str>| {
+            let config = Config {
+                listen: listen.parse().unwrap_or(Config::ANY_ADDRESS),
+                advertise: advertise.map(str::to_owned),
+                secret: Secret::new(b"a secret that is long enough").ok(),
+                ..Config::new(coordinators.split(','))
+            };
+            let (listen, host) = config.choose(routes_to).ok()?;
+            Some(format!("{listen} {}", host.unwrap_or_default()))
+        };
+        assert_eq!(choose("localhost:1", "", None).unwrap(), "127.0.0.1:0 ");
+        assert_eq!(choose("own:1,gone:1,far:1", "", None).unwrap(), "10.0.0.5:0 ");
+        assert_eq!(choose("own:1", "", None).unwrap(), "0.0.0.0:0 own");
+        assert_eq!(choose("far:1", "0.0.0.0:7300", None).unwrap(), "0.0.0.0:7300 10.0.0.5");
+        assert_eq!(choose("gone:1", "", Some("own:7300")).unwrap(), "0.0.0.0:7300 ");
+        assert_eq!(choose("gone:1", "", None), None);
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use hotshard_link::{clock, listen, random};
+use hotshard_link::{clock, random};
 use hotshard_node::{self as node, Mirror, Node};
 
 use crate::engine::Engine;
@@ -41,10 +41,10 @@ impl Store {
     pub fn join_with(config: Config, follower: Option<node::Follower>) -> Result<Self, JoinError> {
         config.check()?;
         crate::alarm::start()?;
-        let listener = listen(config.listen, config.secret.as_ref())?;
+        let (listener, advertised) = config.bind()?;
         let (address, has_secret) = (listener.local_addr()?, config.secret.is_some());
         let node_config = node::Config {
-            address: config.advertise.unwrap_or_else(|| address.to_string()),
+            address: advertised,
             coordinators: config.coordinators,
             memory_budget: config.memory_budget,
             no_shards: config.no_shards,

@@ -40,8 +40,6 @@ fn settings_that_cannot_work_are_refused() {
     let error = |config| Store::join(config).unwrap_err();
     assert!(matches!(error(Config { coordinators: vec![], ..good() }), JoinError::NoCoordinators));
     assert!(matches!(error(Config::new(["localhost"])), JoinError::BadAddress(_)));
-    let nameless = error(Config { listen: everywhere, ..good() });
-    assert!(matches!(nameless, JoinError::NothingToAdvertise(_)));
     let exposed = error(Config { listen: everywhere, advertise: Some("a:1".into()), ..good() });
     assert!(exposed.to_string().contains("without a cluster secret"));
 }

@@ -177,8 +177,9 @@ pub struct Access {
     /// File with the password for --addresses
     #[arg(long, requires = "addresses")]
     pub password_file: Option<PathBuf>,
-    /// Where a node that joins a running cluster listens; port 0 takes a free one
-    #[arg(long, default_value = "127.0.0.1:0", requires = "coordinators")]
+    /// Where a node that joins a running cluster listens [default: a free port, on the address that faces the coordinators]
+    #[arg(long, default_value_t = hotshard_client::Config::ANY_ADDRESS, hide_default_value = true)]
+    #[arg(requires = "coordinators")]
     pub listen: SocketAddr,
     /// Memory budget of each node [default: its share of 20% of the data]
     #[arg(long, value_name = "SIZE", value_parser = units::bytes)]

@@ -28,6 +28,7 @@ impl Add {
     pub fn run(self) -> Result<()> {
         let access = self.target.access()?;
         let address = access.address(&self.address);
+        hotshard_link::check_reach(&address, &access.coordinators)?;
         let client = access.client();
         match client.add_server(&address) {
             Err(error @ Error::TimedOut(_)) => {

@@ -10,9 +10,8 @@ use clap::ArgAction;
 use hotshard_client::{Config, Tuning};
 use hotshard_ledger::{Ledger, Present, Retention, Selection};
 
-use super::{Common, Process};
+use super::{Common, Process, ports};
 use crate::settings;
-use crate::transfer::facing;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,9 +51,9 @@ pub fn run(mut args: Args) -> Result<()> {
     let (dir, secret_file) = (args.dir, args.common.secret_file.clone());
     let access =
         crate::admin::Target { dir, coordinators: args.coordinators, secret_file }.access()?;
-    let listen =
-        args.listen.map_or_else(|| facing(&access.coordinators).map(|ip| (ip, 0).into()), Ok)?;
-    let mut process = Process::start(&args.common, listen)?;
+    let listen = args.listen.unwrap_or(Config::ANY_ADDRESS);
+    let mut process = Process::start(&args.common)?;
+    ports::wait_until_free(listen, &process.stop);
     // A limit on the size of files then gives an error, as a full disk does.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, process.stop.flag())?;
     let config = Config {

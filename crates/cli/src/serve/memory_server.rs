@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use super::{Common, Process};
 use crate::settings;
 
+const PORT: u16 = 7200;
 /// How long `/ready` waits for the coordinators, and how often it looks. Many probers give up after a second.
 const ANSWER_LIMIT: Duration = Duration::from_millis(900);
 const ANSWER_POLL: Duration = Duration::from_millis(10);
@@ -22,9 +23,9 @@ pub struct Args {
     /// The size of the region, such as 256GiB
     #[arg(long, value_name = "SIZE", value_parser = settings::bytes)]
     memory: u64,
-    /// Where nodes and coordinators connect
-    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7200")]
-    listen: SocketAddr,
+    /// Where nodes and coordinators connect [default: 0.0.0.0:7200 with a secret, else 127.0.0.1:7200]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
     #[command(flatten)]
     prefault: Prefault,
     #[command(flatten)]
@@ -59,7 +60,7 @@ impl Prefault {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut process = Process::start(&args.common, args.listen)?;
+    let mut process = Process::start(&args.common)?;
     let mut server = Server::bind(Config {
         secret: process.secret.clone(),
         prefault: args.prefault.is_on(),
@@ -67,7 +68,7 @@ pub fn run(args: Args) -> Result<()> {
         delay: Duration::from_micros(args.delay_us),
         jitter: Duration::from_micros(args.jitter_us),
         bandwidth: args.bandwidth,
-        ..Config::new(args.listen, args.memory)
+        ..Config::new(process.address(args.listen, PORT), args.memory)
     })?;
     server.leave_on(process.stop.flag());
     let (counters, readiness) = (server.counters(), server.readiness());

@@ -7,7 +7,7 @@ pub mod memory_server;
 pub mod node;
 mod ports;
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -58,17 +58,25 @@ struct Process {
 
 impl Process {
     /// Whatever can fail comes here, before the process has joined anything.
-    fn start(common: &Common, listen: SocketAddr) -> Result<Self> {
+    fn start(common: &Common) -> Result<Self> {
         let logs = logs::start(common.log_format)?;
         raise_file_limit();
         let (secret, stop) = (Secret::load(common.secret_file.as_deref())?, Stop::on_signal()?);
-        ports::wait_until_free(listen, &stop);
         let bind = |address| {
             ports::wait_until_free(address, &stop);
             TcpListener::bind(address).with_context(|| format!("cannot serve metrics on {address}"))
         };
         let metrics = common.metrics.map(bind).transpose()?;
         Ok(Self { secret, stop, metrics, logs })
+    }
+
+    /// Where to listen, once that is free. By default, other hosts can connect only if the secret
+    /// guards the port.
+    fn address(&self, given: Option<SocketAddr>, port: u16) -> SocketAddr {
+        let ip = if self.secret.is_some() { Ipv4Addr::UNSPECIFIED } else { Ipv4Addr::LOCALHOST };
+        let address = given.unwrap_or((ip, port).into());
+        ports::wait_until_free(address, &self.stop);
+        address
     }
 
     fn serve_metrics(&mut self, role: impl Subject) -> Result<()> {

@@ -28,8 +28,9 @@ pub struct Args {
     /// Every coordinator
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', action = ArgAction::Set, required = true)]
     coordinators: Vec<String>,
-    /// Where other nodes connect. Port 0 takes any free one
-    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
+    /// Where other nodes connect [default: a free port, on the address that faces the coordinators]
+    #[arg(long, value_name = "IP:PORT", default_value_t = Config::ANY_ADDRESS)]
+    #[arg(hide_default_value = true)]
     listen: SocketAddr,
     /// The address that other nodes dial [default: --listen]
     #[arg(long, value_name = "HOST:PORT")]
@@ -123,7 +124,8 @@ impl RedisArgs {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut process = Process::start(&args.common, args.listen)?;
+    let mut process = Process::start(&args.common)?;
+    ports::wait_until_free(args.listen, &process.stop);
     let redis = args.redis.config(process.secret.is_some())?;
     if let Some(config) = &redis {
         ports::wait_until_free(config.listen, &process.stop);

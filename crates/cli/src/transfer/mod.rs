@@ -13,12 +13,12 @@ mod spared;
 mod summary;
 mod writer;
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU8;
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
 use hotshard_client::{Config, Error, Pipeline, Store, Tuning};
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -53,9 +53,8 @@ impl Membership {
     fn join(&self) -> Result<Guests> {
         raise_file_limit();
         let access = self.target.access()?;
-        let host = self.host.map_or_else(|| facing(&access.coordinators), Ok)?;
         let config = Config {
-            listen: SocketAddr::new(host, 0),
+            listen: self.host.map_or(Config::ANY_ADDRESS, |host| SocketAddr::new(host, 0)),
             secret: access.secret,
             memory_budget: 0,
             tuning: Tuning { guest: true, ..Tuning::default() },
@@ -80,17 +79,6 @@ impl Drop for Guests {
             self.0.iter().for_each(|store| _ = store.leave(patience));
         }
     }
-}
-
-/// The local address that routes to a coordinator. Connecting a UDP socket sends nothing.
-pub fn facing(coordinators: &[String]) -> Result<IpAddr> {
-    let mut resolved = coordinators.iter().flat_map(ToSocketAddrs::to_socket_addrs).flatten();
-    let remote = resolved.next().context("no coordinator's address can be resolved")?;
-    let any: IpAddr =
-        if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let socket = UdpSocket::bind((any, 0))?;
-    socket.connect(remote).with_context(|| format!("no route to {remote}"))?;
-    Ok(socket.local_addr()?.ip())
 }
 
 /// Passes on an error unless the request should be sent again. `since` is when it first failed.

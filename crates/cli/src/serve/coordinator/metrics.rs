@@ -90,7 +90,7 @@ fn measure_cluster(status: &Status, samples: &mut Samples) {
         (
             "pool_crowded",
             "Whether new keys and longer values are refused",
-            (status.space == Space::Crowded).into(),
+            matches!(status.space, Space::Crowded | Space::Full).into(),
         ),
         ("racks", "Racks that have a memory server", racks.len() as u64),
         (

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::ArgAction;
 use hotshard_coordinator::{ClusterConfig, Config, Monitor, Policy};
+use hotshard_link::check_reach;
 use serde::de::{Deserialize, IntoDeserializer, value};
 
 use self::metrics::Measured;
@@ -22,7 +23,7 @@ pub struct Args {
     /// All 1, 3 or 5 coordinators, in the same order on each
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', action = ArgAction::Set, required = true)]
     coordinators: Vec<String>,
-    /// Where to listen [default: its own entry in --coordinators, if that is an IP address]
+    /// Where to listen [default: its own entry in --coordinators, or for a name its port on 0.0.0.0, or on 127.0.0.1 without a secret]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// The folder for the map's log and snapshot
@@ -31,6 +32,10 @@ pub struct Args {
     /// The memory servers. One that is new to the cluster is added
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', action = ArgAction::Set, required = true)]
     memory_servers: Vec<String>,
+    /// How many nodes must join before the cluster forms, not counting any with --no-shards. The pool
+    /// always keeps room for this many, so lower it if the cluster shrinks for good
+    #[arg(long, value_name = "N", default_value_t = ClusterConfig::default().nodes)]
+    nodes: u32,
     // It brings a majority back while another coordinator is gone. It is off because an older folder
     // can lose the map's newest changes, so only an operator may say it. See journal/design/coordinators/coordinator-disks.md.
     /// Start without hearing from enough other coordinators. Only if --data is just as this one left it
@@ -45,9 +50,6 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Read only when the cluster is created")]
 struct Creation {
-    /// How many nodes must join before the cluster forms, not counting any with --no-shards
-    #[arg(long, value_name = "N", default_value_t = ClusterConfig::default().nodes)]
-    nodes: u32,
     /// How many shards the index has. It never changes
     #[arg(long, value_name = "N", default_value_t = ClusterConfig::default().shards)]
     shards: u32,
@@ -68,14 +70,14 @@ fn parse_policy(name: &str) -> Result<Policy, value::Error> {
 }
 
 impl Creation {
-    fn config(&self, servers: Vec<String>) -> Result<ClusterConfig> {
+    fn config(&self, servers: Vec<String>, nodes: u32) -> Result<ClusterConfig> {
         let buckets = self.expected_keys.map(|keys| ClusterConfig::buckets_for(keys, self.shards));
         Ok(ClusterConfig {
             shards: self.shards,
             segment_bytes: self.segment_size.try_into().context("--segment-size is too large")?,
             first_buckets: buckets.unwrap_or(ClusterConfig::default().first_buckets),
             servers,
-            nodes: self.nodes,
+            nodes,
             policy: self.policy,
         })
     }
@@ -83,10 +85,14 @@ impl Creation {
 
 pub fn run(args: Args) -> Result<()> {
     let own = args.coordinators.get(args.id).context("--id is past the end of --coordinators")?;
-    let listen = args.listen.or(own.parse().ok());
-    let listen =
-        listen.with_context(|| format!("{own:?} is not an IP and a port; give --listen"))?;
-    let mut process = Process::start(&args.common, listen)?;
+    let port = own.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+    let port = port.with_context(|| format!("{own:?} is not an address of the form host:port"))?;
+    let mut process = Process::start(&args.common)?;
+    let listen = process.address(args.listen.or(own.parse().ok()), port);
+    if process.secret.is_some() {
+        let mut given_out = args.coordinators.iter().chain(&args.memory_servers);
+        given_out.try_for_each(|address| check_reach(address, &args.coordinators))?;
+    }
     let config = Config {
         id: args.id as u64,
         coordinators: args.coordinators,
@@ -95,7 +101,7 @@ pub fn run(args: Args) -> Result<()> {
         secret: process.secret.clone(),
         vouch: args.vouch,
         rack: args.common.rack,
-        cluster: args.creation.config(args.memory_servers)?,
+        cluster: args.creation.config(args.memory_servers, args.nodes)?,
     };
     let monitor = Monitor::default();
     process.serve_metrics(Measured(monitor.clone()))?;
