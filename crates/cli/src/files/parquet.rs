@@ -4,6 +4,7 @@ use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use hotshard_format::write::Expiry;
 use indicatif::ProgressBar;
 use parquet::basic::{Compression, ConvertedType, LogicalType, TimeUnit, Type as Physical};
 use parquet::file::metadata::ParquetMetaData;
@@ -91,7 +92,19 @@ impl Rows for Reader {
         if self.number.is_multiple_of(ROWS_BETWEEN_UPDATES) {
             self.bar.inc(self.bytes_between_updates);
         }
-        self.members().and_then(|it| it.into_row(at, &self.options, notes)).map(Some).context(at)
+        let row =
+            self.members().and_then(|it| it.into_row(at, &self.options, notes)).context(at)?;
+        // Arrow writes a duration as a bare number. These are its whole minutes in ms, or seconds in µs.
+        if let Expiry::AfterMillis(millis) = row.expiry
+            && [60_000, 1_000_000].iter().any(|&unit| (millis / 1000).is_multiple_of(unit))
+        {
+            let ttl = || format!("{at}: {TTL} is {},", millis / 1000);
+            notes.add(
+                ttl,
+                "and is taken as seconds; make sure that it is no duration in a smaller unit",
+            );
+        }
+        Ok(Some(row))
     }
 }
 
