@@ -11,3 +11,4 @@ These decisions are about building, running, watching and upgrading a cluster. T
 | [first-use](first-use.md) | 2027-01-06 | Where a new user stumbled, and what a review of the style found. |
 | [readiness](readiness.md) | 2027-01-08 | How `/ready` and `status --check` avoid being stale. |
 | [frozen-snapshots](frozen-snapshots.md) | 2027-01-08 | How the coordinators' state gains fields and rules, and how upgrades are tested. |
+| [default-addresses](default-addresses.md) | 2027-01-08 | Which address a process gives out, and what the units and alerts got wrong. |
