@@ -120,3 +120,21 @@ The port's buffers are not part of the node's `--memory`.
 - While reads wait for room, clients that have read nothing for 1 s are closed, starting with the one that holds most.
 - With unread commands, all buffers take at most 512 MiB. Past that, the connections with the largest are closed.
 - A client that is closed gets the reason as its last reply, unless over 2 MiB are left of the reply that it is getting. The code is `UNKNOWN` if commands that have no reply may have run, and otherwise `ERR`.
+
+## A memory server's connections
+
+| Case | What the server does |
+|---|---|
+| A node's incarnation connects again. | It closes the older connection first. |
+| A connection is silent for 2 s, or its handshake takes that long. | It closes the connection. |
+| 1,024 connections are open. | A new one displaces the oldest unfinished handshake, or else is refused. |
+| 2 MiB of a connection's replies are unsent. | That connection's requests wait, and the others go on. |
+
+For tests, `--delay-us` and `--jitter-us` hold each reply back after its verbs have run, and `--bandwidth` caps the bytes a second in each direction.
+`cargo run --release -p hotshard-memory-server --example load -- mix 40:700:1` measures a server by itself, with 40 nodes that send every 700 µs.
+
+## The sizes of messages
+
+A frame's body is a head and then messages ([peer.rs](../../../crates/format/src/peer.rs)). The head holds the frame's number (8), the last number that the sender
+has acted on (8), the sender's clock (8) and wall clock (8), the time by which it judges expiry (8), the receiver's clock as last heard (8) and the least that it shows by now (8), the asks that the receiver's two read leases run from (16), the sender's period (2), the period that it needs of others (2) and flags (1). A lookup takes 17 bytes and
+the slot that answers it 33. A write takes 21 bytes before its key and its operation, and a result with no old value takes 17. Operations and all other messages are in postcard's encoding.

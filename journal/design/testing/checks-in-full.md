@@ -170,3 +170,34 @@ The simulator runs a ledger under its random faults, and compares the feed with 
 ```sh
 FEED_SEEDS=2000 cargo test --workspace --test simulate feed::
 ```
+
+## The benchmark's conditions
+
+| Condition | Default | Flag |
+|---|---|---|
+| Memory servers | One core each, with 10 µs of injected delay | `--delay-us` |
+| Nodes | Two cores each, shared with the node's generator | `--node-cores`, `--nodes-sharing` |
+| Separate stewards | None | `--stewards` |
+| Cores in all | All that the command may use. If they are too few, each process stays on a pair of cores that it shares with others. | `--cores`, `--group-cores` |
+| Calls to the library | `drive` on one core, and otherwise `pipeline`. `threads` and `tokio` make the plain calls. | `--caller` |
+| Node memory | 20% of the data in all. Of more than 12 nodes, those that are to steward get four times as much as most others. | `--node-memory`, `--even-memory` |
+| The pool | Live data fills 60% of it, or less in small runs. | `--memory` |
+| Cleaning | Keys are overwritten until the cleaner is at work, and for up to 10 s more. | `--ageing` |
+| Warm-up | A quarter of the duration, from 1 to 3 s | `--warm-up` |
+
+## The benchmark across machines
+
+| Flag | What it does |
+|---|---|
+| `--start-at UNIX_SECONDS` | Starts at that time instead. Keys that a late generator has not yet loaded then count as wrong answers. |
+| `--kill-at SECONDS` | Reports on a kill that you make this far into the last run. Generator 0 must survive. Give `merge` the number of killed generators as `--lost`. |
+| `--kill-for SECONDS` | Lets the last run go on for this long after the kill, so that it can cover a long repair. |
+| `--read-back` | Reads and checks every key after the last run. With `--kill-at`, the last generator has no share in that, so kill that one. |
+
+There is no shared ledger across machines. Every value's integrity and every budget's total are still checked, and each generator checks its reads
+against its own writes. Order between machines is checked on a sample that includes hot keys.
+
+The hosts' clocks need not agree for that. Before and after each run, a generator reads the clocks of the first three `--coordinators` or `--addresses`,
+so give every generator those in the same order. `merge` calls a read stale only if it is so for every offset that those readings allow, and the report
+gives the doubt that remains. It assumes that an offset stays within 0.5 ms of the readings' range. If no server was reached by all generators,
+`merge` needs `--clock-skew-ms`.
