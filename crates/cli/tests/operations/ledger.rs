@@ -114,23 +114,6 @@ fn spend_9000_times(local: &Local) {
     store.leave(crate::support::PATIENCE);
 }
 
-#[test]
-fn a_cached_budget_whose_ids_were_found_lost_gets_them_back() {
-    let mut local = with_ledger();
-    let redis = &mut local.redis(0);
-    ask::<()>(redis, "SET budget:busy 10000");
-    (0..100).for_each(|_| ask::<()>(redis, "INCRBY budget:busy 0"));
-    spend_9000_times(&local);
-    tail(&local, "ledger-0", 9101);
-    (0..3).for_each(|server| local.cluster.kill(Role::MemoryServer, server).unwrap());
-    (0..3).for_each(|server| local.cluster.restart(Role::MemoryServer, server).unwrap());
-    eventually("a repeat finds its id lost", || is_refused_as_lost(redis, "budget:busy", "0"));
-    succeeds(&mut local.command("accept-loss"));
-    assert_eq!(local.json("restore ledger-0")["ids"], 9000);
-    assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND budget:busy 1 0"), (1, 9999));
-    assert_eq!(ask::<(i64, i64)>(redis, "HS.SPEND budget:busy 1 new"), (1, 999));
-}
-
 fn is_refused_as_lost(redis: &mut Connection, key: &str, id: &str) -> bool {
     let result = redis::cmd("HS.SPEND").arg((key, 1, id)).exec(redis);
     result.is_err_and(|error| error.code() == Some("DATALOSS"))

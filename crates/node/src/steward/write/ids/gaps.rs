@@ -6,6 +6,9 @@ use std::collections::BTreeMap;
 
 use hotshard_format::seen::{Horizon, Seen, Until};
 
+/// Only a chunk that [stands in](super::Recent::regain_some) for a lost record's ids has a multiple of this.
+pub const STAND_IN: u64 = 1 << 32;
+
 /// What the reads of one key's chunks have shown while lost ids may still be repeated.
 #[derive(Default)]
 pub struct Gaps {
@@ -27,6 +30,11 @@ impl Gaps {
     /// Whether a chunk that is absent may have been lost.
     pub fn may_cover(&self, number: u64) -> bool {
         self.absent >= Some(number)
+    }
+
+    /// Whether the only ids that are missing were lost together with the key's value.
+    pub fn went_with_value(&self) -> bool {
+        self.absent.is_some_and(|number| number > 0 && number.is_multiple_of(STAND_IN))
     }
 
     /// Takes note that none of a chunk's ids outlasts `until`.

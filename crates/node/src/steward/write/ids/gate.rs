@@ -95,7 +95,7 @@ impl<'a> Gate<'a> {
             // A record that was damaged since has a later mark.
             let is_accepted =
                 Some(recent.chunks().until()) <= lost_until(ctx, ctx.map.ageing.accepted_loss);
-            if !(self.is_restoring || is_accepted && self.has_ids_back(ctx)) {
+            if !self.passes_loss(ctx, is_accepted) {
                 return Passage::Refuse(Error::DataLoss);
             }
             match write.steps().last() {
@@ -169,7 +169,8 @@ impl<'a> Gate<'a> {
             (self.shard, self.key, ctx.map.settings.seed, recent.chunks());
         // Chunks that were lost before the restore have been given up since, which reading them again shows.
         let era = Some(ctx.map.last_forfeit);
-        let is_outdated = |history: &History| history.lost && history.restored != era;
+        let is_outdated =
+            |history: &History| history.lost && history.is_partial && history.restored != era;
         if self.history.as_deref().is_some_and(is_outdated) && self.has_ids_back(ctx) {
             self.history = None;
         }
@@ -187,10 +188,16 @@ impl<'a> Gate<'a> {
         history.used = ctx.now;
         let verdicts =
             own.map(|id| history.check(id, seed, |number| ids.ask(shard, key, number, seed)));
-        let is_open = recall(verdicts, recent);
+        let mut is_missed = false;
+        let is_open =
+            recall(verdicts.inspect(|it| is_missed |= matches!(it, Verdict::Missed)), recent);
         history.awaited |= is_open;
         let has_gaps = history.is_loaded() && history.gaps.hide_ids(forgetting_time(ctx));
-        obstacle(history.lost || has_gaps && !self.has_ids_back(ctx), is_open)
+        let is_lost = history.lost || has_gaps;
+        // A filter that has all ids tells new ones from lost ones.
+        let is_uncharged =
+            !is_missed && (!history.is_partial || !history.lost && history.gaps.went_with_value());
+        obstacle(is_lost && !self.passes_loss(ctx, is_uncharged), is_open)
     }
 
     /// The same, for a key whose history does not fit. [`Self::look_ahead`] begins the search.
@@ -205,9 +212,15 @@ impl<'a> Gate<'a> {
         let Some(search) = &mut self.search else { return Some(Passage::Wait) };
         search.used = ctx.now;
         let is_open = recall(own.map(|id| search.check(id)), recent);
-        let is_lost =
-            search.lost || search.gaps.hide_ids(forgetting_time(ctx)) && !self.has_ids_back(ctx);
-        obstacle(is_lost && !is_open, is_open)
+        let is_lost = search.lost || search.gaps.hide_ids(forgetting_time(ctx));
+        let is_uncharged = !search.lost && search.gaps.went_with_value();
+        obstacle(is_lost && !is_open && !self.passes_loss(ctx, is_uncharged), is_open)
+    }
+
+    /// Whether the write goes on although ids were lost. A ledger may lack the last of them, so it must be
+    /// known that the key's value `is_uncharged` by any id of the write that was not given back.
+    fn passes_loss(&self, ctx: &Context, is_uncharged: bool) -> bool {
+        self.is_restoring || is_uncharged && self.has_ids_back(ctx)
     }
 
     /// Whether a ledger makes up for the ids that went with the last accepted loss.
@@ -268,7 +281,7 @@ fn recall(verdicts: impl Iterator<Item = Verdict>, recent: &mut Recent) -> bool 
     let mut is_open = false;
     for verdict in verdicts {
         match verdict {
-            Verdict::New => {}
+            Verdict::New | Verdict::Missed => {}
             Verdict::Seen(seen) => recent.recall(seen),
             Verdict::Open => is_open = true,
         }
@@ -284,4 +297,61 @@ fn obstacle(lost: bool, is_open: bool) -> Option<Passage> {
 #[inline]
 fn chunk_length(added: usize, most: usize) -> usize {
     (2 * added * CHUNK_COST).isqrt().min(most / 2)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroU32;
+
+    use hotshard_format::feed::Selection;
+    use hotshard_format::seen::IdUse;
+    use hotshard_format::write::{Outcome, WriteId};
+
+    use super::super::gaps::STAND_IN;
+    use super::super::{Done, remember_until};
+    use super::*;
+    use crate::Config;
+
+    /// Whether a new spend and a repeat apply after a restore that lacked the ids of the key's only chunk.
+    /// `was_there` is whether the steward found that chunk, if it looked before the restore.
+    fn after_restore(chunk: u64, was_there: Option<bool>) -> [bool; 2] {
+        let mut ctx = Context::new(Config::for_tests());
+        ctx.map.settings.segment_bytes = 4 << 20;
+        let (mut recent, mut histories, mut ids): (Recent, Histories, Ids) = Default::default();
+        ids.set_limit(1 << 20, 0);
+        let (until, id) = (remember_until(&ctx), |name| WriteId::new(name).unwrap());
+        let held = [Seen::new(id("old").digest(), IdUse::Spend, &Ok(Outcome::default()), until)];
+        recent.set_chunks(Chunks::new(chunk..chunk + 1, 1, until));
+        let mut applies = |ctx: &Context, name, seen| loop {
+            let (shard, spend) = (ShardId(0), Write::SpendOnce { amount: 1, id: id(name) });
+            let parts = (&mut histories, &mut ids);
+            let (mut gate, _) = Gate::open(ctx, (shard, b"k"), &mut recent, parts, BatchNumber(0));
+            let passage = gate.pass(ctx, &spend, &mut recent, &mut ids);
+            gate.close(ctx, &recent, false, (&mut histories, &mut ids));
+            let Some((_, chore)) = ids.chores.pop() else {
+                assert!(matches!(passage, Passage::Apply | Passage::Refuse(Error::DataLoss)));
+                break matches!(passage, Passage::Apply);
+            };
+            histories.finish(shard, &chore, Done::Read { seen, after_loss: true }, &mut ids, 0);
+        };
+        if let Some(is_there) = was_there {
+            assert_eq!(applies(&ctx, "early", is_there.then_some(&held[..])), is_there);
+        }
+        let part = (NonZeroU32::MIN, NonZeroU32::MIN);
+        ctx.map.feed.restored.push(Selection { prefixes: vec![Vec::new()], part });
+        ["new", "old"].map(|name| applies(&ctx, name, Some(&[])))
+    }
+
+    #[test]
+    fn a_value_that_outlived_its_ids_is_not_charged_again_after_a_restore() {
+        assert_eq!(after_restore(0, Some(true)), [true, false]);
+        assert_eq!(after_restore(0, Some(false)), [false, false]);
+        assert_eq!(after_restore(0, None), [false, false]);
+    }
+
+    #[test]
+    fn a_value_that_was_lost_with_its_ids_takes_all_after_a_restore() {
+        assert_eq!(after_restore(STAND_IN, None), [true, true]);
+        assert_eq!(after_restore(STAND_IN, Some(false)), [true, true]);
+    }
 }

@@ -43,6 +43,8 @@ pub enum Need<'a> {
 pub enum Verdict {
     New,
     Seen(Seen),
+    /// The filter has it in a chunk that is gone.
+    Missed,
     /// A chunk has to be read first.
     Open,
 }
@@ -61,12 +63,15 @@ pub struct History {
     reading: FxHashMap<u64, FxHashSet<IdDigest>>,
     /// What those reads showed.
     found: FxHashMap<(IdDigest, u64), Option<Seen>>,
+    gone: FxHashSet<u64>,
     spill: Option<Spill>,
     /// Both replicas of a chunk are gone, so no id can be called new.
     pub lost: bool,
     /// The accepted loss that a ledger had made up for when the chunks were first read.
     pub restored: Option<MapVersion>,
     pub gaps: Gaps,
+    /// The filter lacks the ids of a chunk that was gone before it could be read.
+    pub is_partial: bool,
     /// The key's key queue waits for a chunk.
     pub awaited: bool,
     pub used: Moment,
@@ -96,6 +101,8 @@ impl History {
             lost: false,
             restored: None,
             gaps: Gaps::default(),
+            is_partial: false,
+            gone: FxHashSet::default(),
             awaited: false,
             used: Moment::default(),
         }
@@ -202,7 +209,12 @@ impl History {
         for number in self.filter.candidates(id.short(seed), live) {
             match self.found.get(&(id, number)) {
                 Some(Some(seen)) => return Verdict::Seen(*seen),
-                Some(None) => continue,
+                Some(None) => {
+                    if matches!(verdict, Verdict::New) && self.gone.contains(&number) {
+                        verdict = Verdict::Missed;
+                    }
+                    continue;
+                }
                 None => verdict = Verdict::Open,
             }
             if self.reading.len() < READS || self.reading.contains_key(&number) {
@@ -262,11 +274,13 @@ impl History {
         let sought = self.reading.remove(&number).expect("only a chunk that is needed is read");
         self.lost |= ids.is_none();
         let is_missing = ids.is_none_or(|ids| ids.is_empty() && self.gaps.may_cover(number));
+        self.gone.extend(is_missing.then_some(number));
         let ids = ids.unwrap_or_default();
         if !self.is_loaded() && self.is_unread(number) {
             self.unread -= 1;
             self.add(number, ids, seed);
             if is_missing {
+                self.is_partial = true;
                 // The record must go on naming it, or the next steward would not miss its ids.
                 self.chunks[(number - self.first) as usize].until = self.until;
             }

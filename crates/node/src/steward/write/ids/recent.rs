@@ -7,6 +7,7 @@ use hotshard_format::write::IdDigest;
 use rustc_hash::FxHashMap;
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::gaps::STAND_IN;
 use super::{forgetting_time, lost_until};
 use crate::context::Context;
 
@@ -58,7 +59,7 @@ impl Recent {
     /// The same, while more ids are to come. It names a chunk that was never written, so the key can hold
     /// ids, but calls none new until the restore has ended.
     pub fn regain_some(&mut self, ctx: &Context) {
-        let unused = ctx.map.last_forfeit.0 << u32::BITS;
+        let unused = ctx.map.last_forfeit.0.wrapping_mul(STAND_IN);
         self.set_chunks(Chunks::new(unused..unused + 1, 0, self.chunks().until()));
     }
 
