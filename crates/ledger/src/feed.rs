@@ -45,6 +45,8 @@ pub struct Head {
     pub is_whole: bool,
     /// Most come to light at a restart, so their count must outlast one. A new ledger's is not counted.
     pub gaps: u64,
+    /// At least so many scans have ended. No block has what they found, so only this shows if the values lose it.
+    pub scans: u64,
     pub blocks: Range<u64>,
     pub bytes: u64,
 }
@@ -112,7 +114,7 @@ pub struct Writer {
 
 impl Writer {
     pub fn open(folder: &Path, selection: &Selection) -> Result<Self> {
-        let (position, is_whole, gaps, blocks, bytes) = Default::default();
+        let (position, is_whole, gaps, scans, blocks, bytes) = Default::default();
         let identity = u64::from_le_bytes(hotshard_link::random());
         let first = Head {
             identity,
@@ -120,6 +122,7 @@ impl Writer {
             position,
             is_whole,
             gaps,
+            scans,
             blocks,
             bytes,
         };

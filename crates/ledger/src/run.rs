@@ -59,6 +59,7 @@ struct State {
     complete: Moment,
     need: Option<Need>,
     scanned: Stamp,
+    scans: u64,
     folded: u64,
     changes: u64,
     gaps: u64,
@@ -195,7 +196,8 @@ impl Parts<'_> {
         }
         writer.head.position = position;
         writer.head.is_whole = begins.unwrap_or(writer.head.is_whole);
-        let folded = self.shared.state.lock().folded;
+        let State { folded, scans, .. } = *self.shared.state.lock();
+        writer.head.scans = writer.head.scans.max(scans);
         writer.commit(
             Block { cluster, time: clock::now().wall, follows_gap, pages },
             self.retention,
@@ -239,6 +241,7 @@ impl Parts<'_> {
             let need = {
                 let state = &mut *self.shared.state.lock();
                 (state.folded, state.scanned) = (values.head.folded, values.head.scanned);
+                state.scans = values.head.scans;
                 state.unmet_need()
             };
             let shards = self.store.status().shards;

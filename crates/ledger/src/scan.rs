@@ -91,7 +91,7 @@ impl Need {
             deleted.extend((is_gone && selection.has(key)).then(|| (key.to_vec(), ())));
             Ok(())
         })?;
-        values.head.scanned = self.from;
+        (values.head.scanned, values.head.scans) = (self.from, values.head.scans + 1);
         let time = hotshard_link::clock::now().wall;
         values.edit(deleted, |_, ()| Some(Row { stamp: self.from, time, value: None }))
     }

@@ -12,7 +12,7 @@ use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
 use crate::database::{self, DAMAGED, checksum_of, read_head, seal, unseal, write_head};
-use crate::feed::Reader;
+use crate::feed::{self, Reader};
 
 const FILE: &str = "values.db";
 const TABLE: &str = "rows (key BLOB PRIMARY KEY, body BLOB) WITHOUT ROWID";
@@ -71,6 +71,7 @@ pub struct Head {
     pub folded: u64,
     /// When the last scan that came to its end began.
     pub scanned: Stamp,
+    pub scans: u64,
     /// The sum of the rows' checksums, by which a missing or an old row is noticed.
     sum: u64,
 }
@@ -84,8 +85,7 @@ impl Values {
     pub fn create(folder: &Path, feed: &Reader) -> Result<Self> {
         let feed = feed.head()?;
         let first = Head { identity: feed.identity, ..Head::default() };
-        let mut values =
-            Self::of(database::create(&folder.join(FILE), TABLE, &first)?, feed.identity)?;
+        let mut values = Self::of(database::create(&folder.join(FILE), TABLE, &first)?, &feed)?;
         // An operator may have given up the last blocks, whose numbers will be used again.
         values.head.folded = values.head.folded.min(feed.blocks.end);
         values.edit([], |_, _: ()| None)?;
@@ -96,12 +96,13 @@ impl Values {
     pub fn snapshot(folder: &Path, feed: &Reader) -> Result<Self> {
         let database = database::open(&folder.join(FILE))?;
         database.execute_batch("BEGIN")?;
-        Self::of(database, feed.head()?.identity)
+        Self::of(database, &feed.head()?)
     }
 
-    fn of(database: Connection, identity: u64) -> Result<Self> {
+    fn of(database: Connection, feed: &feed::Head) -> Result<Self> {
         let head: Head = read_head(&database)?;
-        ensure!(head.identity == identity, "{DAMAGED}: {FILE} does not belong to its feed");
+        ensure!(head.identity == feed.identity, "{DAMAGED}: {FILE} does not belong to its feed");
+        ensure!(head.scans >= feed.scans, "{DAMAGED}: {FILE} lacks what a scan had found");
         Ok(Self { database, head })
     }
 

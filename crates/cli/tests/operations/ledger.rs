@@ -236,6 +236,8 @@ fn late_ledgers_share_keys_out_and_one_that_was_away_for_too_long_says_so() {
     assert_eq!([tail(&local, "a", 1), tail(&local, "b", 1)], [gap(), gap()]);
 
     assert!(ledgers[0].stop(Signal::TERM));
+    let before_scan = ["a/values.db", "a/values.db-wal"].map(|name| local.path(name));
+    let before_scan = before_scan.map(|path| (std::fs::read(&path).unwrap(), path));
     let redis = &mut local.redis(0);
     for key in BTreeSet::from_iter(content.keys().step_by(7).cloned()) {
         ask::<()>(redis, &format!("DEL {}", key.escape_ascii()));
@@ -252,6 +254,7 @@ fn late_ledgers_share_keys_out_and_one_that_was_away_for_too_long_says_so() {
     assert!(ledgers[1].stop(Signal::TERM));
     ledgers[1] = scanned(&local, "--data b --part 2/2");
 
+    assert!(ledgers[0].stop(Signal::TERM));
     let Local { cluster, dir } = local;
     drop((ledgers, cluster));
     let new = Local::start();
@@ -261,4 +264,8 @@ fn late_ledgers_share_keys_out_and_one_that_was_away_for_too_long_says_so() {
         assert!((80..180).contains(&restored.unwrap()));
     }
     new.assert_holds(0, &content);
+
+    // SQLite takes damage in its log for a torn write, and so goes back to an older state.
+    before_scan.into_iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    fails(new.command("restore").arg(dir.path().join("a")), "lacks what a scan had found");
 }
