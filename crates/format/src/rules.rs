@@ -57,6 +57,12 @@ pub enum Rule {
     SettledAbsence,
     /// A watermark passes a batch only when that is published, and not as soon as it is committed.
     PostPublished,
+    /// A reader bypasses a watermark only for a slot that both tables have reached.
+    BypassInBoth,
+    /// A steward answers from before a change that is being swapped only while its bypass word is unchanged.
+    HeedBypass,
+    /// An owner names no slot that has a change in the log.
+    LocateUnchanging,
     /// A steward's versions are above the start of each of its shards.
     NumberAboveStart,
     /// After a recovery, a shard's start is above every version in the evicted node's log.

@@ -87,7 +87,7 @@ impl Token for Purpose {
     }
 
     fn may_be_late(&self) -> bool {
-        matches!(self, Self::Post)
+        matches!(self, Self::Post | Self::Parcel(_))
     }
 
     /// Writes' reads are the last to wait, so that lookups cannot starve them.

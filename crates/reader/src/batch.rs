@@ -15,6 +15,9 @@ use crate::{Host, Lookups, Version};
 /// may have a table out of reach, and can then still answer with the value from before.
 const SETTLING: (Duration, u64) = (Duration::from_millis(5), 4);
 
+/// The same for its wait before it finds out whether those stewards are silent.
+const DOUBTING: (Duration, u64) = (Duration::from_micros(1500), 2);
+
 /// One key of one batch.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Key {
@@ -44,6 +47,8 @@ pub(crate) struct Claim {
     pub is_told: bool,
     pub way: Way,
     pub has_copy: bool,
+    /// The key has begun anew, since its steward is silent.
+    pub is_repeated: bool,
 }
 
 #[derive(Default)]
@@ -69,6 +74,8 @@ pub(crate) struct Batch {
     pub reads: u32,
     /// When it began to wait only for watermarks, and the last check then.
     settling: Option<(Moment, CheckNumber)>,
+    /// When it called the stewards whose watermarks it waits for.
+    pub called: Option<Moment>,
 }
 
 impl Batch {
@@ -143,6 +150,16 @@ impl Batch {
             circles.watch(server);
         }
         waits
+    }
+
+    /// Whether a batch has waited long for watermarks, or is about to give them up.
+    pub fn has_doubts(&self, waits: bool, circles: &Circles, now: Moment) -> bool {
+        let is_long = |(since, check): (Moment, CheckNumber)| {
+            !waits || now - since >= DOUBTING.0 && circles.decided.0 >= check.0 + DOUBTING.1
+        };
+        self.fresh_on.is_some()
+            && self.check <= circles.passed
+            && self.settling.is_some_and(is_long)
     }
 
     /// Gives the batch up, without the answers whose claims do not hold by now.

@@ -52,7 +52,7 @@ pub trait Host {
     /// The bytes of results that may be on their way.
     fn window(&self) -> usize;
 
-    /// Sends these reads after one of the server's clock, or returns false. A parcel that was sent comes
+    /// Sends these verbs after a read of the server's clock, or returns false. A parcel that was sent comes
     /// back exactly once, through [`Reader::received`](crate::Reader::received).
     #[must_use]
     fn send(&mut self, server: ServerId, reads: &[Verb<'_>], parcel: ParcelId) -> bool;

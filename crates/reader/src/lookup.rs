@@ -2,6 +2,8 @@
 //!
 //! Each step returns `None` to leave the key open, for the node.
 
+mod bypass;
+
 use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_format::location::Location;
@@ -26,6 +28,7 @@ pub(crate) struct Means {
     pub circles: Circles,
     pub routes: Routes,
     pub copies: Copies,
+    pub bypassed: bypass::Bypassed,
     /// The host's, as of the last round.
     pub window: usize,
     /// The bytes of large values that copies may give until the next round.
@@ -119,8 +122,7 @@ impl<'a, H: Host> Lookup<'a, H> {
     pub fn cell_read(&mut self, server: ServerId, position: u32, bytes: &[u8]) -> Option<()> {
         let slot = self.checks()?.slot(position, bytes.first_chunk()?)?;
         if slot.tag() == self.of.tag() && slot.is_visible() {
-            self.claim(Some((server, slot.version())));
-            return self.found(slot);
+            return self.in_table(server, position, slot);
         }
         self.means.copies.get(self.of).into_iter().for_each(|copy| copy.seen_at = None);
         self.read_home()
@@ -170,8 +172,15 @@ impl<'a, H: Host> Lookup<'a, H> {
         {
             copy.seen_at = Some((self.shard.tables.generation?, position));
         }
-        self.claim(Some((server, slot.version())));
-        self.found(slot)
+        self.in_table(server, position, slot)
+    }
+
+    #[inline]
+    fn in_table(&mut self, server: ServerId, position: u32, slot: Slot) -> Option<()> {
+        match self.claim(Some((server, slot.version()))) {
+            true => self.found(slot),
+            false => self.unsettled(server, position, slot),
+        }
     }
 
     fn missed(&mut self, server: ServerId, newest: u64) {
@@ -243,19 +252,21 @@ impl<'a, H: Host> Lookup<'a, H> {
     }
 
     /// Makes the key's answer depend on a circle that is read from now on, and perhaps on a version from a
-    /// server's table being settled.
+    /// server's table being settled. Says whether that is so already.
     #[inline]
-    fn claim(&mut self, from_table: Option<(ServerId, u64)>) {
+    fn claim(&mut self, from_table: Option<(ServerId, u64)>) -> bool {
         let circles = &mut self.means.circles;
         let claim = &mut self.batch.claims[usize::from(self.key.part)];
         claim.check = if upheld(Rule::CircleAfterSlot) { circles.next() } else { circles.any() };
         self.batch.check = self.batch.check.max(claim.check);
-        let Some((server, version)) = from_table else { return };
+        let Some((server, version)) = from_table else { return true };
         claim.version = claim.version.max(version);
         if !circles.watermarks.settles(self.shard, version) {
             self.batch.fresh_on = Some(server);
             circles.watch(server);
+            return false;
         }
+        true
     }
 
     /// Reads the buckets or cells with these numbers, which have this `size`.

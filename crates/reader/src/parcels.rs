@@ -7,6 +7,7 @@ use hotshard_format::ids::{Incarnation, ServerId};
 use hotshard_format::time::Moment;
 use hotshard_format::{Fingerprint, location};
 use hotshard_map::Extent;
+use hotshard_wire::region;
 use hotshard_wire::verb::Verb;
 use rustc_hash::FxHashMap;
 
@@ -33,12 +34,16 @@ pub(crate) enum Want {
     Overflow(Key),
     /// The cell at this position, where the key's slot was last seen.
     Cell(Key, u32),
+    /// The same cell in the other table, and whether this is the second such read.
+    Other(Key, u32, bool),
     Location(Key),
     /// Nothing but an owner's reply, before which it would have taken its grant back.
     Silence(Key),
     Record(Key, Address),
     Floor(CheckNumber),
     Watermarks,
+    /// Any reply of a steward whose watermark is late.
+    Presence,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,8 +58,27 @@ pub(crate) struct Parcel {
     /// Each with the length of its result.
     pub wants: Vec<(Want, u32)>,
     reads: Vec<Verb<'static>>,
+    /// The stewards whose bypass words are changed after those.
+    bypassed: Vec<Incarnation>,
     fingerprints: Vec<u8>,
     bytes: usize,
+}
+
+impl Parcel {
+    /// No word ever gets the same value twice, so a write that comes late cannot hide another.
+    #[cold]
+    fn send_with_words(&self, host: &mut impl Host, server: ServerId, id: ParcelId) -> bool {
+        let mut members = host.map().members.iter();
+        let Some((me, _)) = members.find(|(_, row)| Some(row.seat) == host.seat()) else {
+            return false;
+        };
+        let bytes = &(me.0.rotate_right(24) ^ id.0).to_le_bytes();
+        let words =
+            self.bypassed.iter().map(|it| Verb::Write { offset: region::bypass(it.0), bytes });
+        let mut verbs = self.reads.clone();
+        verbs.extend(words);
+        host.send(server, &verbs, id)
+    }
 }
 
 struct Sent {
@@ -151,6 +175,24 @@ impl Parcels {
         self.bytes += location::BYTES;
     }
 
+    /// Changes the steward's bypass word after the read that was just added for this server.
+    pub fn bypass(&mut self, server: ServerId, steward: Incarnation) {
+        let parcel = self.links[server.index()].gathered.last_mut().expect("a read was added");
+        if !parcel.bypassed.contains(&steward) {
+            parcel.bypassed.push(steward);
+        }
+    }
+
+    /// Whether a reply of this owner is overdue, unless none is to come.
+    pub fn is_overdue(&self, owner: Incarnation) -> Option<bool> {
+        let owed = self.owed_by_owners().filter(|it| it.0 == owner).map(|it| !it.2);
+        owed.chain(self.for_owners.contains_key(&owner).then_some(false)).max()
+    }
+
+    pub fn call(&mut self, owner: Incarnation) {
+        self.for_owners.entry(owner).or_default().wants.push((Want::Presence, 0));
+    }
+
     pub fn has_gathered(&self) -> bool {
         !self.laden.is_empty() || !self.for_owners.is_empty()
     }
@@ -173,6 +215,9 @@ impl Parcels {
         let mut send = |to, parcel: Parcel| {
             self.last.0 += 1;
             let is_sent = match to {
+                Source::Server(server) if !parcel.bypassed.is_empty() => {
+                    parcel.send_with_words(host, server, self.last)
+                }
                 Source::Server(server) => host.send(server, &parcel.reads, self.last),
                 Source::Owner(owner) => host.ask(owner, &parcel.fingerprints, self.last),
             };
@@ -208,6 +253,7 @@ impl Parcels {
         if self.spare.len() < SPARE {
             parcel.wants.clear();
             parcel.reads.clear();
+            parcel.bypassed.clear();
             parcel.fingerprints.clear();
             self.spare.push(Parcel { bytes: 0, ..parcel });
         }

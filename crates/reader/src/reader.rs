@@ -80,9 +80,17 @@ impl Reader {
     /// For a node with this budget of memory.
     pub fn new(route: Route, memory_budget: u64) -> Self {
         let (routes, copies) = (Routes::new(route), Copies::new(memory_budget));
-        let (parcels, circles) = Default::default();
+        let (parcels, circles, bypassed) = Default::default();
         Self {
-            means: Means { parcels, circles, routes, copies, window: usize::MAX, may_copy: 0 },
+            means: Means {
+                parcels,
+                circles,
+                routes,
+                copies,
+                bypassed,
+                window: usize::MAX,
+                may_copy: 0,
+            },
             batches: Slab::new(),
             waiting: Waiting::default(),
             unjudged: Vec::new(),
@@ -223,6 +231,10 @@ impl Reader {
                 (Want::Floor(check), Server(id)) => {
                     self.means.circles.heard(host, check, id, bytes)
                 }
+                (Want::Other(key, position, is_second), Server(id)) => {
+                    self.step(host, key, |it| it.compared(id, (position, is_second), bytes));
+                }
+                (Want::Presence, _) => {}
                 (Want::Watermarks, _) => self.means.circles.watermarks.heard(host.map(), bytes),
                 _ => unreachable!("{want:?} is not asked of {source:?}"),
             }
@@ -263,8 +275,14 @@ impl Reader {
         }
         let mut unjudged = std::mem::take(&mut self.unjudged);
         unjudged.retain(|&place| {
-            let waits =
-                self.batches[place as usize].waits(host.map(), &mut self.means.circles, now);
+            let batch = &mut self.batches[place as usize];
+            let mut waits = batch.waits(host.map(), &mut self.means.circles, now);
+            if batch.has_doubts(waits, &self.means.circles, now) {
+                waits |= self.means.doubt_stewards(host, batch, place);
+                if batch.reads > 0 {
+                    return false;
+                }
+            }
             if !waits {
                 self.finish(host, place as usize);
                 let mut claims = self.batches.remove(place as usize).claims;
@@ -295,13 +313,17 @@ impl Reader {
         for (want, length) in std::mem::take(&mut self.lost) {
             self.tally.repeated += 1;
             match want {
-                Want::Home(key) | Want::Cell(key, _) | Want::Location(key) | Want::Silence(key) => {
+                Want::Home(key)
+                | Want::Cell(key, _)
+                | Want::Other(key, ..)
+                | Want::Location(key)
+                | Want::Silence(key) => {
                     self.step(host, key, |it| it.read_home());
                 }
                 Want::Overflow(key) => self.step(host, key, |it| it.read_overflow()),
                 Want::Record(key, at) => self.step(host, key, |it| it.read_record(at, length)),
                 Want::Floor(number) => self.means.circles.lost(number),
-                Want::Watermarks => {}
+                Want::Watermarks | Want::Presence => {}
             }
         }
     }

@@ -97,6 +97,12 @@ impl Routes {
         self.share = (self.share + steps * STEP).clamp(0.0, 1.0);
     }
 
+    /// Whether the steward is evicted, or its reply was overdue when the round began.
+    #[inline]
+    pub fn is_silent(&self, host: &impl Host, id: Incarnation) -> bool {
+        self.overdue.contains(&id) || host.seat_of(id).is_none()
+    }
+
     #[inline]
     pub fn meet(&mut self, host: &impl Host, id: Incarnation) -> Steward {
         self.keys += 1;

@@ -54,6 +54,12 @@ pub const RACK_BYTES: usize = 64;
 /// The oldest version of the map that may be read by. Nodes raise it, by compare-and-swap.
 pub const FLOOR: u64 = CLOCK + 8 + 512;
 
+/// The word that a reader changes when it believes a slot beyond the watermark of the steward with this incarnation.
+/// Stewards share these words, which costs only time.
+pub const fn bypass(steward: u64) -> u64 {
+    FLOOR - 8 * (16 - steward % 16)
+}
+
 /// The size of a watermark, and the number of seats that have room for one.
 pub const WATERMARK_BYTES: usize = 12;
 pub const WATERMARK_SEATS: u16 = ((FIRST_EXTENT - watermark(0)) / WATERMARK_BYTES as u64) as u16;
@@ -66,4 +72,4 @@ pub const fn watermark(seat: u16) -> u64 {
 /// Where the space for tables and segments begins.
 pub const FIRST_EXTENT: u64 = 16 << 10;
 
-const _: () = assert!(RACK + RACK_BYTES as u64 <= FLOOR && FLOOR + 8 <= FIRST_EXTENT);
+const _: () = assert!(RACK + RACK_BYTES as u64 <= bypass(0) && FLOOR + 8 <= FIRST_EXTENT);

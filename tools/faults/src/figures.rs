@@ -127,6 +127,10 @@ impl Figures {
         if let Some(longest) = of(Kind::HotWrites).map(duration).reduce(f64::max) {
             raise("longest_hot_write_ms", longest);
         }
+        if let Some([spoiled, all]) = spoiled_traffic(of(Kind::Bids)) {
+            raise("spoiled_ms", spoiled);
+            raise("spoiled_share", spoiled / all);
+        }
         let mut times: Vec<_> = of(Kind::Auctions).map(duration).collect();
         times.sort_by(f64::total_cmp);
         if let Some(p99) = times.get(times.len() * 99 / 100) {
@@ -162,6 +166,26 @@ impl Figures {
 
 fn sum<'a>(batches: impl IntoIterator<Item = &'a Batch>, count: fn(&Batch) -> u32) -> f64 {
     batches.into_iter().map(|batch| f64::from(count(batch))).sum()
+}
+
+/// For how many milliseconds a node's bids lacked a key, and for how many it bid, on average over the nodes. Its
+/// client sends fewer while they are slow, so each stands for the time until the next.
+fn spoiled_traffic<'a>(bids: impl Iterator<Item = &'a Batch>) -> Option<[f64; 2]> {
+    /// After a bid has ended, more time than this is a gap in what is measured.
+    const LONGEST_PAUSE: u64 = SECOND / 100;
+    let mut bids = Vec::from_iter(bids);
+    bids.sort_by_key(|bid| (bid.node, bid.call));
+    let (mut spoiled, mut all, mut nodes) = (0, 0, 0);
+    for own in bids.chunk_by(|one, other| one.node == other.node) {
+        nodes += 1;
+        for (nth, bid) in own.iter().enumerate() {
+            let next = own.get(nth + 1).map_or(bid.end, |next| next.call);
+            let span = next.min(bid.end + LONGEST_PAUSE) - bid.call;
+            all += span;
+            spoiled += span * u64::from(bid.refused + bid.data_loss + bid.unanswered > 0);
+        }
+    }
+    (all > 0).then(|| [spoiled, all].map(|nanos| millis(nanos / nodes)))
 }
 
 fn duration(batch: &Batch) -> f64 {

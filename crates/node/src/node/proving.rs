@@ -21,9 +21,7 @@ const POOL_PATIENCE: Duration = Duration::from_millis(100);
 #[inline]
 fn serve(ctx: &mut Context, steward: &mut Steward, held: Held) {
     match held {
-        Held::Lookup(asker, of) => steward.lookup(asker, of),
-        Held::Scan(asker, cursor, count) => steward.scan(ctx, asker, cursor, count),
-        Held::Survey(asker, shards) => steward.survey(ctx, asker, shards),
+        Held::Lookup(..) | Held::Scan(..) | Held::Survey(..) => steward.read(ctx, held),
         Held::Fetch(fetch) => steward.fetch_released(ctx, *fetch, true),
         Held::Swap(held) => steward.send_swap_again(ctx, Swap { old: held.1, ..held.0 }),
         Held::Write => steward.write_proven(ctx),

@@ -1,11 +1,9 @@
 //! Gives each request, change of the map and result from the pool to the part that it is for.
 
-use std::ops::Range;
-
 use arrayvec::ArrayVec;
 use hotshard_format::Fingerprint;
 use hotshard_format::ids::{BatchNumber, Epoch, MapVersion, SegmentId, ServerId, ShardId};
-use hotshard_format::peer::{Cursor, SentWrite};
+use hotshard_format::peer::SentWrite;
 use hotshard_format::record::Record;
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
@@ -25,11 +23,26 @@ use crate::proof::Held;
 
 /// From peers.
 impl Steward {
-    /// Queues a lookup.
+    /// Takes a lookup, a scan or a survey that has its proof.
     #[inline]
-    pub fn lookup(&mut self, asker: Asker, of: Fingerprint) {
-        self.shards.prefetch_address(of.shard());
-        self.reads.queue(asker, of);
+    pub fn read(&mut self, ctx: &mut Context, request: Held) {
+        if let Some(request) = self.bypasses.admit(ctx, (&self.shards, &self.log), request) {
+            self.answer(ctx, request);
+        }
+    }
+
+    #[inline]
+    pub(super) fn answer(&mut self, ctx: &mut Context, request: Held) {
+        let sources = (&self.shards, &self.log);
+        match request {
+            Held::Lookup(asker, of) => {
+                self.shards.prefetch_address(of.shard());
+                self.reads.queue(asker, of);
+            }
+            Held::Scan(asker, cursor, count) => scan::scan(ctx, sources, asker, cursor, count),
+            Held::Survey(asker, shards) => scan::survey(ctx, sources, asker, shards),
+            _ => unreachable!("only reads are answered"),
+        }
     }
 
     /// Queues a write, which then waits for a proof.
@@ -63,14 +76,6 @@ impl Steward {
     /// Whether that write may change its key.
     pub fn may_next_write(&self) -> bool {
         self.writes.inbox.may_next_write()
-    }
-
-    pub fn scan(&mut self, ctx: &mut Context, asker: Asker, cursor: Cursor, count: u32) {
-        scan::scan(ctx, (&self.shards, &self.log), asker, cursor, count);
-    }
-
-    pub fn survey(&self, ctx: &mut Context, asker: Asker, shards: Range<u32>) {
-        scan::survey(ctx, (&self.shards, &self.log), asker, shards);
     }
 
     /// The previous steward has seen this epoch.

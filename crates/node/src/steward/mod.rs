@@ -59,6 +59,7 @@ const EVICT: Duration = Duration::from_millis(10);
 pub struct Steward {
     shards: Shards,
     reads: Reads,
+    bypasses: read::bypass::Bypasses,
     writes: Writes,
     log: Log,
     write_back: WriteBack,
@@ -161,6 +162,9 @@ impl Steward {
 
     /// Answers the lookups that have come in.
     pub fn answer_all(&mut self, ctx: &mut Context) {
+        for request in self.bypasses.release(ctx, (&self.shards, &self.log)) {
+            self.answer(ctx, request);
+        }
         if self.has_lookups() {
             self.rebuilder.note_lookups(ctx.now);
             let (reads, sources) = self.reading();
@@ -253,6 +257,7 @@ impl Steward {
 
     pub fn post_watermark(&mut self, ctx: &mut Context) {
         if self.has_shards() {
+            self.bypasses.watch(ctx, &self.log);
             self.write_back.poster.post(ctx);
         }
     }

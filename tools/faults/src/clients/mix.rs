@@ -54,6 +54,8 @@ pub enum Kind {
     Bulk,
     /// Uses fields that expire, budgets in fields, and caps. Only a scenario that names it has it.
     Campaigns,
+    /// Like an auction, with all the write-hot keys among its own. Only a scenario that names it has it.
+    Bids,
 }
 
 impl Kind {
@@ -72,7 +74,7 @@ impl Kind {
 
     /// Whether its requests have the longest deadline.
     pub fn is_patient(self) -> bool {
-        !matches!(self, Self::Auctions | Self::HotReads)
+        !matches!(self, Self::Auctions | Self::Bids | Self::HotReads)
     }
 }
 
@@ -100,7 +102,7 @@ impl Mix {
         requests.dedup_by(|a, b| a.0 == b.0 && self.kind != Kind::Pipelines);
         match self.kind {
             Kind::HotReads => recorder.get_many(&requests, HOT_DEADLINE),
-            Kind::Auctions => recorder.get_many(&requests, AUCTION_DEADLINE),
+            Kind::Auctions | Kind::Bids => recorder.get_many(&requests, AUCTION_DEADLINE),
             Kind::Pipelines => pipeline(recorder, &requests),
             Kind::Sweeps => self.sweep(recorder, requests, stop),
             _ => {
@@ -155,7 +157,10 @@ impl Mix {
             Kind::Inserts | Kind::Bulk => {
                 (self.key(&format!("new{}", self.id), self.puts), self.swap(SMALL))
             }
-            Kind::Auctions => (ballast(self), Action::Get),
+            Kind::Bids if place < 2 * COUNTERS => {
+                (self.key(["budget", "counter"][place as usize % 2], place / 2), Action::Get)
+            }
+            Kind::Auctions | Kind::Bids => (ballast(self), Action::Get),
             Kind::Overwrites => {
                 (ballast(self), Action::put(self.value(self.site.workload.ballast_bytes)))
             }

@@ -210,6 +210,9 @@ rules! {
     own_watermark: OwnWatermark, uneven_tables;
     settled_absence: SettledAbsence, uneven_tables;
     post_published: PostPublished, uneven_tables;
+    bypass_in_both: BypassInBoth, crate::watermarks::half_swapped_in_silence;
+    heed_bypass: HeedBypass, crate::watermarks::unconfirmed_in_silence;
+    locate_unchanging: LocateUnchanging, crate::watermarks::unconfirmed_in_silence;
     number_above_start: NumberAboveStart, uneven_tables_after_moves;
     start_above_log: StartAboveLog, uneven_tables_after_a_recovery;
     publish_after_catch_up: PublishAfterCatchUp, late_word_of_a_catch_up;

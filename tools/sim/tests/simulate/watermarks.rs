@@ -3,7 +3,7 @@
 use hotshard_control::Policy;
 use hotshard_sim::*;
 
-use crate::script::{assert_passes, at, by_tables, crash, on, plan, server};
+use crate::script::{assert_passes, at, by_tables, crash, cut, on, plan, server};
 
 /// All nodes read a few keys from the tables, with no copies.
 fn pooled(seed: u64) -> Plan {
@@ -55,6 +55,51 @@ pub fn late_word_of_a_catch_up(seed: u64) -> Plan {
         on(100, Cue::ProposeCaughtUp, &[(0, Who::Subject, deaf)]),
     ];
     plan
+}
+
+/// Again and again, one node takes a steward for silent, while that one's traffic with one server is held.
+fn in_silence(seed: u64, way: Way) -> Plan {
+    let mut plan = pooled(seed);
+    plan.setup.policy = [Policy::Pooled, Policy::Static][seed as usize % 2];
+    (plan.setup.tuning.no_reader, plan.load.scan_every) = (false, Some(50));
+    let scene = |nth| {
+        let hosts = [Host::Server((seed + nth) as usize % 3), Host::Node(nth as usize % 4)];
+        let [others, node] = hosts.map(Hosts::only);
+        let faults = [Fault::Hold { others, way, span: 40 * MILLI }, cut(node, Way::Both, 40)];
+        on(300 + 100 * nth, Cue::Swap, &faults.map(|fault| (0, Who::Subject, fault)))
+    };
+    plan.scenes = (0..16).map(scene).collect();
+    plan
+}
+
+pub fn half_swapped_in_silence(seed: u64) -> Plan {
+    in_silence(seed, Way::Out)
+}
+
+pub fn unconfirmed_in_silence(seed: u64) -> Plan {
+    in_silence(seed, Way::In)
+}
+
+#[test]
+fn a_steward_agrees_with_readers_that_bypass_its_watermark() {
+    assert_passes(16, half_swapped_in_silence);
+    assert_passes(16, unconfirmed_in_silence);
+}
+
+#[test]
+fn keys_whose_steward_stops_amid_their_swaps_are_read_all_the_same() {
+    for fault in [crash(3000), Fault::Pause(300 * MILLI)] {
+        let counts = assert_passes(16, |seed| {
+            let mut plan = by_tables(pooled(seed));
+            plan.load.span = 1500 * MILLI;
+            plan.scenes = vec![on(500, Cue::Swap, &[(30 * MICRO, Who::Subject, fault)])];
+            plan
+        })
+        .counts;
+        let [direct, referred] = ["lookups_direct under load", "lookups_referred under load"]
+            .map(|name| counts.get(name).copied().unwrap_or(0));
+        assert!(referred * 100 < direct, "{referred} of {direct} were referred after {fault:?}");
+    }
 }
 
 #[test]

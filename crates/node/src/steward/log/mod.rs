@@ -105,7 +105,7 @@ pub struct Log {
     pub finished: BatchNumber,
     pub committed: BatchNumber,
     /// The first that is not published.
-    published: BatchNumber,
+    pub published: BatchNumber,
     /// What the open batches add to their numbers.
     lead: u64,
     bytes: usize,

@@ -4,6 +4,7 @@ use hotshard_format::Fingerprint;
 use hotshard_format::ids::Seat;
 use hotshard_format::location::Location;
 use hotshard_format::peer::Message;
+use hotshard_format::rules::{Rule, upheld};
 
 use super::Reads;
 use crate::channel::session::Peer;
@@ -40,10 +41,12 @@ impl Reads {
         of: Fingerprint,
     ) -> Option<Location> {
         let shard = shards.get_mut(of.shard()).filter(|_| ctx.may_answer())?;
+        // Another reader may have bypassed the watermark for such a change.
+        let is_changing = shard.is_changing(of.tag());
+        (!is_changing || !upheld(Rule::LocateUnchanging)).then_some(())?;
         let mut found = shard.index.find(of.tag())?;
         found.retain(|(_, slot)| slot.is_visible() || slot.is_lost());
-        let may_grant =
-            shard.cache.may_have(of.tag()) && shard.grants_copies() && !shard.is_changing(of.tag());
+        let may_grant = shard.cache.may_have(of.tag()) && shard.grants_copies() && !is_changing;
         let location = match (&found[..], shard.cache.get_mut(of.tag())) {
             // A cached record has no slot while it is restored, after a loss of the tables.
             ([], None) => Location::Absent,

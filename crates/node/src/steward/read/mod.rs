@@ -1,5 +1,6 @@
 //! Answering lookups from the index and the value cache.
 
+pub mod bypass;
 pub mod cache;
 mod locate;
 pub mod scan;

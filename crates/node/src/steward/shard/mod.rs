@@ -119,8 +119,8 @@ struct Fill {
 /// What the shard has in the log.
 #[derive(Default)]
 struct Unpublished {
-    /// The tags that have a change there, each with the earliest stamp of its writes.
-    stamps: FxHashMap<u32, Moment>,
+    /// The tags that have a change there, each with the earliest stamp of its writes, and its batch.
+    stamps: FxHashMap<u32, (Moment, BatchNumber)>,
     /// Empty slots that logged changes will fill.
     reserved: FxHashSet<u32>,
     /// The shard has nothing in the log once the batches before this are finished.
@@ -250,7 +250,12 @@ impl ShardState {
     /// The earliest stamp of the writes in that change.
     #[inline]
     pub fn logged_stamp(&self, tag: u32) -> Option<Moment> {
-        self.unpublished.stamps.get(&tag).copied()
+        self.unpublished.stamps.get(&tag).map(|(stamp, _)| *stamp)
+    }
+
+    #[inline]
+    pub fn logged_in(&self, tag: u32) -> Option<BatchNumber> {
+        self.unpublished.stamps.get(&tag).map(|(_, batch)| *batch)
     }
 
     /// Takes note that a change of this slot is in `batch`.
@@ -261,7 +266,7 @@ impl ShardState {
         (position, old): (u32, Slot),
         batch: BatchNumber,
     ) {
-        let earlier = self.unpublished.stamps.insert(tag, stamp);
+        let earlier = self.unpublished.stamps.insert(tag, (stamp, batch));
         assert!(earlier.is_none(), "a fingerprint has one change in the log at a time");
         self.index.pin(position, batch);
         self.needs_all_buckets = old.proof().is_none() || old.is_expiring();
