@@ -234,9 +234,11 @@ impl World {
         }
     }
 
-    /// The only good replica of a damaged record may be on a server that was given up, or nowhere.
+    /// The only good replica of a damaged record may be on a server that was given up, or nowhere. And a former
+    /// table that has lost its twin serves few keys until an operator accepts that.
     fn may_lack_records(&self) -> bool {
         self.tally.counts.contains_key("logs damaged") && self.lacks_a_key()
+            || self.map().shards.iter().any(|row| row.tables.await_acceptance())
     }
 
     pub(crate) fn hand_over_lead(&mut self, from: usize, successors: &[u64]) {
