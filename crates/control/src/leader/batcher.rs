@@ -2,7 +2,7 @@
 //!
 //! A failover is a chain of entries, each of which answers the one before. On a slow disk, an entry that
 //! is sent in between makes the next link wait for two syncs. So there, entries go one at a time, and
-//! each waits briefly for the answers to the last.
+//! each waits briefly for the answers to the last, or longer for a link that is known to be coming.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,6 +23,16 @@ const LOST_AFTER: Duration = Duration::from_millis(300);
 const ROUTINE_GAP: Duration = Duration::from_millis(5);
 /// The wait for those answers is this part of a sync, which is all that it can cost.
 const ANSWERS_WITHIN: u32 = 8;
+const LINK_WITHIN: u32 = 2;
+
+/// Where the next link of a failover's chain is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Link {
+    #[default]
+    None,
+    Coming,
+    Here,
+}
 
 #[derive(Debug)]
 struct Flight {
@@ -39,6 +49,7 @@ pub(super) struct Batcher {
     flights: Vec<Flight>,
     last_tag: u64,
     pub sync_time: Duration,
+    pub link: Link,
     last_applied: Awake,
 }
 
@@ -51,6 +62,7 @@ impl Batcher {
             flights: Vec::new(),
             last_tag: first_tag,
             sync_time: Duration::ZERO,
+            link: Link::None,
             last_applied: Awake::default(),
         }
     }
@@ -75,7 +87,16 @@ impl Batcher {
 
     /// On a slow disk, when the wait for the answers to the last entry ends.
     fn answers_due(&self) -> Option<Awake> {
-        (self.sync_time >= DISK_SLACK).then(|| self.last_applied + self.sync_time / ANSWERS_WITHIN)
+        let wait = match self.link {
+            Link::None => self.sync_time / ANSWERS_WITHIN,
+            Link::Coming => self.sync_time / LINK_WITHIN,
+            Link::Here => Duration::ZERO,
+        };
+        (self.sync_time >= DISK_SLACK).then(|| self.last_applied + wait)
+    }
+
+    pub fn queued(&self) -> impl Iterator<Item = &Step> {
+        self.queue.iter()
     }
 
     fn spares_disk(&self, now: Awake) -> bool {
@@ -139,6 +160,18 @@ mod tests {
         batcher.push(Step::Form);
         assert_eq!(batcher.held_for(at(1360)), Some(Duration::from_millis(15)));
         assert_eq!(batcher.next(Vec::new(), at(1375)).unwrap().steps.len(), 2);
+    }
+
+    #[test]
+    fn on_a_slow_disk_an_entry_waits_for_a_link_that_is_coming_and_no_longer() {
+        let at = |ms| Awake::default() + Duration::from_millis(ms);
+        let sync_time = Duration::from_millis(200);
+        let mut batcher = Batcher { sync_time, link: Link::Coming, ..Batcher::new(0) };
+        batcher.applied(0, at(1000));
+        batcher.push(Step::Unkeep);
+        assert_eq!(batcher.held_for(at(1010)), Some(Duration::from_millis(90)));
+        batcher.link = Link::Here;
+        assert!(batcher.next(Vec::new(), at(1010)).is_some());
     }
 
     #[test]

@@ -6,10 +6,11 @@ use std::time::Duration;
 use hotshard_format::ids::Incarnation;
 use hotshard_format::lateness::DISK_SLACK;
 use hotshard_format::time::REQUEST_LIMIT;
-use hotshard_map::{Map, MemberState, Reach};
+use hotshard_map::{Map, MemberState, Proposal, Reach};
 use tracing::warn;
 
 use super::View;
+use super::batcher::Link;
 use crate::ages::OWN_WATCH;
 use crate::clock::Awake;
 use crate::command::Step;
@@ -60,6 +61,33 @@ pub(super) fn furnish(view: View, steps: &[Step]) -> Vec<Step> {
         _ => None,
     };
     steps.iter().filter_map(furnish).collect()
+}
+
+/// Whether a failover is under way on a slow disk, and whether its next step is due or among those `queued`.
+pub(super) fn next_link<'a>(view: View, mut queued: impl Iterator<Item = &'a Step>) -> Link {
+    let Map { members, recoveries, .. } = view.map;
+    let is_under_way = || {
+        members.values().any(|row| row.state == MemberState::Evicting)
+            || recoveries.values().any(|row| !row.done && row.recoverer.is_some())
+    };
+    // Nodes repeat their proposals, so most that wait are of the link before.
+    let is_next = |step: &Step| match step {
+        Step::Proposal(
+            _,
+            Proposal::Room { evicted, attempt, .. } | Proposal::EndLog { evicted, attempt, .. },
+        ) => recoveries.get(evicted).is_some_and(|it| it.tail.is_none() && it.attempt == *attempt),
+        Step::Proposal(_, Proposal::Recovered { evicted }) => {
+            recoveries.get(evicted).is_some_and(|row| !row.done)
+        }
+        _ => false,
+    };
+    if view.sync_time < DISK_SLACK || !is_under_way() {
+        Link::None
+    } else if finish_evictions(view).next().is_some() || queued.any(is_next) {
+        Link::Here
+    } else {
+        Link::Coming
+    }
 }
 
 /// Ends the evictions whose leases have run out.

@@ -181,6 +181,7 @@ impl Leader {
         }
         let mut decisions = Vec::new();
         self.batcher.sync_time = view.sync_time;
+        self.batcher.link = members::next_link(view, self.batcher.queued());
         if self.batcher.may_decide(view.awake) {
             self.decide(view, &mut decisions);
             decisions.extend(members::furnish(view, &decisions));
