@@ -66,9 +66,17 @@ fn a_key_outside_its_home_takes_a_third_round_trip() {
 fn a_fresh_slot_counts_only_once_its_watermark_has_come() {
     let mut pool = pool(START + 2);
     pool.post(START + 1);
+    pool.location = Some(Location::Unknown);
     assert_eq!(calmly(&mut pool, &["a", "b"]), (vec!["open", "value"], 7));
     let late = |pool: &mut Pool, trips| pool.post(START + trips as u64 - 1);
     assert_eq!(shown(pool.look_up(&["a"], late)), (vec!["value"], 4));
+    assert_eq!(calmly(&mut pool, &["a"]), (vec!["value"], 2));
+}
+
+#[test]
+fn a_silent_stewards_slot_counts_once_both_tables_have_shown_it() {
+    let mut pool = pool(START + 2);
+    assert_eq!(calmly(&mut pool, &["a"]), (vec!["value"], 10));
     assert_eq!(calmly(&mut pool, &["a"]), (vec!["value"], 2));
 }
 
