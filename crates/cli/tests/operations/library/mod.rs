@@ -3,6 +3,7 @@
 mod batches;
 mod campaigns;
 mod hashes;
+mod histories;
 mod ids;
 mod lists;
 mod outages;
