@@ -57,16 +57,20 @@ fn redis_rs() -> redis::RedisResult<()> {
     Ok(())
 }
 
-/// The coordinators stop too, so that they cannot give its shards to the first, and so do its tables' servers.
+/// No node reads a table in place of its steward, so a stalled node makes its own keys late, and no others.
+fn asking_stewards() -> Rig {
+    Rig::with(|spec, _| spec.add_flags(Role::Node, ["--route=steward"]))
+}
+
+/// The coordinators stop too, so that they cannot give its shards to the first.
 fn stall_second_node(rig: &Rig) {
     (0..COORDINATORS).for_each(|index| rig.pause(Role::Coordinator, index));
-    (0..2).for_each(|index| rig.pause(Role::MemoryServer, index));
     rig.pause(Role::Node, 1);
 }
 
 #[test]
 fn redis_rs_gets_the_keys_that_are_not_late() -> redis::RedisResult<()> {
-    let rig = Rig::new();
+    let rig = asking_stewards();
     let (mut client, keys) = (rig.redis(0), (0..100).collect::<Vec<_>>());
     let () = client.mset(&keys.iter().map(|n| (n, n)).collect::<Vec<_>>())?;
     stall_second_node(&rig);
@@ -81,7 +85,7 @@ fn redis_rs_gets_the_keys_that_are_not_late() -> redis::RedisResult<()> {
 #[test]
 #[ignore = "needs python3 with valkey-glide-sync"]
 fn valkey_glide() {
-    let rig = Rig::new();
+    let rig = asking_stewards();
     let mut python = Command::new("python3");
     python.args([script("with_glide.py"), rig.port(0)]);
     let mut python = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
