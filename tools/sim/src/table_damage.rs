@@ -217,7 +217,7 @@ impl World {
             self.inflict(host, Fault::Crash { down: 10 * MILLI, silent: false });
         }
         let are_bare = self.dice.percent(50);
-        for Position { places, layout, number, .. } in self.positions() {
+        for Position { places, layout, .. } in self.positions() {
             let former = |world: &Self, place| FormerCell::at_start(&world.cell(layout, place));
             for &place in places.iter().filter(|_| are_bare) {
                 let slot = former(self, place).unchecked();
@@ -228,12 +228,7 @@ impl World {
                 && (damaged && former(self, one) == former(self, other))
                 && (bit < 160 && !(are_bare && NEAR.contains(&bit)))
             {
-                // A bucket's last slot, once wiped, can look just like a stray copy of a deleted key's.
-                let next = (one.0, one.1 + layout.shape().cell_bytes() as u64);
-                let is_last = (number + 1).is_multiple_of(layout.shape().width())
-                    || former(self, next).unchecked() == Slot::UNUSED;
                 let bits = match bit {
-                    128..150 if is_last => continue,
                     ..128 => former(self, one).0 ^ 1 << bit,
                     128..140 => 0,
                     140..150 => FormerCell::of(Slot::UNUSED).0,

@@ -6,6 +6,8 @@
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
+use hotshard_format::batch::{Entry, Stored};
+use hotshard_format::checksum::Address;
 use hotshard_format::former::FormerCell;
 use hotshard_format::ids::{ServerId, ShardId};
 use hotshard_format::layout::Shape;
@@ -27,8 +29,10 @@ use crate::pace::Every;
 use crate::purpose::Purpose;
 
 /// No inquiry begins while those of its shard may read this many bytes. The others wait their turn, so that
-/// damage of any extent is settled a part at a time.
+/// damage of any extent is settled a part at a time. Reads of batches may take as much again.
 const MOST_BYTES: u64 = 8 << 20;
+/// A record's batch is sought this far on either side of it. The releases closed a batch at 128 KiB.
+const BATCH_REACH: u32 = 160 << 10;
 /// An inquiry gives up its place if nobody has asked for its position for this long.
 const ABANDONED_AFTER: Duration = Duration::from_secs(1);
 
@@ -50,6 +54,7 @@ pub struct Witnesses {
 struct Inquiry {
     likely: ArrayVec<Reading, 2>,
     asked: Moment,
+    may_read_batch: bool,
     /// By the server, and the offset and length there.
     reads: FxHashMap<(ServerId, u64, u32), Reply>,
 }
@@ -76,14 +81,19 @@ impl Witnesses {
             }
             _ => {}
         }
+        let has_room = self.has_room(ctx.now);
         let mut inquiry = match begun {
             Some(inquiry) => inquiry,
-            None if self.has_room(ctx.now) => {
-                Inquiry { likely, asked: ctx.now, reads: FxHashMap::default() }
-            }
+            None if has_room => Inquiry {
+                likely,
+                asked: ctx.now,
+                may_read_batch: false,
+                reads: FxHashMap::default(),
+            },
             None => return None,
         };
-        let Some(winner) = inquiry.winner(ctx, (shard, shape, position), &mut self.wiped) else {
+        let (place, fits_batch) = ((shard, shape, position), self.bytes < 2 * MOST_BYTES);
+        let Some(winner) = inquiry.winner(ctx, place, &mut self.wiped, fits_batch) else {
             self.bytes += inquiry.bytes();
             self.inquiries.insert(position, Inquiry { asked: ctx.now, ..inquiry });
             return None;
@@ -106,9 +116,10 @@ impl Witnesses {
 }
 
 impl Inquiry {
-    /// What it usually reads: two replicas of each slot's record and of its two buckets.
+    /// What it has read, and at least the usual: two replicas of each slot's record and of its two buckets.
     fn bytes(&self) -> u64 {
-        self.likely.iter().map(|(_, slot)| 2 * (u64::from(slot.size()) + 2 * BUCKET_BYTES)).sum()
+        let usual = self.likely.iter().map(|(_, it)| 2 * (u64::from(it.size()) + 2 * BUCKET_BYTES));
+        self.reads.keys().map(|&(.., length)| u64::from(length)).sum::<u64>().max(usual.sum())
     }
 
     /// The true one, if there is any, once that is known.
@@ -117,6 +128,7 @@ impl Inquiry {
         ctx: &mut Context,
         place @ (shard, ..): (ShardId, Shape, u32),
         wiped: &mut [bool; 2],
+        fits_batch: bool,
     ) -> Option<Option<Reading>> {
         let mut likely = self.likely.clone();
         let verdicts = Vec::from_iter(likely.iter().map(|&it| self.is_borne_out(ctx, shard, it)));
@@ -129,6 +141,13 @@ impl Inquiry {
             [Twin::Copy, Twin::None] => Some(other),
             [Twin::LeftOver, Twin::None] if wiped[1] => Some(one),
             [Twin::None, Twin::LeftOver] if wiped[0] => Some(other),
+            pair @ ([Twin::LeftOver, Twin::None] | [Twin::None, Twin::LeftOver]) => {
+                let used = if pair[0] == Twin::LeftOver { one } else { other };
+                self.may_read_batch |= fits_batch;
+                self.may_read_batch
+                    .then(|| self.was_logged_at(ctx, place, used.1))??
+                    .then_some(used)
+            }
             [Twin::None, Twin::None] => {
                 for (nth, [(_, own), (_, rival)]) in [(0, [one, other]), (1, [other, one])] {
                     wiped[nth] |= own == Slot::UNUSED && !rival.is_empty() && !rival.is_lost();
@@ -190,18 +209,56 @@ impl Inquiry {
         &mut self,
         ctx: &mut Context,
         slot: Slot,
-        see: impl FnOnce(&Context, Record<'_>) -> T,
+        see: impl Fn(&Context, Record<'_>) -> T,
     ) -> Option<Option<T>> {
         let Some((at, length @ 1..)) = ctx.map.known_record(slot, ctx.map.version) else {
             return Some(None);
         };
+        self.either_replica(ctx, (at, length), |ctx, bytes| {
+            Some(see(ctx, Record::decode(bytes, at, &ctx.checksums)?))
+        })
+    }
+
+    /// Whether the batch of the slot's record put it at this position, once that is known. A rebuild leaves no
+    /// such trace, and a batch from before it speaks of other tables.
+    fn was_logged_at(
+        &mut self,
+        ctx: &mut Context,
+        (shard, _, position): (ShardId, Shape, u32),
+        slot: Slot,
+    ) -> Option<bool> {
+        let record = ctx.map.known_record(slot, ctx.map.version);
+        let Some((at, length)) = record.filter(|(at, _)| at.born >= ctx.shard(shard).tables.born)
+        else {
+            return Some(false);
+        };
+        let from = Address { offset: at.offset.saturating_sub(BATCH_REACH), ..at };
+        let end = (at.offset + length + BATCH_REACH).min(ctx.map.settings.segment_bytes);
+        let is_named = self.either_replica(ctx, (from, end - from.offset), |ctx, bytes| {
+            let (head, batch) = (0..(at.offset - from.offset) / 8).rev().find_map(|word| {
+                let (head, bytes) = (from.plus(8 * word), bytes.get(8 * word as usize..)?);
+                Some((head, Stored::decode(bytes, head, &ctx.checksums).ok()?))
+            })?;
+            Some(batch.entries.into_iter().any(|entry| {
+                matches!(entry.modern(), Entry::Update(it) if (it.shard, it.position) == (shard, position)
+                    && it.slot.placed(head.segment, head.offset).says_the_same(slot))
+            }))
+        });
+        Some(is_named? == Some(true))
+    }
+
+    /// The first thing that `see` makes of a replica of these bytes, if any, once that is known.
+    fn either_replica<T>(
+        &mut self,
+        ctx: &mut Context,
+        (at, length): (Address, u32),
+        see: impl Fn(&Context, &[u8]) -> Option<T>,
+    ) -> Option<Option<T>> {
         let mut are_heard = true;
         for Extent { server, offset } in ctx.map.segment(at.segment)?.replicas.clone() {
             let reply = self.read(ctx, (server, offset + u64::from(at.offset), length));
-            let record =
-                reply.as_ref().and_then(|it| Record::decode(it.get()?, at, &ctx.checksums));
-            if let Some(record) = record {
-                return Some(Some(see(ctx, record)));
+            if let Some(seen) = reply.as_ref().and_then(|it| see(ctx, it.get()?)) {
+                return Some(Some(seen));
             }
             are_heard &= reply.is_some();
         }
