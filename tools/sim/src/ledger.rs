@@ -243,6 +243,9 @@ impl World {
         let is_refused = |answer| answer == Answer::Unavailable(Error::TryAgain);
         let early = self.now() + MILLI < open.deadline && lookups.answers().any(is_refused);
         self.tally.add("lookups refused early", early.into());
+        let is_quick = self.now() - open.call < 4 * self.setup.latency;
+        self.tally
+            .add(if is_quick { "batches within two round trips" } else { "slower batches" }, 1);
         let is_read = |index| lookups.content(index).is_ok();
         if let Some(end) = self.ledger.probes.get_mut(&open.call)
             && lookups.len() >= self.workload.load.keys

@@ -6,15 +6,19 @@ use hotshard_sim::*;
 
 use crate::script::{assert_passes, at, by_tables, plan, server};
 
-/// Each count for a lookup that the reader answered.
-fn calm(route: Route, write_percent: u64) -> impl Fn(&str) -> f64 {
-    let tally = assert_passes(4, |seed| {
+fn calm_tally(tuning: Tuning, write_percent: u64) -> Tally {
+    assert_passes(4, |seed| {
         let mut plan = plan(seed);
-        plan.setup.tuning = Tuning { route, ..Tuning::default() };
+        plan.setup.tuning = tuning;
         (plan.setup.shards, plan.setup.servers, plan.setup.first_buckets) = (4, 6, 64);
         plan.load = Load { keys: 400, rate: 2000, write_percent, ..plan.load };
         plan
-    });
+    })
+}
+
+/// Each count for a lookup that the reader answered.
+fn calm(route: Route, write_percent: u64) -> impl Fn(&str) -> f64 {
+    let tally = calm_tally(Tuning { route, ..Tuning::default() }, write_percent);
     let count = move |name: &str| {
         tally.counts.get(&*format!("{name} under load")).map_or(0.0, |it| *it as f64)
     };
@@ -43,6 +47,20 @@ fn the_owner_route_reads_no_table() {
 fn writes_send_hardly_a_lookup_to_its_steward() {
     for route in [Route::Auto, Route::Table, Route::Owner] {
         assert!(calm(route, 30)("lookups_referred") < 0.01);
+    }
+}
+
+/// A batch has many packets, and one in fifty is late. With a third round trip, hardly any would be in time.
+#[test]
+fn the_median_batch_takes_two_round_trips_by_any_route() {
+    for route in [Route::Auto, Route::Table, Route::Owner] {
+        for no_copies in [false, true] {
+            let counts = calm_tally(Tuning { route, no_copies, ..Tuning::default() }, 0).counts;
+            let [quick, slow] =
+                ["batches within two round trips", "slower batches"].map(|it| counts[it]);
+            println!("RT {route:?} {no_copies} {quick} {slow}");
+            assert!(quick > slow, "{route:?}, {no_copies}: {quick} and {slow}");
+        }
     }
 }
 
