@@ -63,3 +63,18 @@ The old rule for passed-over slots took any version bit. A stray empty cell with
 
 Two more rules were built and taken out. One settled a shifted run of cells by letting each key keep the lower of its two positions. The simulator then read a key as absent, at the 28th seed of `misplaced_bytes_in_a_former_table_give_no_wrong_answer`.
 The rule needs the verdict at the other position to agree, and that bucket may be in memory already, where no verdict is taken. The other let a cell with a check beat one without, which a stray empty cell over a bare one defeats.
+
+## Asking the batch
+
+A second independent check judged that price. To refuse is right where nothing can tell, but the test should not have dropped the case, and it was no rare one.
+A batch's trailer names the position of each slot that it wrote. If that is the position in doubt, the other table was wiped there. The steward now seeks the record's batch within 160 KiB on either side, for at most 8 MiB at a time.
+
+| Simulated upgrades with wiped cells, of 600 | Runs that lose a key, without the trailer | With it |
+|---|---|---|
+| The tables never grew | 102 | 0 |
+| They had grown half a second before | 92 | 92 |
+
+The test has its case back. In 1,000 runs with misplaced bytes and many deletes, no key came back either way.
+
+A rebuild logs no position, and a batch from before it speaks of other tables. So only a segment that is younger than the tables counts, and the second row had hardly any.
+That part stays open, as a known issue. It costs a key only if one of its slots is wiped, and it has not been written or cleaned since its table last grew.

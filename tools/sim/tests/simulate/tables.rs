@@ -99,11 +99,24 @@ fn a_damaged_stale_table_catches_up_and_outlives_the_other() {
     });
 }
 
+fn damaged_upgrade(seed: u64) -> Plan {
+    let acts = [(0, Who::Subject, Fault::Upgrade { damaged: true })];
+    Plan { scenes: vec![at(500, Who::Owner, &acts)], ..quiet(seed) }
+}
+
 #[test]
 fn damaged_tables_of_an_older_format_get_their_checks() {
-    assert_reaches(&["unchecked slots damaged", "tables given their checks"], 20, |seed| {
-        let acts = [(0, Who::Subject, Fault::Upgrade { damaged: true })];
-        Plan { scenes: vec![at(500, Who::Owner, &acts)], ..quiet(seed) }
+    assert_reaches(&["unchecked slots damaged", "tables given their checks"], 20, damaged_upgrade);
+}
+
+/// An open bug: no batch says where a rebuild has put a slot, so a wiped one can look like a stray copy.
+#[test]
+#[should_panic(expected = "DataLoss")]
+fn damaged_tables_of_an_older_format_that_had_grown_lose_no_key() {
+    assert_passes(100, |seed| {
+        let mut plan = damaged_upgrade(seed);
+        plan.setup.first_buckets = 2;
+        plan
     });
 }
 
