@@ -54,6 +54,7 @@ An independent check then showed the deleted key coming back on the real program
 The two cases can mostly be told apart. A copy needs a source: a cell in the key's buckets that has a later version in the other table, in a bucket from which all of this bucket's extra cells could have come.
 A wiped bucket has none, since its dozen keys have a dozen different second buckets. Keys take a bucket's cells in order, so a never-used cell before a used one was wiped. And once a table has shown one wiped cell, it is the damaged one for the rest of the shard. Only what is still in doubt is lost.
 The price is that a bucket's last slot, if it alone is wiped, can now be lost beside a good replica. The simulator's test that no such damage loses a key had to leave that case out.
+The simulator later lost a wiped slot that was not the last: the one cell after it was noise in the same table, so no gap showed. Where a cell is illegible, the other table's now says whether it was used.
 Two separate strays that each land in their key's second bucket, which is the same one, would still pass for a wipe.
 
 That check found two more faults. Another shard's bytes passed format 3's check, so their keys showed in scans after being deleted. A slot's record is now always read, and must be of this shard.

@@ -331,7 +331,7 @@ impl Inquiry {
 }
 
 /// Whether a slot whose position the `other` table never used may be a stray copy of one that has changed
-/// since, as by a delete. The tables are given by the slots in its buckets, with their positions.
+/// since, as by a delete. The tables are given by the legible slots in its buckets, with their positions.
 fn may_be_left_over(
     shape: Shape,
     (own, slot): (u32, Slot),
@@ -352,7 +352,8 @@ fn may_be_left_over(
         shape.is_after(it, slot) && could_all_come_from(shape.bucket_of(position))
     };
     // Keys take a bucket's cells in order, so a never-used one before a used one was wiped.
-    let is_gap = other.iter().any(|&(position, it)| {
+    let stand_ins = table.iter().filter(|(position, _)| other.iter().all(|it| it.0 != *position));
+    let is_gap = other.iter().chain(stand_ins).any(|&(position, it)| {
         position > own && shape.bucket_of(position) == shape.bucket_of(own) && it != Slot::UNUSED
     });
     is_extra(&&(own, slot)) && !is_gap && other.iter().any(is_source)
@@ -403,17 +404,32 @@ mod tests {
         (FormerCell::at_start(&slot.to_bytes()), slot)
     }
 
+    fn first_bucket(shape: Shape) -> impl Iterator<Item = (u32, Slot)> {
+        let is_at_home = move |&tag: &u32| shape.buckets_of(tag).next() == Some(0);
+        let tags = (1..).map(|nth| nth * 7919).filter(is_at_home);
+        (0..).zip(tags.map(|tag| Slot::in_batch(tag, 0, 24, false).with_version(1)))
+    }
+
     #[test]
     fn a_wiped_bucket_is_not_taken_for_copies_however_often_other_slots_have_changed() {
         let shape = Shape { buckets: 100, is_former: true };
-        let tags = (1..).map(|nth| nth * 7919).filter(|&it| shape.buckets_of(it).next() == Some(0));
-        let slots = tags.map(|tag| Slot::in_batch(tag, 0, 24, false).with_version(1));
-        let table = Vec::from_iter((0..12).zip(slots));
+        let table = Vec::from_iter(first_bucket(shape).take(12));
         let far = shape.buckets_of(table[0].1.tag()).last().unwrap() * shape.width();
         let wiped = (0..16).map(|position| (position, Slot::UNUSED));
         let other = Vec::from_iter(wiped.chain([(far, Slot::UNUSED.with_version(2))]));
         assert!(!may_be_left_over(shape, table[0], &table, &other));
         assert!(may_be_left_over(shape, table[0], &table[..1], &other));
+    }
+
+    #[test]
+    fn a_wiped_slot_is_not_taken_for_a_copy_because_the_next_one_is_illegible() {
+        let shape = Shape { buckets: 100, is_former: true };
+        let table = Vec::from_iter(first_bucket(shape).take(3));
+        let changed = (0, table[0].1.with_version(2));
+        let other = [changed, (1, Slot::UNUSED), (3, Slot::UNUSED)];
+        assert!(!may_be_left_over(shape, table[1], &table, &other));
+        let short = [changed, table[1], (2, Slot::UNUSED)];
+        assert!(may_be_left_over(shape, table[1], &short, &other));
     }
 
     #[test]
