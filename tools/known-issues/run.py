@@ -79,7 +79,9 @@ def main() -> None:
     with ThreadPoolExecutor(options.j) as pool:
         results = list(pool.map(judge, options.names or listed))
     if not all(results):
-        sys.exit("mend each case that could not be set up; if a bug is fixed, list its case under `fixed` and remove its line in the README")
+        sys.exit(
+            "mend each case that could not be set up; if a bug is fixed, list its case under `fixed` and remove its line in the README"
+        )
 
 
 if __name__ == "__main__":
