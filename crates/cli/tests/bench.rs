@@ -152,7 +152,7 @@ fn embedded_nodes_give_a_report_that_can_be_plotted() {
 fn nodes_without_shards_are_served_by_stewards_through_either_interface() {
     for via in ["library", "redis"] {
         in_turn(|dir| {
-            let shape = "--nodes 2 --stewards 2 --node-cores 1 --memory-servers 2";
+            let shape = "--nodes 2 --stewards 2 --node-cores 1 --memory-servers 2 --route owner";
             let report =
                 right_report(dir, &format!("storm --via {via} {shape} --rate 20k {LIGHT}"));
             assert_eq!(report["nodes"]["busy"].as_array().unwrap().len(), 4);

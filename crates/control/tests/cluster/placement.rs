@@ -473,7 +473,7 @@ fn shards_turn_owned_only_while_they_have_no_current_table() {
     let mut cluster = Cluster::formed(&Shape { policy: Policy::Pooled, ..Shape::default() });
     cluster.run(ms(1000));
     cluster.world.servers[0].answers = false;
-    cluster.within(ms(400), |c| !c.status().healthy);
+    cluster.within(ms(400), |c| c.status().memory_servers == 2);
     assert_eq!(cluster.status().shards_owned, 0);
     cluster.world.servers[1].answers = false;
     cluster.within(ms(400), |c| c.status().shards_owned > 0);
