@@ -120,5 +120,5 @@ pub enum Reader {
 pub enum Step {
     Fence { expected: u64 },
     Write { attempt: u32 },
-    Replay(Advance),
+    Replay { attempt: u32, slot: Advance },
 }

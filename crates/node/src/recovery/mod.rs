@@ -83,8 +83,8 @@ impl Recoverer {
             (Some(Stage::Copying(copying, _)), Step::Write { attempt }) => {
                 copying.written(attempt, result.is_some())
             }
-            (Some(Stage::Replaying(replaying)), Step::Replay(replay)) => {
-                replaying.slots.swapped(replay, result)
+            (Some(Stage::Replaying(replaying)), Step::Replay { attempt, slot }) => {
+                replaying.swapped(attempt, slot, result)
             }
             _ => {}
         }
@@ -101,7 +101,7 @@ impl Task {
             };
             let changes = own.unwrap_or_else(|| Changes::new(&ctx.map, evicted, &tail.records));
             (self.stage, self.repeat) =
-                (Stage::Replaying(Replaying::new(changes)), Every::default());
+                (Stage::Replaying(Replaying::new(changes, row.attempt)), Every::default());
         }
         if let Stage::Reading(reading) = &mut self.stage
             && let Some(log) = reading.poll(ctx, evicted, row)

@@ -5,18 +5,26 @@ use hotshard_format::ids::Incarnation;
 use hotshard_map::{Proposal, Recovery};
 
 use super::Changes;
-use crate::advance::Advancing;
+use crate::advance::{Advance, Advancing};
 use crate::context::Context;
 use crate::purpose::{Purpose, Step};
 
 pub struct Replaying {
     changes: Changes,
-    pub slots: Advancing,
+    slots: Advancing,
+    /// The attempt in which it began. A recovery may be taken from a node and given back while swaps are unanswered.
+    attempt: u32,
 }
 
 impl Replaying {
-    pub fn new(changes: Changes) -> Self {
-        Self { changes, slots: Advancing::default() }
+    pub fn new(changes: Changes, attempt: u32) -> Self {
+        Self { changes, slots: Advancing::default(), attempt }
+    }
+
+    pub fn swapped(&mut self, attempt: u32, slot: Advance, found: Option<&[u8]>) {
+        if attempt == self.attempt {
+            self.slots.swapped(slot, found);
+        }
     }
 
     /// Goes on, and returns the proposal that is due.
@@ -37,7 +45,7 @@ impl Replaying {
             |slot, tables| {
                 tables.replicas.iter().copied().find(|replica| replica.server == slot.server)
             },
-            |slot| Purpose::Recovery(evicted, Step::Replay(slot)),
+            |slot| Purpose::Recovery(evicted, Step::Replay { attempt: self.attempt, slot }),
         );
         if !is_whole && row.tail.as_ref().is_some_and(|tail| !tail.lost) {
             return Some(Proposal::TailDamaged { evicted });
