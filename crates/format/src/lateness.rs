@@ -19,6 +19,8 @@ pub const DISK_SLACK: Duration = Duration::from_millis(25);
 const TIMES: u32 = 3;
 /// The least length of a round, so that a hiccup of the scheduler falls within one.
 const ROUND: Duration = Duration::from_millis(50);
+/// The middle one of this many rounds counts.
+pub const ROUNDS: usize = 3;
 /// A part is condemned after it has been late for this long, which is when a dead one is reported.
 const CONFIRM: Duration = Duration::from_millis(200);
 /// That holds for a delay of this many times the slack, or more. A smaller one must last longer in proportion.
@@ -38,7 +40,7 @@ const REMEMBERED: Duration = FIRST_TERM.saturating_mul(2 << DOUBLINGS);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Timing {
     /// The two rounds before the present one, the newer first.
-    past: [Option<Duration>; 2],
+    past: [Option<Duration>; ROUNDS - 1],
     /// The present round's times in nanoseconds, each by its weight, and the sum of the weights.
     sum: u128,
     weight: u128,

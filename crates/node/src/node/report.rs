@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hotshard_format::lateness::most_within;
+use hotshard_format::lateness::{ROUNDS, most_within};
 use hotshard_format::time::{Moment, RENEWAL};
 use hotshard_map::{Applicant, Reach, Renewal, Report, Survey, ToCoordinator};
 
@@ -33,9 +33,11 @@ impl Reporter {
         }
     }
 
-    /// An idle node sleeps between its rounds, which delays nothing, so only its busy time can count.
+    /// It excuses round trips, so it looks no further back than they do. An idle node sleeps between its
+    /// rounds, which delays nothing, so only its busy time can count.
     fn usual_stall(&self) -> Duration {
-        most_within(self.pool_rounds).unwrap_or_default().min(self.busy - self.busy_reported)
+        let recent = most_within(self.pool_rounds.into_iter().take(ROUNDS));
+        recent.unwrap_or_default().min(self.busy - self.busy_reported)
     }
 
     /// The longest recent pool round. Each call forgets the oldest report's.
@@ -153,6 +155,18 @@ impl Node {
 mod tests {
     use super::*;
     use crate::Config;
+
+    #[test]
+    fn long_turns_are_told_as_soon_as_the_round_trips_that_they_delay() {
+        let (mut reporter, turn) = (Reporter::default(), Duration::from_millis(60));
+        let mut report = || {
+            (reporter.pool_rounds[0], reporter.busy) = (turn, RENEWAL);
+            let usual = reporter.usual_stall();
+            reporter.stall();
+            usual
+        };
+        assert_eq!([report(), report()], [Duration::ZERO, turn]);
+    }
 
     #[test]
     fn no_growth_that_a_survey_has_seen_is_told_after_it() {
