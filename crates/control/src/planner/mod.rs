@@ -87,7 +87,7 @@ impl Planner {
         let mut board = Board::new(view, &self.heat, reports, advised, allowance);
         self.divider.divide(&mut board, &reports.totals);
         self.reserves.withhold(&mut board);
-        self.gauge.measure(&mut board, reports);
+        self.gauge.measure(&mut board, &self.heat, reports);
         if view.state.policy == Policy::Planner {
             self.reserves.watch(&board, &self.gauge, reports);
         }

@@ -10,6 +10,7 @@ use hotshard_format::ids::Incarnation;
 use hotshard_map::Report;
 
 use super::board::{Board, Node, Piece};
+use super::heat::Heat;
 use crate::leader::Reports;
 
 /// The weight of the newest report in a node's recent cost and in its lasting one: they look back
@@ -119,7 +120,7 @@ pub(super) struct Gauge {
 
 impl Gauge {
     /// Learns from the newest reports, and gives each node on the board its line.
-    pub fn measure(&mut self, board: &mut Board, reports: &Reports) {
+    pub fn measure(&mut self, board: &mut Board, heat: &Heat, reports: &Reports) {
         let view = board.view;
         self.costs.retain(|id, _| view.map.members.contains_key(id));
         let strain = |id| {
@@ -133,8 +134,8 @@ impl Gauge {
         let mean_busy = mean(shares.iter().map(|(_, strain)| strain.busy));
         self.busy += (mean_busy - self.busy) * 0.3;
         self.loaded = mean_load >= 1.0 && mean_busy >= IDLE;
-        let pieces = board.nodes.iter().flat_map(|node| &node.shards);
-        self.is_live = pieces.map(|it| it.rates.lookups - it.rates.writes).sum::<f32>() > 0.0;
+        let surplus = heat.shards.iter().map(|it| it.direct + it.quick.lookups - it.quick.writes);
+        self.is_live = surplus.sum::<f32>() > 0.0;
         self.loaded_turns = if self.loaded { self.loaded_turns.saturating_add(1) } else { 0 };
         if !self.loaded {
             return;

@@ -177,6 +177,34 @@ fn a_slow_node_keeps_no_shard_even_if_a_bulk_load_has_only_just_ended() {
     assert!(!stewards(&cluster).contains(&3));
 }
 
+/// Readers ask only their own nodes.
+fn read_directly(shape: &Shape, demand: f64) -> Cluster {
+    let mut cluster = loaded(shape, 5e6);
+    let traffic = &mut cluster.world.traffic;
+    (traffic.direct, traffic.demand) = (1.0 - 1.0 / shape.nodes as f64, demand);
+    cluster.run(ms(3000));
+    cluster
+}
+
+#[test]
+fn lookups_that_no_steward_sees_are_not_taken_for_a_bulk_load() {
+    for shape in [shape(), forty()] {
+        let mut cluster = read_directly(&shape, 0.1);
+        cluster.nodes[3].slowness = 5.0;
+        cluster.run(ms(2000));
+        assert!(!stewards(&cluster).contains(&3));
+    }
+}
+
+#[test]
+fn clustered_writes_are_spread_although_no_steward_sees_the_lookups() {
+    let mut cluster = read_directly(&shape(), 0.5);
+    assert_eq!(cluster.status().moves, 0);
+    let spell = cluster.spell(&[0, 1]);
+    assert!(spell.imbalance[0] > 1.4 && spell.imbalance[1] <= 1.15, "{spell:?}");
+    assert_eq!(spell.late_moves, 0);
+}
+
 #[test]
 fn an_emptied_node_takes_hot_shards_only_once_it_has_stayed_well() {
     let mut cluster = loaded(&shape(), 5e6);

@@ -13,7 +13,7 @@ use hotshard_control::{
     Command, Config, Control, LinkId, Notice, Output, Policy, Probed, Seed, State, Status,
 };
 use hotshard_format::time::{Moment, Now};
-use hotshard_map::{Map, Rack};
+use hotshard_map::{Extent, Map, Rack};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -74,6 +74,13 @@ pub struct World {
     pub records: Records,
     pub traffic: Traffic,
     pub random: Xoshiro256PlusPlus,
+}
+
+impl World {
+    fn reaches(&self, extent: &Extent, map: &Map) -> bool {
+        let incarnation = map.servers[&extent.server].incarnation;
+        self.servers.iter().any(|it| it.incarnation == incarnation && it.answers)
+    }
 }
 
 pub struct Coordinator {

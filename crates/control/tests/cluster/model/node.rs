@@ -247,10 +247,7 @@ impl Node {
 
     /// Writes its twins one after another.
     fn copy(&mut self, id: Incarnation, now: Moment, world: &World) -> Option<Proposal> {
-        let answers = |extent: &Extent| {
-            let incarnation = self.map.servers[&extent.server].incarnation;
-            world.servers.iter().any(|it| it.incarnation == incarnation && it.answers)
-        };
+        let answers = |extent: &Extent| world.reaches(extent, &self.map);
         let own = self.map.twins.iter().filter(|(segment, twin)| {
             twin.copier == id
                 && !self.copies_nothing

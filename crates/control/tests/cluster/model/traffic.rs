@@ -89,6 +89,8 @@ pub struct Traffic {
     pub hot_set: HotSet,
     /// The share of lookups that stewards answer from their caches.
     pub cached: f64,
+    /// The share of lookups that readers make in the tables of owned shards.
+    pub direct: f64,
     /// The lookups are left out of the reports.
     pub only_writes: bool,
 }
@@ -105,14 +107,20 @@ impl Traffic {
             recording: None,
             hot_set: HotSet::STORM,
             cached: 0.0,
+            direct: 0.0,
             only_writes: false,
         }
+    }
+
+    /// The share of a shard's lookups that its steward answers.
+    fn asked(&self, row: &hotshard_map::Shard) -> f64 {
+        if row.placement.owned { 1.0 - self.direct } else { 0.0 }
     }
 
     /// What a node needs of its time. Over one, it cannot keep up.
     pub fn demand_on(&self, id: Incarnation, map: &Map, slowness: f64) -> f64 {
         let cost = |(shard, row): (ShardId, &hotshard_map::Shard)| {
-            let each = WRITE_COST * WRITES_PER_LOOKUP + f64::from(u8::from(row.placement.owned));
+            let each = WRITE_COST * WRITES_PER_LOOKUP + self.asked(row);
             (row.placement.steward, self.rates[shard.index()] * each)
         };
         let (own, all) =
@@ -158,14 +166,14 @@ impl Traffic {
         };
         for (shard, row) in map.all_shards() {
             let (rate, mine) = (self.rates[shard.index()], row.placement.steward == id);
-            let lookups = match (row.placement.owned, mine) {
-                (_, true) if self.only_writes => 0,
-                (true, true) => count(rate),
-                (true, false) => continue,
-                (false, _) => count(rate / map.members.len() as f64),
-            };
-            let writes = if mine { count(rate * WRITES_PER_LOOKUP) } else { 0 };
-            report.shards.push(ShardLoad { shard, lookups, writes });
+            let (all, asked) = (if self.only_writes { 0.0 } else { rate }, self.asked(row));
+            if asked < 1.0 {
+                report.direct.push((shard, count(all * (1.0 - asked) / map.members.len() as f64)));
+            }
+            if mine {
+                let (lookups, writes) = (count(all * asked), count(rate * WRITES_PER_LOOKUP));
+                report.shards.push(ShardLoad { shard, lookups, writes });
+            }
         }
         report.busy_micros = (busy.min(1.0) * report.micros as f64) as u64;
         report

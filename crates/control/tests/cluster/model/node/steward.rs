@@ -112,7 +112,7 @@ impl Steward {
             proposals.push(Proposal::Allocate { ordinal: map.members[&me].allocations, avoid });
         }
         if beat {
-            proposals.extend(self.shards.iter().filter_map(|id| repair(*id, map)));
+            proposals.extend(self.shards.iter().filter_map(|id| repair(*id, map, world)));
         }
         survey
     }
@@ -284,10 +284,11 @@ impl Walk {
 }
 
 /// The next step in rebuilding a shard's tables, if they are short of a replica.
-fn repair(shard: ShardId, map: &Map) -> Option<Proposal> {
+fn repair(shard: ShardId, map: &Map, world: &World) -> Option<Proposal> {
     let row = &map.shards[shard.index()];
     let (epoch, placement) = (row.epoch, row.placement);
     match &row.draft {
+        Some(draft) if !draft.replicas.iter().all(|it| world.reaches(it, map)) => None,
         Some(draft) => Some(Proposal::Reshape { shard, epoch, placement, adopt: Some(draft.born) }),
         None if map.is_whole(&row.tables.replicas) => None,
         None => Some(Proposal::Draft { shard, epoch, buckets: row.tables.buckets }),
