@@ -144,8 +144,10 @@ fn large_values_expire(seed: u64, at: Nanos) -> Plan {
 
 #[test]
 fn large_values_that_expire_together_hold_up_no_request() {
-    let tally = assert_passes(2, |seed| large_values_expire(seed, 55 * SECOND));
-    assert!(tally.counts["expirations"] > 500, "{:#?}", tally.counts);
+    let tally = assert_passes(3, |seed| large_values_expire(seed, 55 * SECOND));
+    // Clients store about 250 in a run. The closing read meets any that expiry has left.
+    let met = tally.counts.get("lookups_expired").copied().unwrap_or_default();
+    assert!(tally.counts["expirations"] > 600 && met < 20, "{:#?}", tally.counts);
     assert_none(&tally, &["UNKNOWN", "live servers marked down"]);
 }
 
