@@ -288,7 +288,15 @@ fn repair(shard: ShardId, map: &Map, world: &World) -> Option<Proposal> {
     let row = &map.shards[shard.index()];
     let (epoch, placement) = (row.epoch, row.placement);
     match &row.draft {
-        Some(draft) if !draft.replicas.iter().all(|it| world.reaches(it, map)) => None,
+        Some(draft)
+            if !draft
+                .replicas
+                .iter()
+                .chain(&row.tables.replicas)
+                .all(|it| world.reaches(it, map)) =>
+        {
+            None
+        }
         Some(draft) => Some(Proposal::Reshape { shard, epoch, placement, adopt: Some(draft.born) }),
         None if map.is_whole(&row.tables.replicas) => None,
         None => Some(Proposal::Draft { shard, epoch, buckets: row.tables.buckets }),
