@@ -175,7 +175,7 @@ and a node's is what it sees of most servers (`control/src/leader/group/lateness
 and writes once a second if it is idle.
 
 A queue that a part's own work explains condemns nobody. Nodes spare a late server, so the nearer its traffic stays to the usual, the less its lateness counts. The same goes for a node that carries up to twice the usual,
-and one whose own turns take as long as its delay is not blamed at all. The [planner](../../../docs/internals/coordinators.md#the-planners-rules) relieves such nodes.
+and one whose delay two of its own turns explain is not blamed at all. The [planner](../../../docs/internals/coordinators.md#the-planners-rules) relieves such nodes.
 
 ## What follows
 

@@ -14,6 +14,9 @@ use crate::clock::Awake;
 
 /// Fewer bytes a second than this fill no link.
 const TRICKLE: u64 = 256 << 10;
+/// A round trip spans up to this many of its node's turns. A frame leaves at the end of one, so its answer
+/// can miss the start of the next.
+const TURNS: u32 = 2;
 
 /// What is known of one server or member.
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,7 +74,7 @@ impl Lateness {
             let round_trip = most_within(reach.links.iter().map(|link| link.round_trip))?;
             let bytes =
                 reach.links.iter().map(|link| link.bytes_per_s).fold(0, u64::saturating_add);
-            Some((*id, (round_trip, bytes, reach.usual_stall)))
+            Some((*id, (round_trip, bytes, reach.usual_stall.saturating_mul(TURNS))))
         });
         // Nothing spares a late member, so only more than its share is an excuse.
         judge(&mut self.members, members.unzip(), 1.0, span);
@@ -95,5 +98,28 @@ fn judge<Id: Ord>(
         let part = parts.entry(id).or_default();
         part.verdict.note(reading, LINK_SLACK, blame, span);
         part.reading = Some(reading);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_map::PoolLink;
+
+    use super::*;
+
+    #[test]
+    fn two_of_a_members_own_turns_are_no_lateness_of_its_links() {
+        let reach = |round_trip, turn| {
+            let [round_trip, usual_stall] = [round_trip, turn].map(Duration::from_millis);
+            let links = vec![PoolLink { server: ServerId(1), round_trip, bytes_per_s: 0 }];
+            Reach { links, usual_stall, ..Reach::default() }
+        };
+        for (turn, is_late) in [(50, false), (30, true)] {
+            let all = [reach(90, turn), reach(10, 8), reach(10, 8)];
+            let reaches = Vec::from_iter((1..).map(Incarnation).zip(&all));
+            let mut lateness = Lateness::default();
+            lateness.review(&reaches, &Map::default(), Awake::default() + Duration::from_secs(1));
+            assert_eq!(lateness.of_member(Incarnation(1)).verdict.is_late(), is_late);
+        }
     }
 }
