@@ -198,7 +198,7 @@ An entry commits only when a majority has synced it, so nothing can spare that d
 | 2 | The start of the eviction, and its end, which on such a disk brings a segment for the tail's copy |
 | 2 | The decided tail, and the dealing of the shards |
 
-The leader keeps other entries from coming between them. With syncs of 25 ms or more it sends one entry at a time, and waits an eighth of a sync for the answers to the last (`control/src/leader/batcher.rs`).
+The leader keeps other entries from coming between them. With syncs of 25 ms or more it sends one entry at a time, and waits an eighth of a sync for the answers to the last, or until the next step of a sole recovery has come (`control/src/leader/batcher.rs`).
 
 ## Limits
 

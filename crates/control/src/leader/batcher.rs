@@ -72,6 +72,12 @@ impl Batcher {
         self.due = Awake::default();
     }
 
+    /// For the answer that the next entry was waiting for.
+    pub fn push_awaited(&mut self, step: Step) {
+        self.push(step);
+        self.last_applied = Awake::default();
+    }
+
     /// For a step that no request waits for.
     pub fn push_routine(&mut self, step: Step) {
         if self.queue.len() < QUEUE {
@@ -159,7 +165,11 @@ mod tests {
         assert!(batcher.next(Vec::new(), at(1350)).is_none());
         batcher.push(Step::Form);
         assert_eq!(batcher.held_for(at(1360)), Some(Duration::from_millis(15)));
-        assert_eq!(batcher.next(Vec::new(), at(1375)).unwrap().steps.len(), 2);
+        let second = batcher.next(Vec::new(), at(1375)).unwrap();
+        assert_eq!(second.steps.len(), 2);
+        batcher.applied(second.tag, at(1600));
+        batcher.push_awaited(Step::Form);
+        assert!(batcher.next(Vec::new(), at(1603)).is_some());
     }
 
     #[test]

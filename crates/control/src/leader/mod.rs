@@ -137,6 +137,8 @@ impl Leader {
                     self.cleaner.proposed(&each, view);
                     if is_routine(&each, view.map) {
                         self.batcher.push_routine(Step::Proposal(from, each));
+                    } else if is_awaited(&each, view.map) {
+                        self.batcher.push_awaited(Step::Proposal(from, each));
                     } else {
                         self.batcher.push(Step::Proposal(from, each));
                     }
@@ -295,6 +297,17 @@ fn is_routine(proposal: &Proposal, map: &Map) -> bool {
             }
             _ => false,
         }
+}
+
+/// Whether it is the next step of the only recovery under way.
+fn is_awaited(proposal: &Proposal, map: &Map) -> bool {
+    let step = match *proposal {
+        Proposal::EndLog { evicted, .. } => (evicted, false),
+        Proposal::Recovered { evicted } => (evicted, true),
+        _ => return false,
+    };
+    let open = map.recoveries.iter().filter(|(_, row)| !row.done);
+    open.map(|(evicted, row)| (*evicted, row.tail.is_some())).eq([step])
 }
 
 fn create(view: View) -> Step {
