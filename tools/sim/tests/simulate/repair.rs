@@ -121,12 +121,22 @@ fn a_drain_takes_from_the_leaving_replica_what_is_damaged_in_the_other() {
     });
 }
 
+fn little_room(seed: u64) -> Plan {
+    let mut plan = after(crash(20), seed);
+    (plan.setup.region_bytes, plan.setup.bandwidth) = (24 * SEGMENT, Some(40_000_000));
+    (plan.load.rate, plan.load.span, plan.scenes[0].at) = (1000, 3 * SECOND, 2 * SECOND);
+    plan
+}
+
 #[test]
 fn segments_are_cleaned_while_they_are_copied_in_a_pool_with_little_room() {
-    assert_reaches(&["segments freed with a twin", "twins adopted"], 2, |seed| {
-        let mut plan = after(crash(20), seed);
-        (plan.setup.region_bytes, plan.setup.bandwidth) = (24 * SEGMENT, Some(40_000_000));
-        (plan.load.rate, plan.load.span, plan.scenes[0].at) = (1000, 3 * SECOND, 2 * SECOND);
+    assert_reaches(&["segments freed", "twins adopted"], 12, little_room);
+    // A copy nearly always ends before a round does, unless a copier with no shards is held up.
+    assert_reaches(&["segments freed with a twin", "twins adopted"], 4, |seed| {
+        let mut plan = little_room(seed);
+        (plan.setup.nodes, plan.setup.shards) = (6, 2);
+        let hold = (0, Who::Subject, held(Hosts::SERVERS, Way::Out, 150));
+        plan.scenes.push(on(2000, Cue::Copy, &[hold]));
         plan
     });
 }
