@@ -21,7 +21,7 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [promise-check-2027-01](promise-check-2027-01.md) | 2027-01-06 | Whether the promises hold under heavy load and at 40 nodes. Replaced by [promise-check-last-fixes](promise-check-last-fixes.md). |
 | [promise-check-shedding](promise-check-shedding.md) | 2027-01-06 | Whether they still hold with shedding, bulk writes and tables that shrink. Replaced by [promise-check-last-fixes](promise-check-last-fixes.md). |
 | [promise-check-last-fixes](promise-check-last-fixes.md) | 2027-01-08 | Whether they hold after the fixes since 0.2.0. |
-| [promise-check-storage](promise-check-storage.md) | 2027-01-08 | Whether they hold with the inventory, twins and the ledger, and three wrong answers after `restore`. |
+| [promise-check-storage](promise-check-storage.md) | 2027-01-08 | Whether they hold with the inventory, twins and the ledger, and four wrong answers after `restore`. |
 | [breaking-the-fixes-for-silent-loss](breaking-the-fixes-for-silent-loss.md) | 2027-01-08 | Whether bequests, ids with a kind, missing values and readiness hold. |
 | [breaking-the-new-protocol](breaking-the-new-protocol.md) | 2027-01-08 | Whether finality, floors, watermarks, racks and late parts hold together. |
 | [figures-release-2](figures-release-2.md) | 2027-01-08 | Release 0.2.0 against Valkey Cluster, with 40 bidders and with 10. |

@@ -1,7 +1,7 @@
 # Do the inventory, twins and the ledger keep the promises?
 
 2027-01-08. Someone who wrote none of them read that code, and then recorded what clients sent and got while processes failed.
-Cleaning and repair held. `restore` gave three kinds of wrong answer, and an upgrade left large values unreadable. All four are fixed.
+Cleaning and repair held. `restore` gave four kinds of wrong answer, and an upgrade left large values unreadable. All five are fixed.
 
 ## The promises, and how each was checked
 
@@ -59,6 +59,11 @@ With the pool alone lost, all six budgets survived and took spends at once. With
 
 The same keys could also fail the whole `restore` with `DATALOSS`, if a repeat had found their chunks lost before `accept-loss`.
 
+### A refund replaced a lost budget
+
+Lost keys refused ids for a minute from the loss, and most outages are longer. A refund of 70 between `accept-loss` and `restore` then made the key anew,
+and `restore` kept that in place of 250,000. While the map has a ledger, the minute now counts from the acceptance. Absent keys that no ledger follows wait as long.
+
 ### Damage took a scan's values away unnoticed
 
 SQLite takes damage in its log for a torn write, and goes back to an older state. That was thought harmless for `values.db`, since blocks are folded again.
@@ -77,5 +82,5 @@ The first guess was the new digest of long records, which had no part in it.
 
 ## What remains
 
-- A minute after a loss, lost ids count as forgotten. From then until `restore`, a lost budget is absent, so a refund makes a new one, which `restore` keeps. A plain `INCRBY` does so at any time after `accept-loss`.
+- A plain `INCRBY` between `accept-loss` and `restore` still makes a new budget, which `restore` keeps. So does a refund if `restore` comes over a minute later, or in a new cluster.
 - `restore` does not say if the scan after an earlier gap had not ended. Keys that changed in that gap then get their older values.

@@ -45,8 +45,12 @@ impl State {
         self.edit_ageing(|it| it.last_loss = Some(it.uptime));
     }
 
-    /// A loss that an older release saw counts from when the uptime began.
+    /// A loss that an older release saw counts from when the uptime began. With a ledger it counts from
+    /// now, so that no refund makes a lost budget anew before the restore, however long the outage was.
     pub(super) fn note_accepted_loss(&mut self) {
+        if !self.map.feed.ledgers.is_empty() {
+            self.note_loss();
+        }
         self.forget_restored();
         self.edit_ageing(|it| it.accepted_loss = Some(*it.last_loss.get_or_insert_default()));
     }
@@ -55,5 +59,28 @@ impl State {
     pub(super) fn note_accepted_damage(&mut self) {
         self.note_loss();
         self.note_accepted_loss();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::{Incarnation, LedgerId};
+    use hotshard_map::FeedProposal;
+
+    use super::*;
+    use crate::state::tests::with_servers;
+
+    #[test]
+    fn with_a_ledger_lost_keys_refuse_ids_from_the_acceptance_on() {
+        let mut state = with_servers(3);
+        state.note_loss();
+        (0..500).for_each(|second| state.count(Uptime(second)));
+        state.note_forfeit();
+        assert_eq!(state.map.ageing.accepted_loss, Some(Uptime(0)));
+        let (id, former, prefixes) = (LedgerId(1), LedgerId(0), vec![Vec::new()]);
+        state.feed_proposal(Incarnation(1), FeedProposal::Follow { id, former, prefixes });
+        state.note_forfeit();
+        assert_eq!(state.map.ageing.accepted_loss, Some(Uptime(500)));
+        assert!(state.map.has_accepted_losses());
     }
 }
