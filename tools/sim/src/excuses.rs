@@ -37,6 +37,8 @@ pub struct Excuses {
     /// The times in which a former table had no other to be compared with.
     lone_tables: Vec<(Nanos, Nanos)>,
     wall_steps: Vec<(Host, i64)>,
+    /// A node whose clock had stepped started out of reach of all others, so none could outvote it.
+    stepped_alone: bool,
     /// A memory server is lost, and something that it held is still short of a replica.
     pub unrepaired_loss: bool,
     /// A second server was lost during such a time. One that is only away is no excuse.
@@ -83,11 +85,19 @@ impl Excuses {
         self.wall_steps.push((host, millis));
     }
 
+    pub fn started_alone(&mut self, node: Host) {
+        self.stepped_alone |= self.wall_steps.iter().any(|(host, _)| *host == node);
+    }
+
+    pub fn was_crowded(&self) -> bool {
+        self.troubles.iter().any(|(trouble, ..)| *trouble == Trouble::Short(Space::Crowded))
+    }
+
     /// How early and how late a key may expire. One clock that is ahead must make no difference, and
     /// while the nodes' clocks are right, nor may any delay or one coordinator's clock.
     pub fn expiry_slack(&self) -> [Nanos; 2] {
         let stepped = match self.wall_steps[..] {
-            [(_, 0..)] => 0,
+            [(_, 0..)] if !self.stepped_alone => 0,
             _ => self.wall_steps.iter().map(|(_, millis)| millis.unsigned_abs()).sum(),
         };
         // The coordinators' time is as old as the grant that carried it, so at most a lease old.
