@@ -1,6 +1,7 @@
 //! Nodes that are stopped together with their clocks, and so wake up believing in their leases.
 
 use hotshard_control::Policy;
+use hotshard_node::Route;
 use hotshard_sim::*;
 
 use crate::script::{
@@ -282,6 +283,26 @@ fn a_frozen_reader_serves_no_expired_key_of_another_node() {
 #[test]
 fn the_first_seeds_pass_with_freezes() {
     assert_passes(30 * Theme::TURNS.len() as u64, |seed| Plan::random(seed).with_freezes());
+}
+
+/// Other scripts with freezes run without the rule that a leap of the wall clock ends a lease.
+#[test]
+fn further_seeds_pass_with_freezes_and_every_rule() {
+    let seeds = 1000..1000 + 4 * Theme::TURNS.len() as u64;
+    assert_all_pass(seeds, 2, |seed| run(&Plan::random(seed).with_freezes(), false));
+}
+
+/// These scripts pick their cases by the same remainder of the seed that picks the route.
+#[test]
+fn unknown_is_final_through_a_freeze_by_either_route() {
+    for script in [frozen_past_limits, frozen_before_own_writes] {
+        assert_passes(24, |seed| {
+            let mut plan = script(seed / 2);
+            plan.setup.tuning.route = [Route::Table, Route::Owner][seed as usize % 2];
+            plan.setup.tuning.no_reader = false;
+            plan
+        });
+    }
 }
 
 #[test]

@@ -229,7 +229,13 @@ fn assert_catches_up(script: impl Fn(u64) -> Plan + Sync) {
 
 #[test]
 fn a_server_that_was_only_away_brings_its_shards_back() {
-    assert_catches_up(away_and_lost);
+    assert_reaches(&["shards with only stale tables"], 4, away_and_lost);
+    // At that pace the owners have written new tables before it is back.
+    assert_catches_up(|seed| {
+        let mut plan = away_and_lost(seed);
+        plan.setup.first_buckets *= 4;
+        plan
+    });
 }
 
 #[test]
