@@ -49,6 +49,7 @@ So we had every steward hold its writes back during a recovery, while a server's
 | `UNKNOWN` in eight real runs, taken in turns | 0, 8, 0, 0, 3, 10, 1, 1 | 0, 92, 40, 0, 12, 28, 0, 0 |
 
 The real runs were worse, and we do not know why, so it was taken out. Three things are left to try: to read a segment up to its footer's end at once, to replay the copy from the recoverer's memory, and to refuse a queued write sooner.
+[A later entry](../design/recovery/writes-that-outlast-a-failover.md) tries all three.
 
 ## The seeds that failed
 
