@@ -39,7 +39,7 @@ pub(crate) enum Way {
 pub(crate) struct Claim {
     /// This reading of a circle, or a later one, has passed.
     pub check: CheckNumber,
-    /// Its shard's slots are settled up to this version.
+    /// Its shard's slots are settled up to this version, which is zero if they were when it was read.
     pub version: u64,
     /// That of the slot which it was last led to.
     pub of_slot: Version,
@@ -138,7 +138,8 @@ impl Batch {
         let Some(server) = self.fresh_on.filter(|_| self.check <= circles.passed) else {
             return false;
         };
-        let is_fresh = self.claims.iter().enumerate().any(|(part, claim)| {
+        let mut doubted = self.claims.iter().enumerate().filter(|(_, claim)| claim.version > 0);
+        let is_fresh = doubted.any(|(part, claim)| {
             let shard = &map.shards[lookups.fingerprint(part, &map.settings).shard().index()];
             !lookups.is_open(part) && !circles.watermarks.settles(shard, claim.version)
         });

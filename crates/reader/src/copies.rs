@@ -11,6 +11,7 @@ use hotshard_format::checksum::Address;
 use hotshard_format::ids::{Incarnation, MapVersion};
 use hotshard_format::record::{Content, Kind, Record};
 use hotshard_format::time::{Moment, UnixMillis};
+use hotshard_wire::prefetch::{prefetch, prefetch_start, prefetch_whole};
 
 use crate::Version;
 
@@ -92,10 +93,35 @@ impl Copies {
     }
 
     #[inline]
-    fn find(&self, of: Fingerprint) -> Option<usize> {
+    fn likely_place(&self, of: Fingerprint) -> Option<usize> {
         let (set, mark) = self.marked(of);
-        let place = set * WAYS + self.sets[set].held.iter().position(|it| *it == mark)?;
+        Some(set * WAYS + self.sets[set].held.iter().position(|it| *it == mark)?)
+    }
+
+    #[inline]
+    fn find(&self, of: Fingerprint) -> Option<usize> {
+        let place = self.likely_place(of)?;
         self.places[place].as_ref().filter(|copy| copy.of == of).map(|_| place)
+    }
+
+    /// Each of these three starts to load what the next one needs.
+    #[inline]
+    pub(crate) fn prefetch_set(&self, of: Fingerprint) {
+        let (set, _) = self.marked(of);
+        prefetch(&self.sets[set]);
+        prefetch(&self.places[set * WAYS]);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_copy(&self, of: Fingerprint) {
+        self.likely_place(of).and_then(|place| self.places[place].as_deref()).map(prefetch_whole);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_record(&self, of: Fingerprint) {
+        self.find(of)
+            .and_then(|place| self.places[place].as_ref())
+            .inspect(|it| prefetch_start(&it.bytes));
     }
 
     pub fn has(&self, of: Fingerprint) -> bool {

@@ -18,6 +18,7 @@
 //!
 //! The reader knows only the usual case. It leaves any other key open, and its driver gives the batch to the node.
 
+mod ahead;
 mod batch;
 mod circles;
 mod copies;

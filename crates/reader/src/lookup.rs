@@ -13,6 +13,7 @@ use hotshard_format::slot::Slot;
 use hotshard_format::table::{CELL_BYTES, Checks, Geometry, Search};
 use hotshard_format::{BUCKET_BYTES, Fingerprint};
 use hotshard_map::Shard;
+use hotshard_wire::prefetch::prefetch_whole;
 
 use crate::batch::{Batch, Claim, Key, Way};
 use crate::circles::Circles;
@@ -33,6 +34,8 @@ pub(crate) struct Means {
     pub window: usize,
     /// The bytes of large values that copies may give until the next round.
     pub may_copy: usize,
+    /// The slots that results have just given, whose segments' rows and copies are loading.
+    pub found: Vec<(Key, Slot)>,
 }
 
 /// An open key, with all that its next step may need.
@@ -195,6 +198,18 @@ impl<'a, H: Host> Lookup<'a, H> {
     #[inline]
     fn found(&mut self, slot: Slot) -> Option<()> {
         self.own_claim().of_slot = Version::of(slot, self.shard);
+        if self.own_claim().has_copy {
+            self.means.copies.prefetch_record(self.of);
+            self.batch.lookups.as_mut()?.expect(slot.size());
+        }
+        self.host.map().segments.get(slot.segment().index()).into_iter().for_each(prefetch_whole);
+        self.means.found.push((self.key, slot));
+        self.batch.reads += 1;
+        Some(())
+    }
+
+    #[inline]
+    pub fn follow(&mut self, slot: Slot) -> Option<()> {
         self.fetch(self.host.map().known_record(slot, self.batch.asked)?, slot.proof().is_some())
     }
 
@@ -260,8 +275,8 @@ impl<'a, H: Host> Lookup<'a, H> {
         claim.check = if upheld(Rule::CircleAfterSlot) { circles.next() } else { circles.any() };
         self.batch.check = self.batch.check.max(claim.check);
         let Some((server, version)) = from_table else { return true };
-        claim.version = claim.version.max(version);
         if !circles.watermarks.settles(self.shard, version) {
+            claim.version = claim.version.max(version);
             self.batch.fresh_on = Some(server);
             circles.watch(server);
             return false;

@@ -46,6 +46,18 @@ pub(crate) enum Want {
     Presence,
 }
 
+impl Want {
+    #[inline]
+    pub fn key(self) -> Option<Key> {
+        match self {
+            Self::Home(key) | Self::Overflow(key) | Self::Cell(key, _) => Some(key),
+            Self::Location(key) | Self::Silence(key) | Self::Record(key, _) => Some(key),
+            Self::Other(key, ..) => Some(key),
+            Self::Floor(_) | Self::Watermarks | Self::Presence => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
     Server(ServerId),

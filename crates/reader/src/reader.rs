@@ -11,10 +11,12 @@ use crate::lookup::{Lookup, Means};
 use crate::parcels::{Source, Want};
 use crate::routes::Routes;
 use crate::waiting::{SHALLOW, Waiting};
-use crate::{Copies, Host, Lookups, Pace, ParcelId, Route};
+use crate::{Copies, Host, Lookups, Pace, ParcelId, Route, ahead};
 
 /// The keys that begin between two looks at the window.
-const STRIDE: usize = 256;
+const STRIDE: usize = 32;
+/// The claims of a batch with more keys are not kept for their memory.
+const MOST_SPARE: usize = 256;
 /// The bytes of large values that copies give in one round.
 const MOST_COPIED: usize = 8 << 20;
 /// One lookup in this many counts towards its shard's heat. It is prime, so as not to keep step with batches.
@@ -80,7 +82,7 @@ impl Reader {
     /// For a node with this budget of memory.
     pub fn new(route: Route, memory_budget: u64) -> Self {
         let (routes, copies) = (Routes::new(route), Copies::new(memory_budget));
-        let (parcels, circles, bypassed) = Default::default();
+        let (parcels, circles, bypassed, found) = Default::default();
         Self {
             means: Means {
                 parcels,
@@ -90,6 +92,7 @@ impl Reader {
                 bypassed,
                 window: usize::MAX,
                 may_copy: 0,
+                found,
             },
             batches: Slab::new(),
             waiting: Waiting::default(),
@@ -192,6 +195,7 @@ impl Reader {
                 let batch = &mut self.batches[place as usize];
                 let parts = batch.begin(host, most.min(STRIDE));
                 (most, line.keys) = (most - parts.len(), line.keys - parts.len());
+                ahead::keys(host.map(), &means.copies, batch, parts.clone());
                 for part in parts {
                     let key = Key { batch: place, part: part as u16 };
                     Lookup::new(host, means, batch, key).and_then(|mut it| it.begin());
@@ -210,36 +214,50 @@ impl Reader {
 
     /// Takes in a parcel's results, or none if its link broke.
     pub fn received(&mut self, host: &impl Host, id: ParcelId, results: Option<&[u8]>) {
-        use Source::{Owner, Server};
         let Some((source, parcel)) = self.means.parcels.take(id) else { return };
         let Some(mut results) = results else { return self.lost.extend(parcel.wants) };
-        for &(want, length) in &parcel.wants {
-            let bytes = results.split_off(..length as usize).expect("each request has its result");
-            match (want, source) {
-                (Want::Home(key), Server(id)) => self.step(host, key, |it| it.home_read(id, bytes)),
-                (Want::Record(key, at), _) => self.step(host, key, |it| it.record_read(at, bytes)),
-                (Want::Cell(key, position), Server(id)) => {
-                    self.step(host, key, |it| it.cell_read(id, position, bytes));
-                }
-                (Want::Overflow(key), Server(id)) => {
-                    self.step(host, key, |it| it.overflow_read(id, bytes));
-                }
-                (Want::Location(key), Owner(id)) => {
-                    self.step(host, key, |it| it.located(id, bytes))
-                }
-                (Want::Silence(key), Owner(id)) => self.step(host, key, |it| it.vouched(id)),
-                (Want::Floor(check), Server(id)) => {
-                    self.means.circles.heard(host, check, id, bytes)
-                }
-                (Want::Other(key, position, is_second), Server(id)) => {
-                    self.step(host, key, |it| it.compared(id, (position, is_second), bytes));
-                }
-                (Want::Presence, _) => {}
-                (Want::Watermarks, _) => self.means.circles.watermarks.heard(host.map(), bytes),
-                _ => unreachable!("{want:?} is not asked of {source:?}"),
+        let stride = |nth| parcel.wants.chunks(ahead::STRIDE).nth(nth).unwrap_or_default();
+        (0..2).for_each(|nth| ahead::later(&self.batches, stride(nth)));
+        ahead::next(host.map(), &self.means.copies, &mut self.batches, stride(0));
+        for (nth, wants) in parcel.wants.chunks(ahead::STRIDE).enumerate() {
+            ahead::later(&self.batches, stride(nth + 2));
+            ahead::next(host.map(), &self.means.copies, &mut self.batches, stride(nth + 1));
+            for &(want, length) in wants {
+                let bytes =
+                    results.split_off(..length as usize).expect("each request has its result");
+                self.take_in(host, (want, source), bytes);
             }
+            for nth in 0..self.means.found.len() {
+                let (key, slot) = self.means.found[nth];
+                self.step(host, key, |it| it.follow(slot));
+            }
+            self.means.found.clear();
         }
         self.means.parcels.recycle(parcel);
+    }
+
+    #[inline]
+    fn take_in(&mut self, host: &impl Host, (want, source): (Want, Source), bytes: &[u8]) {
+        use Source::{Owner, Server};
+        match (want, source) {
+            (Want::Home(key), Server(id)) => self.step(host, key, |it| it.home_read(id, bytes)),
+            (Want::Record(key, at), _) => self.step(host, key, |it| it.record_read(at, bytes)),
+            (Want::Cell(key, position), Server(id)) => {
+                self.step(host, key, |it| it.cell_read(id, position, bytes));
+            }
+            (Want::Overflow(key), Server(id)) => {
+                self.step(host, key, |it| it.overflow_read(id, bytes));
+            }
+            (Want::Location(key), Owner(id)) => self.step(host, key, |it| it.located(id, bytes)),
+            (Want::Silence(key), Owner(id)) => self.step(host, key, |it| it.vouched(id)),
+            (Want::Floor(check), Server(id)) => self.means.circles.heard(host, check, id, bytes),
+            (Want::Other(key, position, is_second), Server(id)) => {
+                self.step(host, key, |it| it.compared(id, (position, is_second), bytes));
+            }
+            (Want::Presence, _) => {}
+            (Want::Watermarks, _) => self.means.circles.watermarks.heard(host.map(), bytes),
+            _ => unreachable!("{want:?} is not asked of {source:?}"),
+        }
     }
 
     /// No more replies will come from this owner.
@@ -287,7 +305,7 @@ impl Reader {
                 self.finish(host, place as usize);
                 let mut claims = self.batches.remove(place as usize).claims;
                 claims.clear();
-                self.spare_claims.extend((claims.capacity() <= STRIDE).then_some(claims));
+                self.spare_claims.extend((claims.capacity() <= MOST_SPARE).then_some(claims));
             }
             waits
         });
