@@ -134,7 +134,7 @@ impl Engine {
             return self.poller.wait(0, &mut self.events);
         }
         let sleep = Sleep { requests: self.node.jobs_wanted(), until };
-        let spins = !self.node.is_paced() && self.spin.is_on(now.0);
+        let spins = self.node.gains_by_spinning() && self.spin.is_on(now.0);
         let may_sleep = !spins || self.idle && !self.spin.again();
         let sleeps = now < until && may_sleep && self.shared.queue.doze(sleep);
         self.poller.wait(if sleeps { until.0 } else { 0 }, &mut self.events)
@@ -158,6 +158,7 @@ impl Engine {
     /// one link or one caller goes in one piece. Returns when it ended.
     fn turn(&mut self, start: Moment) -> Moment {
         self.looked = start;
+        self.node.looked_at(start);
         self.outputs.links.serve(&self.events, &mut self.node, start);
         let now = clock::now();
         let prompt = self.node.starts_writes_promptly(now.moment);

@@ -27,6 +27,8 @@ pub struct Context {
     pub config: Config,
     /// Read after the input that is being handled arrived.
     pub now: Moment,
+    /// When the driver last looked at its sockets. What has come since is not known yet.
+    pub looked: Moment,
     pub missed: MissedTime,
     /// When the pool round before this one began, or 5 ms ago if that is later. Background work catches
     /// up from there, so it keeps its pace however far apart they are.
@@ -114,6 +116,7 @@ impl Context {
             counters: Counters::default(),
             callers_held: Moment::default(),
             wake: Moment::NEVER,
+            looked: Moment::NEVER,
         }
     }
 

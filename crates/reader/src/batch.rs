@@ -123,8 +123,7 @@ impl Batch {
         record: Record<'_>,
     ) -> Option<&mut Lookups> {
         let (lookups, part) = (self.lookups.as_mut()?, key.part.into());
-        (record.key == lookups.key(part) && !record.has_expired(host.doubted_from()))
-            .then_some(())?;
+        (record.key == lookups.key(part) && !is_doubted(host, record)).then_some(())?;
         lookups.set_version(part, self.claims[part].of_slot);
         Some(lookups)
     }
@@ -190,4 +189,10 @@ impl Batch {
         }
         Some(lookups)
     }
+}
+
+/// Most records never expire, and need no time worked out.
+#[inline]
+fn is_doubted(host: &impl Host, record: Record<'_>) -> bool {
+    record.first_expiry().is_some_and(|at| host.doubted_from().has_reached(at))
 }

@@ -27,6 +27,11 @@ pub enum Reach {
 pub trait Host {
     fn now(&self) -> Moment;
 
+    /// Every reply that had come by this time has been given to the reader.
+    fn looked(&self) -> Moment {
+        self.now()
+    }
+
     /// For how long in all the member's clock has been found to have stood still.
     fn time_missed(&self) -> Duration;
 

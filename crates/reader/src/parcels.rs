@@ -105,15 +105,9 @@ struct Sent {
 #[derive(Default)]
 struct Link {
     /// What a read here costs, or `None` if none should be made.
-    cost: Option<Cost>,
+    cost: Option<u8>,
     /// The last takes further reads.
     gathered: Vec<Parcel>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Cost {
-    reach: Reach,
-    is_far: bool,
 }
 
 #[derive(Default)]
@@ -142,7 +136,8 @@ impl Parcels {
         self.links.iter_mut().for_each(|link| link.cost = None);
         for (&id, row) in &map.servers {
             let (reach, is_far) = (host.reach(id), side.is_some_and(|it| it != row.berth.side));
-            self.links[id.index()].cost = (reach != Reach::Gone).then_some(Cost { reach, is_far });
+            self.links[id.index()].cost =
+                (reach != Reach::Gone).then_some(2 * reach as u8 + u8::from(is_far));
         }
     }
 
@@ -153,10 +148,17 @@ impl Parcels {
         replicas: impl Iterator<Item = &'a Extent>,
         toss: u32,
     ) -> Option<Extent> {
-        let priced = replicas.zip(0..).filter_map(|(replica, nth)| {
-            Some(((self.links.get(replica.server.index())?.cost?, (nth ^ toss) & 1), *replica))
-        });
-        priced.min_by_key(|(cost, _)| *cost).map(|(_, replica)| replica)
+        let mut best = None;
+        for replica in replicas {
+            let Some(cost) = self.links.get(replica.server.index()).and_then(|link| link.cost)
+            else {
+                continue;
+            };
+            if best.is_none_or(|(least, _)| cost < least + (toss & 1) as u8) {
+                best = Some((cost, replica));
+            }
+        }
+        best.map(|(_, replica)| *replica)
     }
 
     /// Adds reads, each an offset and a length, for a server that was surveyed.
@@ -277,7 +279,7 @@ impl Parcels {
         let awaited = self.sent.values_mut().filter(|sent| !sent.parcel.wants.is_empty());
         for Sent { to, at, was_last_resort, parcel } in awaited {
             let gives_up = match *to {
-                Source::Owner(_) => host.now() - *at >= patience,
+                Source::Owner(_) => host.looked() - *at >= patience,
                 Source::Server(server) => match host.reach(server) {
                     Reach::Stuck if !*was_last_resort && self.debt < REPEATS.0 * REPEATS.1 => {
                         self.debt += REPEATS.0 * parcel.bytes;

@@ -171,6 +171,11 @@ impl Reader {
         self.waiting.can_start(self.means.parcels.bytes, self.means.window)
     }
 
+    /// The keys that have not begun.
+    pub fn unasked(&self) -> usize {
+        self.waiting.shallow.keys + self.waiting.deep.keys
+    }
+
     /// Whether batches that have begun wait for a round, and for nothing else.
     pub fn is_held_up(&self) -> bool {
         self.has_sequels() && !self.means.parcels.are_awaited()
@@ -187,7 +192,8 @@ impl Reader {
         means.parcels.survey(host);
         means.routes.begin_round(host, &means.parcels, pace);
         (means.window, means.may_copy) = (host.window(), MOST_COPIED);
-        for (line, mut most, window) in self.waiting.turns(host.now(), means.window) {
+        for (line, mut most, window) in self.waiting.turns(host.now(), means.window, pace.is_behind)
+        {
             while let Some(&(place, _)) = line.batches.front()
                 && most > 0
                 && means.parcels.bytes < window

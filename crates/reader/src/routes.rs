@@ -40,6 +40,8 @@ pub struct Pace {
     pub are_servers_late: bool,
     /// The round itself begins late, so this host is short of CPU.
     pub is_late: bool,
+    /// The host has had to leave other work undone.
+    pub is_behind: bool,
 }
 
 /// What a round knows of one steward.
@@ -85,7 +87,7 @@ impl Routes {
         self.overdue.clear();
         let mut are_nodes_late = pace.is_late;
         for (owner, asked, is_awaited) in parcels.owed_by_owners() {
-            are_nodes_late |= is_awaited && host.now() - asked > pace.allowed;
+            are_nodes_late |= is_awaited && host.looked() - asked > pace.allowed;
             self.overdue.extend((!is_awaited).then_some(owner));
         }
         let steps = match (pace.are_servers_late, are_nodes_late) {
@@ -109,7 +111,9 @@ impl Routes {
         *self.met.entry(id).or_insert_with(|| {
             let seats = host.seat().zip(host.seat_of(id)).filter(|_| !self.overdue.contains(&id));
             let is_chosen = seats.is_some_and(|(own, seat)| match self.route {
-                Route::Auto => own == seat || turn(own, seat) < self.share,
+                // Its own index saves a round trip, which counts while there is little else to do.
+                Route::Auto if own == seat && self.keys_for_steward < KEYS_FOR_FRAME => true,
+                Route::Auto => turn(own, seat) < self.share,
                 route => route == Route::Owner,
             });
             Steward { lease: host.lease(id), is_there: seats.is_some(), is_chosen }

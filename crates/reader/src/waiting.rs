@@ -9,8 +9,11 @@ use crate::Lookups;
 
 /// A caller with more lookups than this under way queues apart, so as not to hold up those who ask for little.
 pub const SHALLOW: usize = 256;
-/// For this long after a shallow batch, a round asks for at most this many keys of deep ones.
-const SLICE: (Duration, usize) = (Duration::from_secs(1), 1024);
+/// For this long after a shallow batch, a round takes this many times fewer keys of deep ones.
+const SLICE: (Duration, usize) = (Duration::from_secs(1), 2);
+/// The most keys that begin in one round, so that a turn takes a few milliseconds however many wait. While the
+/// host has other work left over, they are this many times fewer.
+const ROUND: (usize, usize) = (2048, 4);
 /// A batch is refused if it would wait for this long, or for a quarter of its time, or behind this many keys.
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
 const MOST_KEYS: usize = 1 << 19;
@@ -47,9 +50,15 @@ impl Waiting {
     }
 
     /// Each line, with the most keys that a round takes from it, and the bytes under way at which it stops.
-    pub fn turns(&mut self, now: Moment, window: usize) -> [(&mut Line, usize, usize); 2] {
-        let slice = if now < self.sliced_until { SLICE.1 } else { usize::MAX };
-        [(&mut self.shallow, usize::MAX, window), (&mut self.deep, slice, window / 2)]
+    pub fn turns(
+        &mut self,
+        now: Moment,
+        window: usize,
+        yields: bool,
+    ) -> [(&mut Line, usize, usize); 2] {
+        let most = ROUND.0 / if yields { ROUND.1 } else { 1 };
+        let slice = if now < self.sliced_until { most / SLICE.1 } else { most };
+        [(&mut self.shallow, most, window), (&mut self.deep, slice, window / 2)]
     }
 
     /// Whether a round would take any key, with so many bytes under way.

@@ -25,6 +25,8 @@ const LEAST_PERIOD: (Duration, Duration) = (Duration::from_micros(100), Duration
 /// share. Any other shortens it, by as much as keeps one round in this many strained.
 const GROWTH: f32 = 1.0 / 16.0;
 const STRAINED_ONE_IN: u32 = 10;
+/// With this many keys for each link, frames are a small part of the work, and a longer period would relieve nobody.
+const FULL: usize = 96;
 /// A node's timers must run at least this often.
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
 /// A write may take several times as long as a lookup. So the patience is this many periods, up to this long.
@@ -36,6 +38,8 @@ const LEAST_REST: Duration = Duration::from_micros(80);
 const MEMORY: Duration = Duration::from_millis(20);
 /// So few jobs of one key each would seldom share a frame, however long they gathered.
 const FEW_JOBS: usize = 16;
+/// With no more jobs than this, a node that sleeps between their steps is idle for most of their time.
+const LONE_JOBS: usize = 4;
 /// With this many jobs under way, callers are after throughput. If each reply let a new job leave at
 /// once, every link would carry a frame for every few jobs.
 const BULK: usize = 1024;
@@ -168,16 +172,27 @@ impl Scheduler {
         now > self.last_round + self.period + self.slack()
     }
 
-    /// Takes note of a round that uses this many links.
+    /// Takes note of a round that uses this many links for this many new keys.
     ///
     /// Distance alone does not lengthen the period, since rounds overlap. Strain does: it is the
     /// sign that some host, or the network, is short of time for frames.
-    pub fn round_began(&mut self, links: usize, is_strained: bool, now: Moment) {
+    pub fn round_began(&mut self, links: usize, keys: usize, is_strained: bool, now: Moment) {
         self.links = (3 * self.links + 16 * links as u32).div_ceil(4);
         let least = LEAST_PERIOD.0 + LEAST_PERIOD.1 * self.links / 16;
-        let steps = if is_strained { 1.0 } else { -1.0 / (STRAINED_ONE_IN - 1) as f32 };
+        let steps = if keys > FULL * links {
+            -1.0
+        } else if is_strained {
+            1.0
+        } else {
+            -1.0 / (STRAINED_ONE_IN - 1) as f32
+        };
         let own = self.period.mul_f32(1.0 + steps * GROWTH).max(least).min(LONGEST_PERIOD);
         (self.period, self.last_round) = (if self.fixed.is_zero() { own } else { self.fixed }, now);
+    }
+
+    /// Whether so few jobs have lately been under way that their callers probably wait for each.
+    pub fn has_lone_jobs(&self, now: Moment) -> bool {
+        now - self.peak.since >= 2 * MEMORY || self.peak.jobs[0].max(self.peak.jobs[1]) <= LONE_JOBS
     }
 
     /// Whether more requests are likely to join those that wait for a round.
@@ -279,7 +294,7 @@ mod tests {
             scheduler.job_arrived(jobs.under_way, now, now + within);
             if scheduler.round_due(jobs, now) <= now {
                 scheduler.jobs_started();
-                scheduler.round_began(LINKS, false, now);
+                scheduler.round_began(LINKS, 1, false, now);
                 ends.resize(jobs.under_way, at(step * 100 + micros));
                 (waiting, rounds) = (0, rounds + usize::from(step >= 500));
             }
@@ -316,7 +331,7 @@ mod tests {
             }
             scheduler.jobs_started();
             scheduler.round_has_lookups(started(3), now);
-            scheduler.round_began(LINKS, false, now);
+            scheduler.round_began(LINKS, 1, false, now);
         }
     }
 
@@ -330,7 +345,7 @@ mod tests {
                 if scheduler.round_due(jobs, now) <= now {
                     scheduler.jobs_started();
                     scheduler.watch_for_bulk(jobs, links, now);
-                    scheduler.round_began(LINKS, false, now);
+                    scheduler.round_began(LINKS, 1, false, now);
                     rounds += 1;
                 }
             }
@@ -353,7 +368,7 @@ mod tests {
         let period = |fixed, strained_one_in| {
             let mut scheduler = Scheduler::new(fixed);
             (1..=996)
-                .for_each(|nth| scheduler.round_began(LINKS, nth % strained_one_in == 0, at(0)));
+                .for_each(|nth| scheduler.round_began(LINKS, 1, nth % strained_one_in == 0, at(0)));
             scheduler.round_due(started(0), at(1)) - at(0)
         };
         assert_eq!([4, 20].map(|it| period(Duration::ZERO, it)), [LONGEST_PERIOD, PERIOD]);

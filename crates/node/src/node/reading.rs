@@ -28,6 +28,10 @@ impl Host for Context {
         self.now
     }
 
+    fn looked(&self) -> Moment {
+        self.now.min(self.looked)
+    }
+
     #[inline]
     fn map(&self) -> &Map {
         &self.map
@@ -64,8 +68,9 @@ impl Host for Context {
     }
 
     fn reach(&self, server: ServerId) -> Reach {
-        if self.pool.is_stuck(server, self.now) {
-            let is_recent = self.pool.silence(server, self.now).is_some_and(|it| it < GONE_AFTER);
+        if self.pool.is_stuck(server, self.looked()) {
+            let is_recent =
+                self.pool.silence(server, self.looked()).is_some_and(|it| it < GONE_AFTER);
             if is_recent { Reach::Stuck } else { Reach::Gone }
         } else if self.pool.is_prompt(server) {
             Reach::Prompt

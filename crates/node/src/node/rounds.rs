@@ -28,6 +28,7 @@ impl Node {
         let began = is_due && self.start_round();
         self.ctx.gathering = self.ctx.scheduler.patience(self.ctx.now).min(self.longest_wait());
         let asked = self.ctx.counters.lookups_owner - asked;
+        let keys = self.reader.unasked();
         let links = if reads { self.reader.round(&mut self.ctx, pace) } else { 0 };
         self.deliver_own();
         self.release_proven();
@@ -38,7 +39,7 @@ impl Node {
         self.deliver_own();
         let mut peers = self.send_to_peers(io);
         if began {
-            self.count_round(asked as usize, links, pace);
+            self.count_round(asked as usize, (keys, links), pace);
         }
         if links > 0 || self.pool_round_due(peers) <= self.ctx.now {
             self.pool_round(io);
@@ -60,6 +61,12 @@ impl Node {
         self.ctx.turn = Turn::timed_by(clock);
     }
 
+    /// Says that all which had come by this time is given to the node before its next poll. Nobody is then
+    /// taken for silent because a turn was long.
+    pub fn looked_at(&mut self, moment: Moment) {
+        self.ctx.looked = moment;
+    }
+
     /// How many more jobs would make a poll worth while before the time that the last one returned.
     /// So would any job whose [`start_by`](crate::start_by) is before that time.
     pub fn jobs_wanted(&self) -> usize {
@@ -76,7 +83,12 @@ impl Node {
         self.origin.starts_writes_promptly(now)
     }
 
-    /// Whether messages are being held for fuller frames. A driver then gains nothing by spinning.
+    /// Whether a driver that spins instead of sleeping would make requests much quicker.
+    pub fn gains_by_spinning(&self) -> bool {
+        !self.is_paced() && self.ctx.scheduler.has_lone_jobs(self.ctx.now)
+    }
+
+    /// Whether messages are being held for fuller frames.
     pub fn is_paced(&self) -> bool {
         !self.ctx.scheduler.patience(self.ctx.now).is_zero()
     }
@@ -114,9 +126,10 @@ impl Node {
 
     fn pace(&self) -> Pace {
         let (ctx, slack) = (&self.ctx, self.ctx.scheduler.slack());
-        let (least, longest) = ctx.pool.waits(ctx.now);
+        let (least, longest) = ctx.pool.waits(ctx.now.min(ctx.looked));
         Pace {
             allowed: least + slack,
+            is_behind: self.life.steward.is_behind(),
             are_servers_late: longest > least + slack,
             is_late: self.reader.has_started() && ctx.scheduler.is_late(ctx.now),
         }
@@ -143,11 +156,16 @@ impl Node {
     }
 
     /// Each key that the origin has `asked` for is taken to need a peer and a server of its own, while there are more.
-    fn count_round(&mut self, asked: usize, readers_links: usize, pace: Pace) {
+    fn count_round(&mut self, asked: usize, (keys, readers_links): (usize, usize), pace: Pace) {
         let ctx = &mut self.ctx;
         let servers = ctx.pool.len() >> usize::from(ctx.map.side_for(Default::default()).is_some());
         let links = readers_links.max(asked.min(ctx.peers.len()) + asked.min(servers));
-        ctx.scheduler.round_began(links, pace.are_servers_late || pace.is_late, ctx.now);
+        ctx.scheduler.round_began(
+            links,
+            keys + asked,
+            pace.are_servers_late || pace.is_late,
+            ctx.now,
+        );
         self.has_news = true;
     }
 
@@ -192,7 +210,7 @@ impl Node {
         ctx.scheduler.reads_left();
         ctx.last_pool_round =
             before.max(Moment(ctx.now.0.saturating_sub(TICK.as_nanos() as u64 / 2)));
-        ctx.pool.watch(&ctx.map, ctx.now, &mut ctx.counters, &mut self.links);
+        ctx.pool.watch(&ctx.map, ctx.now.min(ctx.looked), &mut ctx.counters, &mut self.links);
         self.fail_broken();
         if self.tick.due(self.ctx.now, TICK / 2) {
             self.tick();

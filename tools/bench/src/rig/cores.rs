@@ -43,6 +43,15 @@ impl Cores {
         Self { pinned: wanted as usize <= all.len(), free: all.clone(), all, groups }
     }
 
+    /// Takes CPUs away from the shared groups, which must have no load yet.
+    pub fn set_apart(&mut self, count: u32) -> Result<Vec<usize>> {
+        ensure!((count as usize) < self.all.len(), "--server-cores leaves no core for the nodes");
+        let (rest, apart) = self.all.split_at(self.all.len() - count as usize);
+        let Self { free, groups, .. } = Self::of(rest.to_vec(), u32::MAX, self.groups[0].1.len());
+        (self.free, self.groups) = (free, groups);
+        Ok(apart.to_vec())
+    }
+
     pub fn all(&self) -> &[usize] {
         &self.all
     }

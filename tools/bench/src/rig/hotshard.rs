@@ -83,6 +83,8 @@ pub fn spec(
         Role::Coordinator,
         ["--policy", &shape.policy, "--nodes", &stewards.to_string()],
     );
+    let apart = shape.server_cores.filter(|_| !cores.pinned && worker.is_some());
+    let apart = apart.map(|count| cores.set_apart(count)).transpose()?;
     let heavy = spec.nodes - few_stewards(shape).unwrap_or(shape.stewards as usize);
     let mut groups = Vec::new();
     // The heavy ones choose first, so that the others even the load out.
@@ -105,7 +107,10 @@ pub fn spec(
         setup.flags.extend(prefault.then(|| "--prefault".to_owned()));
     }
     for server in 0..spec.memory_servers {
-        spec.setup(Role::MemoryServer, server).cpus = cores.take(1, Load::Usual);
+        spec.setup(Role::MemoryServer, server).cpus = match &apart {
+            Some(cpus) => vec![cpus[server % cpus.len()]],
+            None => cores.take(1, Load::Usual),
+        };
     }
     for coordinator in 0..COORDINATORS {
         spec.setup(Role::Coordinator, coordinator).cpus = cores.spare();
