@@ -8,7 +8,7 @@
 //! the post of another life in the same seat, passes that once in 2^49 times. A post that is late or lost only
 //! leaves slots unsettled.
 
-use hotshard_format::ids::{BatchNumber, Incarnation, Seat};
+use hotshard_format::ids::{BatchNumber, Incarnation, Seat, ServerId};
 use hotshard_format::rules::{Rule, upheld};
 use hotshard_format::slot::Slot;
 use hotshard_wire::region::{WATERMARK_BYTES, WATERMARK_SEATS, watermark};
@@ -48,6 +48,14 @@ impl Watermarks {
         let check = xxh3_64_with_seed(&covered.to_le_bytes(), map.settings.seed);
         let bits = u128::from(check) << Slot::VERSION_BITS | u128::from(version);
         *bits.to_le_bytes().first_chunk().expect("a post is shorter")
+    }
+
+    /// Where the watermark for a change in this server's tables is posted first. It is one server for each side,
+    /// since a post at once takes a frame.
+    pub fn board(map: &Map, server: ServerId) -> ServerId {
+        let side = map.side_of(server);
+        let mut near = map.servers.iter().filter(|(_, row)| row.up && Some(row.berth.side) == side);
+        near.next().map_or(server, |(id, _)| *id)
     }
 
     /// The offset and the length of the read, on any server, that covers every node which may steward.

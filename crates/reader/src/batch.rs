@@ -147,7 +147,7 @@ impl Batch {
         let is_early = now - since < SETTLING.0 || circles.decided.0 < check.0 + SETTLING.1;
         let waits = is_fresh && is_early && now - since < self.deadline - now;
         if waits {
-            circles.watch(server);
+            circles.watch_again(server);
         }
         waits
     }

@@ -22,8 +22,9 @@ pub(crate) struct Circles {
     pub passed_by: Circle,
     /// Something waits for a reading that has not been sent.
     pub is_wanted: bool,
-    /// The servers whose watermarks are to be read with it.
+    /// The servers whose boards' watermarks are to be read with it, and those whose own are.
     posting: Vec<ServerId>,
+    reads: Vec<ServerId>,
     last: CheckNumber,
     under_way: Vec<(CheckNumber, (Circle, FloorCheck))>,
 }
@@ -41,12 +42,18 @@ impl Circles {
         self.next().min(self.passed.max(CheckNumber(1)))
     }
 
-    /// Asks for the watermarks on the server of a fresh slot, since that is where they are posted first.
+    /// Asks for the watermarks on the board for a fresh slot's server, since that is where they are posted first.
     pub fn watch(&mut self, server: ServerId) {
         self.is_wanted = true;
         if !self.posting.contains(&server) {
             self.posting.push(server);
         }
+    }
+
+    /// Asks for them on that server too, since its steward may not reach the board.
+    pub fn watch_again(&mut self, server: ServerId) {
+        self.watch(server);
+        self.reads.extend((!self.reads.contains(&server)).then_some(server));
     }
 
     /// Adds a reading to the parcels if one is wanted. With no circle in reach, it fails at once.
@@ -56,7 +63,12 @@ impl Circles {
         }
         self.last.0 += 1;
         let map = host.map();
-        for server in self.posting.drain(..).filter(|id| host.reach(*id) != Reach::Gone) {
+        for server in self.posting.drain(..) {
+            let board = Watermarks::board(map, server);
+            let best = if host.reach(board) == Reach::Prompt { board } else { server };
+            self.reads.extend((!self.reads.contains(&best)).then_some(best));
+        }
+        for server in self.reads.drain(..).filter(|id| host.reach(*id) != Reach::Gone) {
             parcels.read(server, [Watermarks::read(map)], Want::Watermarks);
         }
         let trouble = |id| Some(host.reach(id)).filter(|reach| *reach != Reach::Gone);

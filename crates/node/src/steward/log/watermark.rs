@@ -1,7 +1,7 @@
 //! Posts the steward's [watermark](hotshard_map::Watermarks) on the memory servers.
 //!
-//! A reader that meets a fresh slot looks for the watermark on that table's server, so there it is posted at
-//! once. Any other post only joins a frame that leaves anyway, such as an idle link's heartbeat.
+//! A reader that meets a fresh slot looks for the watermark on that table's [board](Watermarks::board), so there it is posted at
+//! once, or on the table's own server if the board is late. Any other post only joins a frame that leaves anyway, such as an idle link's heartbeat.
 
 use std::time::Duration;
 
@@ -53,6 +53,14 @@ impl Poster {
             return;
         }
         self.places.retain(|place| ctx.map.servers.contains_key(&place.server));
+        for nth in 0..self.places.len() {
+            let Place { server, posted, swapped, .. } = self.places[nth];
+            let board = (posted < swapped).then(|| Watermarks::board(&ctx.map, server));
+            if let Some(board) = board.filter(|it| *it != server && ctx.pool.is_prompt(*it)) {
+                self.places[nth].swapped = 0;
+                self.note_swap(board, swapped);
+            }
+        }
         let bytes = Watermarks::post(&ctx.map, ctx.me, ctx.watermark);
         let write = [Verb::Write { offset: region::watermark(ctx.seat.0), bytes: &bytes }];
         for &server in ctx.map.servers.keys() {
