@@ -11,6 +11,7 @@ macro_rules! ids {
 
         impl $name {
             /// This id as a position in a table.
+            #[inline]
             pub const fn index(self) -> usize {
                 self.0 as usize
             }

@@ -42,6 +42,8 @@ pub struct ReadLeases {
     /// Some of the asks within a lease of the latest.
     noted: VecDeque<Ask>,
     given: Leases,
+    /// No ask that is not met yet came before this.
+    next_ask: Moment,
     pub held: Leases,
 }
 
@@ -73,8 +75,13 @@ impl ReadLeases {
 
     /// The latest leases that the peer may have. Each frame repeats them, since any may be lost.
     pub fn give(&mut self, Grantable { answers, tables }: Grantable) -> Leases {
-        self.given.answers = self.given.answers.max(self.lease_for(answers));
-        self.given.tables = self.given.tables.max(self.lease_for(tables));
+        if answers.max(tables) >= self.next_ask {
+            self.given.answers = self.given.answers.max(self.lease_for(answers));
+            self.given.tables = self.given.tables.max(self.lease_for(tables));
+            let unmet =
+                self.noted.iter().map(|ask| ask.came).find(|came| *came > answers.min(tables));
+            self.next_ask = unmet.unwrap_or_default();
+        }
         self.given
     }
 
