@@ -70,7 +70,23 @@ Nothing tells a value from an old dump from a newer live one. A flag on loaded r
 
 ## What was measured
 
-These ran on three cores that other work shared.
+Commit a9439d90 ran with and without `bench --ledger` in turn, three times each, with 10 nodes and 3 memory servers on 24 cores of an idle AMD EPYC. The host took 0.4 to 5.1 s from each run of a minute.
+The runs were short, and the pool was not aged.
+
+| Load | Figure | No ledger | A ledger |
+|---|---|---|---|
+| 520,000 increments with ids a second, on 20,000 budgets, for 10 s | Thousands completed a second | 518, 518, 516 | 513, 514, 502 |
+| | Thousands refused | 15, 12, 24 | 70, 49, 180 |
+| | Mean and worst lag, ms | | 86 and 276, 87 and 223, 82 and 179 |
+| `auction-ids` on 4M keys at 2M, for 3 s | The auctions' p99, ms | 4.4, 2.7, 2.9 | 3.1, 12.6, 3.7 |
+| The same at 3M | The auctions' p99, ms | 7.3, 5.6, 5.0 | 41.7, 12.8, 9.2 |
+| | µs of CPU for a lookup, without the ledger's own | 4.11, 4.05, 4.07 | 4.19, 4.13, 4.02 |
+| The same at 4M | Share completed, % | 7, 100, 88 | 51, 73, 95 |
+
+One ledger follows 500,000 a second with no gap. The other aim, 90% of the passing rate, is not shown: no run passed the 2 ms limit even at 2M, with or without a ledger.
+Both saturate between 3M and 4M at the same CPU, but latencies are higher and more writes are refused with a ledger. The cause was not found. The extra append is one suspect, and the ledger's threads sharing the nodes' cores is another.
+
+The rest ran on three cores that other work shared.
 
 | What | Result |
 |---|---|
