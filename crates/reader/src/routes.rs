@@ -93,7 +93,7 @@ impl Routes {
         let steps = match (pace.are_servers_late, are_nodes_late) {
             _ if self.keys_for_steward < KEYS_FOR_FRAME => -1.0,
             (true, false) => 1.0,
-            (false, true) => -1.0,
+            (_, true) => -1.0,
             _ => -CALM,
         };
         self.share = (self.share + steps * STEP).clamp(0.0, 1.0);

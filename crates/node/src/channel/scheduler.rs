@@ -24,13 +24,15 @@ const LEAST_PERIOD: (Duration, Duration) = (Duration::from_micros(100), Duration
 /// A round is *strained* if it begins late, or before the last one's answers are in. That lengthens the period by this
 /// share. Any other shortens it, by as much as keeps one round in this many strained.
 const GROWTH: f32 = 1.0 / 16.0;
-const STRAINED_ONE_IN: u32 = 10;
+const STRAINED_ONE_IN: u32 = 4;
 /// With this many keys for each link, frames are a small part of the work, and a longer period would relieve nobody.
-const FULL: usize = 96;
+const FULL: usize = 48;
 /// A node's timers must run at least this often.
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(5);
-/// A write may take several times as long as a lookup. So the patience is this many periods, up to this long.
+/// A write may take several times as long as a lookup. So the patience is at least this many periods, up to this long.
 const PATIENCE: (u32, Duration) = (4, Duration::from_millis(10));
+/// It is longer where a period would otherwise have more patient frames than this.
+const PATIENT_FRAMES: usize = 5;
 /// The rests in a period. A sleep shorter than the least costs more than it saves.
 const RESTS: u32 = 2;
 const LEAST_REST: Duration = Duration::from_micros(80);
@@ -93,6 +95,7 @@ pub struct Scheduler {
     /// The links that recent rounds used, in sixteenths.
     links: u32,
     last_round: Moment,
+    pub members: usize,
     /// No waiting job can spare more time than this.
     start_by: Option<Moment>,
     peak: Peak,
@@ -229,7 +232,7 @@ impl Scheduler {
 
     /// How long a link must have been quiet for patient messages to get a frame of their own.
     pub fn patience(&self, now: Moment) -> Duration {
-        (self.pace(now) * PATIENCE.0).min(PATIENCE.1)
+        (self.pace(now) * PATIENCE.0.max((self.members / PATIENT_FRAMES) as u32)).min(PATIENCE.1)
     }
 
     /// When the reads that lookups wait for must leave: once no steward owes an answer to a round
@@ -367,11 +370,11 @@ mod tests {
     fn frequent_strain_lengthens_the_period_unless_it_is_set_by_hand() {
         let period = |fixed, strained_one_in| {
             let mut scheduler = Scheduler::new(fixed);
-            (1..=996)
+            (1..=998)
                 .for_each(|nth| scheduler.round_began(LINKS, 1, nth % strained_one_in == 0, at(0)));
             scheduler.round_due(started(0), at(1)) - at(0)
         };
-        assert_eq!([4, 20].map(|it| period(Duration::ZERO, it)), [LONGEST_PERIOD, PERIOD]);
+        assert_eq!([2, 20].map(|it| period(Duration::ZERO, it)), [LONGEST_PERIOD, PERIOD]);
         assert_eq!(period(PERIOD / 2, 1), PERIOD / 2);
     }
 }

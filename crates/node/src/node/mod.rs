@@ -287,6 +287,7 @@ impl Node {
             && self.reader.is_empty()
             && ctx.proofs.is_empty();
         self.departure.poll(ctx, steward, is_idle);
+        ctx.scheduler.members = ctx.map.members.len();
         steward.advance_cutoff(ctx);
         ctx.peers.watch(ctx.now, ctx.shown());
         self.stewards.watch(ctx);
