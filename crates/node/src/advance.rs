@@ -45,19 +45,7 @@ pub struct Advancing {
 
 impl Advancing {
     pub fn push(&mut self, shard: ShardId, server: ServerId, position: u32, new: Slot) {
-        let layout = Layout { buckets: 0, checks: None };
-        let (seen, is_seen, is_current, ruins) = Default::default();
-        self.todo.push(Advance {
-            shard,
-            server,
-            position,
-            seen,
-            is_seen,
-            new,
-            layout,
-            is_current,
-            ruins,
-        });
+        self.todo.push(Advance::new(shard, server, position, new));
     }
 
     pub fn is_done(&self) -> bool {
@@ -124,6 +112,12 @@ impl Advancing {
 }
 
 impl Advance {
+    pub fn new(shard: ShardId, server: ServerId, position: u32, new: Slot) -> Self {
+        let layout = Layout { buckets: 0, checks: None };
+        let (seen, is_seen, is_current, ruins) = Default::default();
+        Self { shard, server, position, seen, is_seen, new, layout, is_current, ruins }
+    }
+
     fn replaces(&self, found: Slot, is_sound: bool) -> bool {
         let shape = self.layout.shape();
         let has_it =

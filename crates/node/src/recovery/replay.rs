@@ -53,3 +53,16 @@ impl Replaying {
         self.slots.is_done().then_some(Proposal::Recovered { evicted })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_to_an_earlier_replay_counts_for_nothing() {
+        let (shard, server, position, slot) = Default::default();
+        let mut replaying = Replaying::new(Changes::none(), 4);
+        replaying.swapped(2, Advance::new(shard, server, position, slot), None);
+        assert!(replaying.slots.is_done());
+    }
+}
