@@ -150,13 +150,13 @@ fn embedded_nodes_give_a_report_that_can_be_plotted() {
 
 #[test]
 fn nodes_without_shards_are_served_by_stewards_through_either_interface() {
-    for via in ["library", "redis"] {
+    for (via, served) in [("library --route owner", "lookups_served"), ("redis", "writes_served")] {
         in_turn(|dir| {
-            let shape = "--nodes 2 --stewards 2 --node-cores 1 --memory-servers 2 --route owner";
+            let shape = "--nodes 2 --stewards 2 --node-cores 1 --memory-servers 2";
             let report =
                 right_report(dir, &format!("storm --via {via} {shape} --rate 20k {LIGHT}"));
             assert_eq!(report["nodes"]["busy"].as_array().unwrap().len(), 4);
-            assert!(report["nodes"]["counters"]["lookups_served"].as_u64() > Some(0));
+            assert!(report["nodes"]["counters"][served].as_u64() > Some(0));
         });
     }
 }
