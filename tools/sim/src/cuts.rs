@@ -113,15 +113,16 @@ impl World {
         self.trace(format_args!("PHASE links are cut: {cuts:?}"));
         let (evictions, mut vigil) = (self.evictions(), Vigil::default());
         let mut settled = self.settle_under(cuts, &mut vigil)?;
-        let (serving, settled_at) = loop {
-            let settled_at = self.now();
+        let (serving, answers_from) = loop {
+            // A put may replace a record that cannot be read, so that is looked for beforehand.
+            let answers_from = if self.may_lack_records() { Nanos::MAX } else { self.now() };
             if let Some(serving) = self.watch(&settled, &mut vigil)? {
-                break (serving, settled_at);
+                break (serving, answers_from);
             }
             settled = self.settle_again(cuts, &settled, &mut vigil)?;
         };
         self.check_probes(&vigil);
-        let group = self.check_group(serving, settled_at);
+        let group = self.check_group(serving, answers_from);
         self.tally.add("nodes left out", (self.setup.nodes - group.iter().count()) as u64);
         self.tally.add("evictions for cuts", self.evictions() - evictions);
         self.tally.add("servers given up", (self.setup.servers - settled.2.iter().count()) as u64);
