@@ -38,6 +38,20 @@ fn one_whose_write_is_stuck_at_the_server_that_it_misses_is_evicted() {
     assert!(evictions_while_writing_to(0) > 0);
 }
 
+/// A healed link may deliver what it held, and then be closed and dialled again.
+#[test]
+fn a_steward_outlasts_the_redial_of_a_link_that_has_just_healed() {
+    for (silence, evictions) in [(600, 0), (2000, 1)] {
+        let mut cluster = Cluster::formed(&Shape::default());
+        cluster.nodes.push(Node::new(4, 0));
+        for (is_cut, millis) in [(true, 3000), (false, 150), (true, silence), (false, 2000)] {
+            cluster.nodes[4].deaf_to = Vec::from_iter(is_cut.then(|| "node-0".into()));
+            cluster.run(ms(millis));
+        }
+        assert_eq!(cluster.status().evictions, evictions, "{silence} ms");
+    }
+}
+
 /// Three stewards are joined by four nodes without shards, which `cut` cuts from something. Returns
 /// the evictions, and the servers that are up.
 fn joined_by_four(is_guest: bool, cut: fn(&mut Node)) -> (u64, u32) {

@@ -107,6 +107,8 @@ struct Entry {
     /// Since when it has been out of the group without a break, and the present reason.
     out: Option<(Awake, Reason)>,
     is_left_out: bool,
+    /// It regained a peer while it was left out, and its other links may take until then to follow.
+    redials_until: Awake,
     /// It misses several servers that the group uses, and has under two left to append to.
     is_cut_from_pool: bool,
     /// Until when it gets no work, because coordinators have only just begun to hear it again. That
@@ -168,7 +170,13 @@ pub(crate) struct Group {
 
 impl Group {
     pub fn told(&mut self, from: Incarnation, reach: Reach, now: Awake) {
+        let is_back = |peer| self.entries.contains_key(peer) && !reach.silent_peers.contains(peer);
+        let has_regained = self.left_out(from).is_some()
+            && self.reach(from).is_some_and(|last| last.silent_peers.iter().any(is_back));
         let Some(entry) = self.entries.get_mut(&from) else { return };
+        if has_regained {
+            entry.redials_until = now + REDIAL;
+        }
         let missed = entry.reach.take().map(|(_, last)| last.silent_servers).unwrap_or_default();
         // Every node drops its link to a server that goes down, and may miss it for one report.
         let was_lost = |id: &&ServerId| !self.down.contains(id) || entry.missed_before.contains(id);
@@ -496,7 +504,7 @@ impl Group {
                 // One that was left out and has just regained a server may be about to regain this link.
                 let is_healing =
                     !rival.has_shards && self.returning_until.keys().any(|(_, by)| *by == other);
-                let due = confirmed + 2 * rival.stall(now);
+                let due = (confirmed + 2 * rival.stall(now)).max(rival.redials_until);
                 if is_healing { due.max(since + REDIAL) } else { due }
             }
             // A server is reported sooner than a peer, but is given as long in all.
