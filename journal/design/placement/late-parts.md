@@ -57,3 +57,13 @@ Two more syncs could go, by deciding a tail in place and by joining the two step
 - The simulator excuses a refusal in the first 2 s of slowness, as it does after a crash. Without that, 8 of 850 seeds failed in an early build: five in the first second of a sudden delay of 75 to 505 ms, and three with a server of 370 ms or more that could not be spared.
   Its random plans therefore slow a server of a pool under four by 100 ms at most.
 - A whole rack that is far from the nodes has one of its servers set aside, and the others are only spared reads and appends.
+
+## Nodes that were only short of CPU
+
+Ten saturated nodes moved hundreds of shards in a few seconds. The planner was the first suspect, since stewards no longer see most lookups. A log of the rule behind each move cleared it:
+on three cores, all 429 moves emptied nodes that had been found late. A node's own turns are meant to excuse its round trips, and that failed in two ways.
+
+- The turns were the median of a second, and the round trips that of 150 ms. So a node could be condemned as an overload began. Both now look back three rounds, which alone left 246 moves.
+- One turn was taken to explain one round trip. But a frame leaves at the end of a turn, and its answer can miss the start of the next: turns of 54 ms gave round trips of 90 ms. Two turns now count.
+
+The price is that a busy node's slow link goes unnoticed up to twice the delay. The planner did have one fault. It took the lookups that no steward saw for none, so live traffic passed for a bulk load, in which no slow node is emptied.
