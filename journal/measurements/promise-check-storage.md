@@ -84,3 +84,12 @@ The first guess was the new digest of long records, which had no part in it.
 
 - A plain `INCRBY` between `accept-loss` and `restore` still makes a new budget, which `restore` keeps. So does a refund if `restore` comes over a minute later, or in a new cluster.
 - `restore` does not say if the scan after an earlier gap had not ended. Keys that changed in that gap then get their older values.
+- The last whole run of the upgrade tests passed 64 of 66. In a full pool of 0.3.0, puts can wait for space for over a second after the upgrade, and repeats then get `TRYAGAIN`.
+  That showed again in 1 of 12 runs. The other failure was one `UNKNOWN` on the busy machine, and its cause is not known.
+- `hotshard-sim 220321 --slow --freeze --racks` ends a request as `TRYAGAIN` with no excuse.
+- With `--scarce --damage --damage-tables`, seeds 240462 and 240991 end with a table that lacks its checks or its unused slots.
+
+## The simulator
+
+6,500 seeds ran with scarce pools, damage, slowness and freezes, most of them with a ledger. None gave a wrong answer. Eleven failed on progress or on a refusal, most with damaged tables.
+In one, a ledger's former ids were left in the map and held retained segments. By reading, a late repeat of `Follow` does that, and the map now refuses one.

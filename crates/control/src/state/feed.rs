@@ -13,6 +13,8 @@ use super::State;
 const SHARE: u64 = 8;
 /// The same once the headroom is down to this part. That still covers a ledger which is only a moment behind.
 const SHARE_IN_NEED: u64 = 128;
+/// A ledger counts its ids up from a random number of 63 bits, and takes far fewer than this.
+const IDS_OF_A_PROCESS: u64 = 1 << 20;
 const LEAST_SEGMENTS: u64 = 2;
 /// Every member has the items in its map, so there are at most this many beside the retained ones.
 const MOST_ITEMS: usize = 1 << 17;
@@ -58,7 +60,9 @@ impl State {
         former: LedgerId,
         prefixes: Vec<Vec<u8>>,
     ) {
-        if self.map.feed.ledgers.contains_key(&id) {
+        // A repeat of this proposal may come after that for one of the ledger's next ids.
+        let later = id..=LedgerId(id.0.saturating_add(IDS_OF_A_PROCESS));
+        if self.map.feed.ledgers.range(later).next().is_some() {
             return;
         }
         let has_past = former != LedgerId::default();
@@ -196,5 +200,25 @@ impl State {
         self.pool.arenas.values().find(|arena| !arena.site.range.is_empty())?;
         let in_site = |replica| self.pool.is_in_site(replica, &self.map);
         self.item_of(*retained.iter().find(|(_, row)| row.replicas.iter().any(in_site))?.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::tests::with_servers;
+
+    #[test]
+    fn a_late_repeat_brings_no_former_ledger_back() {
+        let mut state = with_servers(3);
+        for id in [1, 2, 1] {
+            state.follow(Incarnation(1), LedgerId(id), LedgerId(id - 1), Vec::new());
+        }
+        assert!(state.map.feed.ledgers.keys().eq([&LedgerId(2)]));
+        // A restart begins at any number.
+        for (former, id) in [(2, 1 << 60), (1 << 60, 1 << 40)] {
+            state.follow(Incarnation(2), LedgerId(id), LedgerId(former), Vec::new());
+            assert!(state.map.feed.ledgers.keys().eq([&LedgerId(id)]));
+        }
     }
 }
