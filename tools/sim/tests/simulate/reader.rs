@@ -58,7 +58,6 @@ fn the_median_batch_takes_two_round_trips_by_any_route() {
             let counts = calm_tally(Tuning { route, no_copies, ..Tuning::default() }, 0).counts;
             let [quick, slow] =
                 ["batches within two round trips", "slower batches"].map(|it| counts[it]);
-            println!("RT {route:?} {no_copies} {quick} {slow}");
             assert!(quick > slow, "{route:?}, {no_copies}: {quick} and {slow}");
         }
     }
