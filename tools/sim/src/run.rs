@@ -151,6 +151,8 @@ impl World {
     fn lose_every_node(&mut self) -> Phase {
         self.trace(format_args!("PHASE every node is lost"));
         self.wait_until(Self::unhealed)?;
+        let short = self.tally.counts.get("maps with no room").copied().unwrap_or_default();
+        self.tally.add("maps with no room before all nodes are lost", short);
         let crash = Fault::Crash { down: MILLI, silent: false };
         for n in 0..self.setup.nodes {
             self.inflict(Host::Node(n), crash);

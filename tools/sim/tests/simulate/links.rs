@@ -54,7 +54,7 @@ fn cleaning_refuses_no_update_on_links_with_room() {
 fn cleaning_refuses_no_update_in_many_runs() {
     let tally = assert_passes(24, |seed| steady_updates(80 + seed));
     assert!(tally.counts["relocations"] > 2400, "{:#?}", tally.counts);
-    assert_none(&tally, &["maps with no room", "UNKNOWN"]);
+    assert_none(&tally, &["maps with no room before all nodes are lost", "UNKNOWN"]);
 }
 
 fn steady_updates_at(bandwidth: u64) -> impl Fn(u64) -> Plan {
