@@ -112,19 +112,13 @@ fn such_writes_of_many_clients_share_one_bound() {
     let rig = with_large_values(MAX_VALUE);
     let mut clients = [(); 8].map(|()| rig.client());
     let reads: String = (0..KEYS).map(|n| format!("MULTI\nGET large{n}\nEXEC\n")).collect();
+    clients.iter_mut().for_each(|client| _ = client.send(&reads));
     let buffered = || {
         let stats = rig.server.stats();
         assert!(stats.buffered_bytes as usize <= MAX_HELD + MAX_REPLY, "{stats:?}");
         stats.buffered_bytes as usize
     };
-    // On a slow machine the rest are refused before so many have had their turn, and more are then sent.
-    let fills = (0..10).any(|_| {
-        let errors = rig.server.stats().errors;
-        clients.iter_mut().for_each(|client| _ = client.send(&reads));
-        rig.until(|rig| buffered() > MAX_HELD / 2 || rig.server.stats().errors > errors);
-        buffered() > MAX_HELD / 2
-    });
-    assert!(fills, "{:?}", rig.server.stats());
+    rig.until(|_| buffered() > MAX_HELD / 2);
     for _ in 0..50 {
         thread::sleep(std::time::Duration::from_millis(10));
         buffered();
