@@ -188,7 +188,7 @@ impl Rebuild {
     }
 }
 
-fn stays(ctx: &Context) -> bool {
+pub(super) fn stays(ctx: &Context) -> bool {
     ctx.map.members.get(&ctx.me).is_some_and(|me| me.state == MemberState::Active)
 }
 

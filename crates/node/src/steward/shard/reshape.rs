@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::bequests::Bequests;
 use super::index::{Index, Retired};
+use super::rebuild::stays;
 use super::stage::Stage;
 use super::{ShardState, Shards};
 use crate::context::Context;
@@ -179,10 +180,11 @@ fn sees_table(ctx: &Context, id: ShardId) -> bool {
 }
 
 /// A rebuild comes first. But the pool may never have room for a draft, and a last index must be able to move.
+/// So must every shard of a node that is leaving.
 fn rebuild_allows_advice(ctx: &Context, shard: &ShardState) -> bool {
     let row = ctx.shard(shard.id);
-    shard.rebuild.is_none()
-        || row.draft.is_none() && !ctx.map.can_load(&row.tables) && !shard.loading.forfeit
+    let must_move = !ctx.map.can_load(&row.tables) || !stays(ctx);
+    shard.rebuild.is_none() || row.draft.is_none() && must_move && !shard.loading.forfeit
 }
 
 /// Advice often comes with the loss of a server, so it waits out the barrier that the loss has raised.
@@ -214,4 +216,31 @@ fn thaw(ctx: &mut Context, shard: &mut ShardState) {
     ctx.counters.reshapes += 1;
     ctx.counters.frozen_micros += frozen.as_micros() as u64;
     ctx.counters.long_freezes += u64::from(frozen > LONG_FREEZE);
+}
+
+#[cfg(test)]
+mod tests {
+    use hotshard_format::ids::ServerId;
+    use hotshard_map::{Applicant, Extent, Member, MemberState, Server};
+
+    use super::*;
+    use crate::steward::with_tables;
+
+    #[test]
+    fn a_rebuild_that_waits_for_a_draft_does_not_hold_up_a_drain() {
+        let server = ServerId(1);
+        let mut ctx = with_tables([Extent { server, offset: 0 }]);
+        let (address, incarnation, region_bytes, draining, swept, berth) = Default::default();
+        let row = Server { address, incarnation, region_bytes, up: true, draining, swept, berth };
+        ctx.map.servers.insert(server, row);
+        let mut shard = ShardState::new(ShardId(0), ctx.shard(ShardId(0)), true);
+        shard.rebuild = Some(Box::default());
+        for (state, moves) in [(MemberState::Active, false), (MemberState::Draining, true)] {
+            let (address, seat, trim, allocations, rack) = Default::default();
+            let applicant = Applicant { nonce: 0, address, index_budget: 1 };
+            let member = Member { applicant, seat, state, trim, allocations, rack };
+            ctx.map.members.insert(ctx.me, member);
+            assert_eq!(rebuild_allows_advice(&ctx, &shard), moves);
+        }
+    }
 }
