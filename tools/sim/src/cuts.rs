@@ -193,7 +193,7 @@ impl World {
         while let left @ 1.. = began + span - self.now() {
             let version = self.map().version;
             self.run_for(left.min(MILLI))?;
-            if self.map().version != version && !self.map().twins.is_empty() {
+            if self.map().version != version {
                 self.note_homes(began, vigil);
             }
         }
