@@ -70,8 +70,8 @@ pub(crate) struct Parcel {
     /// Each with the length of its result.
     pub wants: Vec<(Want, u32)>,
     reads: Vec<Verb<'static>>,
-    /// The stewards whose bypass words are changed after those.
-    bypassed: Vec<Incarnation>,
+    /// The offsets of the bypass words that are changed after those. Two stewards may share one.
+    bypassed: Vec<u64>,
     fingerprints: Vec<u8>,
     bytes: usize,
 }
@@ -85,8 +85,7 @@ impl Parcel {
             return false;
         };
         let bytes = &(me.0.rotate_right(24) ^ id.0).to_le_bytes();
-        let words =
-            self.bypassed.iter().map(|it| Verb::Write { offset: region::bypass(it.0), bytes });
+        let words = self.bypassed.iter().map(|&offset| Verb::Write { offset, bytes });
         let mut verbs = self.reads.clone();
         verbs.extend(words);
         host.send(server, &verbs, id)
@@ -192,8 +191,9 @@ impl Parcels {
     /// Changes the steward's bypass word after the read that was just added for this server.
     pub fn bypass(&mut self, server: ServerId, steward: Incarnation) {
         let parcel = self.links[server.index()].gathered.last_mut().expect("a read was added");
-        if !parcel.bypassed.contains(&steward) {
-            parcel.bypassed.push(steward);
+        let word = region::bypass(steward.0);
+        if !parcel.bypassed.contains(&word) {
+            parcel.bypassed.push(word);
         }
     }
 
@@ -292,5 +292,21 @@ impl Parcels {
                 lost.append(&mut parcel.wants);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A server's thread may stop between the two writes, and the second would undo another reader's.
+    #[test]
+    fn a_parcel_writes_a_shared_bypass_word_once() {
+        let mut parcels = Parcels { links: vec![Link::default()], ..Parcels::default() };
+        parcels.read(ServerId(0), [(0, 8)], Want::Watermarks);
+        for steward in [1, 2, 17] {
+            parcels.bypass(ServerId(0), Incarnation(steward));
+        }
+        assert_eq!(parcels.links[0].gathered[0].bypassed.len(), 2);
     }
 }
