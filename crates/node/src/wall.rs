@@ -76,6 +76,8 @@ pub struct WallClocks {
     /// This host's clocks as last read, and when the wall clock last leapt ahead of the other.
     own: Option<Now>,
     leapt: Option<Moment>,
+    /// The last gain that was too small for a step, and the moment before it.
+    slipped: (Duration, Moment),
     /// That of the last to go. It stands in while there is no other, for as long as its bounds tell.
     departed: Option<Reading>,
 }
@@ -86,7 +88,9 @@ impl WallClocks {
         else {
             return;
         };
-        self.readings.insert(grant.coordinator, Reading::new(grant.wall, [asked, now]));
+        let unseen = if asked <= self.slipped.1 { self.slipped.0 } else { Duration::ZERO };
+        let reading = Reading { unseen, ..Reading::new(grant.wall, [asked, now]) };
+        self.readings.insert(grant.coordinator, reading);
         self.voters = grant.voters;
         self.bound(now);
     }
@@ -131,7 +135,19 @@ impl WallClocks {
         if let Some([floor, _]) = &self.bounds {
             self.frozen.take_if(|(at, _)| floor.asked >= *at && wall >= floor.least(moment));
         }
-        gone > plus_drift(moment - last.moment) + LEAP
+        let most = plus_drift(moment - last.moment);
+        if gone > most + Duration::from_millis(1) && gone <= most + LEAP {
+            self.slip(gone - (moment - last.moment), [last.moment, moment]);
+        }
+        gone > most + LEAP
+    }
+
+    /// A small gain may be a freeze that no witness will show. Grants from before it must not outvote this clock.
+    #[cold]
+    fn slip(&mut self, gain: Duration, [before, now]: [Moment; 2]) {
+        self.slipped = (gain, before);
+        self.readings.values_mut().for_each(|reading| reading.unseen += gain);
+        self.bound(now);
     }
 
     /// The peer read its clock after it had a frame that left at `asked`.
@@ -292,6 +308,21 @@ mod tests {
         let now = Now { moment: at(NOW + 1501), wall: wall(NOW + 1501, 5000) };
         clocks.follow_own(now);
         assert_eq!(clocks.read(now).0.0, now.wall);
+    }
+
+    #[test]
+    fn readings_from_before_a_short_freeze_move_no_right_clock() {
+        for is_granted_late in [false, true] {
+            let mut clocks = WallClocks::default();
+            clocks.follow_own(Now { moment: at(NOW), wall: wall(NOW, 0) });
+            (0..3).for_each(|id| grant(&mut clocks, id, NOW, 0));
+            clocks.heard(Incarnation(1), wall(NOW, 0), [at(NOW); 2]);
+            let now = Now { moment: at(NOW), wall: wall(NOW, 20) };
+            assert!(!clocks.follow_own(now));
+            (0..3).filter(|_| is_granted_late).for_each(|id| grant(&mut clocks, id, NOW, 0));
+            let (judging, setting) = clocks.read(now);
+            assert_eq!([judging.0, setting.0], [now.wall; 2]);
+        }
     }
 
     fn delays() -> impl Strategy<Value = [u64; 3]> {
