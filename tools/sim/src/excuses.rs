@@ -12,6 +12,10 @@ const AFTERMATH: Nanos = 2 * SECOND;
 /// Wall clocks count whole milliseconds.
 const ROUNDING: Nanos = 2 * MILLI;
 
+/// An idle link shows a peer's wall clock only to within a second, plus the drift of two. So the peers may not
+/// outvote a clock that is ahead by less than this.
+const UNTOLD_MILLIS: i64 = 1200;
+
 /// The longest that the network takes to use a path that is back.
 const RETRANSMISSION: Nanos = 400 * MILLI;
 
@@ -93,7 +97,7 @@ impl Excuses {
         self.troubles.iter().any(|(trouble, ..)| *trouble == Trouble::Short(Space::Crowded))
     }
 
-    /// How early and how late a key may expire. One clock that is ahead must make no difference, and
+    /// How early and how late a key may expire. One clock that is far ahead must make no difference, and
     /// while the nodes' clocks are right, nor may any delay or one coordinator's clock.
     pub fn expiry_slack(&self) -> [Nanos; 2] {
         let stepped = match self.wall_steps[..] {
@@ -104,13 +108,17 @@ impl Excuses {
         let delayed =
             self.troubles.iter().any(|(trouble, ..)| !matches!(trouble, Trouble::Short(_)));
         let most = (stepped + if delayed { 600 } else { 50 }) * MILLI;
+        let untold = match self.wall_steps[..] {
+            [(_, millis @ 0..=UNTOLD_MILLIS)] => millis.unsigned_abs() * MILLI + ROUNDING,
+            _ => 0,
+        };
         let wrong = |role: Hosts| {
             role.iter().filter(|host| self.wall_steps.iter().any(|(it, _)| it == host)).count()
         };
         match (wrong(Hosts::NODES), wrong(Hosts::COORDINATORS)) {
             (0, ..=1) => [ROUNDING; 2],
             (0, _) => [ROUNDING, most],
-            (1, 0) => [most.min(600 * MILLI), most],
+            (1, 0) => [most.min(600 * MILLI), most.max(untold)],
             _ => [most; 2],
         }
     }
