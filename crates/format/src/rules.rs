@@ -45,8 +45,12 @@ pub enum Rule {
     DealAfterEviction,
     /// And their retabling.
     DealAfterRetabling,
-    /// An origin reports a result from a tail only once the recovery is done.
+    /// An origin reports a result from a tail only once the recovery is done, or the write's time is up.
     ReportWhenDone,
+    /// In the second case, a word in every circle has reached a map with that tail.
+    ShutBeforeReport,
+    /// A reader that finds such a word believes no table that the tail has yet to reach.
+    HeedShutTail,
     /// A write is published only once every current table has it.
     WriteThrough,
     /// A slot from a table counts only if it is settled.

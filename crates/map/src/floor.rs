@@ -57,6 +57,10 @@ impl FloorCheck {
         &self.unanswered
     }
 
+    pub fn highest(&self) -> MapVersion {
+        self.highest
+    }
+
     pub fn heard(&mut self, server: ServerId, word: MapVersion) {
         self.unanswered.retain(|id| *id != server && upheld(Rule::WholeCircle));
         self.highest = self.highest.max(word);
@@ -142,6 +146,11 @@ impl Map {
             true => confirmed.min(self.floor_by_members(confirmed)),
             false => confirmed,
         }
+    }
+
+    /// Whether this node's tail is decided, and its tables may still lack that.
+    pub fn is_replaying(&self, evicted: Incarnation) -> bool {
+        self.recoveries.get(&evicted).is_some_and(|row| row.tail.is_some() && !row.done)
     }
 
     /// Whether an evicted node's shards may go to others: nobody can believe its answers any more, or

@@ -64,6 +64,8 @@ pub struct Context {
     pub watermark: u64,
     /// This node has seen a word of at least this version in every circle.
     pub shut: MapVersion,
+    /// What that must reach, even if the floor has passed it.
+    pub to_shut: MapVersion,
     pub proposals: Vec<Proposal>,
     pub surveys: Vec<Survey>,
     pub counters: Counters,
@@ -111,6 +113,7 @@ impl Context {
             grown: 0,
             watermark: 0,
             shut: MapVersion::default(),
+            to_shut: MapVersion::default(),
             proposals: Vec::new(),
             surveys: Vec::new(),
             counters: Counters::default(),

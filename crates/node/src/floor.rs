@@ -45,10 +45,13 @@ impl Raiser {
 
     fn shut_circles(&mut self, ctx: &mut Context, is_recovering: bool) {
         let (floor, eviction) = (ctx.floor(), ctx.map.globals.last_eviction);
-        self.awaited.take_if(|(version, _)| *version <= floor);
+        let reached = |version| if version == ctx.to_shut { ctx.shut } else { floor };
+        self.awaited.take_if(|(version, _)| *version <= reached(*version));
         if is_recovering && eviction > floor && self.awaited != Some((eviction, Moment::default()))
         {
             self.begin(eviction, Moment::default());
+        } else if self.awaited.is_none() && ctx.to_shut > ctx.shut {
+            self.begin(ctx.to_shut, Moment::default());
         } else if self.awaited.is_none() && ctx.map.awaited_floor() > floor {
             self.begin(ctx.map.awaited_floor(), ctx.now + GRACE);
         }

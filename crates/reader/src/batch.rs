@@ -172,7 +172,7 @@ impl Batch {
         let is_timely = host.time_missed() == self.missed
             && circles.passed_by.iter().any(|server| host.upholds(self.lease, *server));
         let is_checked = self.check <= circles.passed && map.is_same_since(self.asked);
-        let has_all_owners = map.globals.last_eviction <= self.asked;
+        let has_all_owners = map.globals.last_eviction <= self.asked && !circles.doubts_tails;
         if is_timely && is_checked && has_all_owners && self.fresh_on.is_none() {
             return Some(lookups);
         }
@@ -182,6 +182,7 @@ impl Batch {
                 && claim.check <= circles.passed
                 && shard.is_same_since(self.asked)
                 && (!claim.is_told || map.members.contains_key(&shard.placement.steward))
+                && !(circles.doubts_tails && map.is_replaying(shard.placement.steward))
                 && circles.watermarks.settles(shard, claim.version);
             if !holds && claim.check != CheckNumber::default() {
                 lookups.take_back(part);

@@ -2,6 +2,7 @@
 //! and the stewards' watermarks are read beside it where a slot waits for one.
 
 use hotshard_format::ids::{MapVersion, ServerId};
+use hotshard_format::rules::{Rule, upheld};
 use hotshard_map::{Circle, FloorCheck, Watermarks};
 use hotshard_wire::region;
 
@@ -20,6 +21,10 @@ pub(crate) struct Circles {
     pub decided: CheckNumber,
     /// The servers of the first.
     pub passed_by: Circle,
+    /// By that reading, an origin may have reported results from a tail that is still being replayed.
+    pub doubts_tails: bool,
+    /// The map and the circle by which the last reading passed while there was no such tail.
+    before_tails: (MapVersion, Circle),
     /// Something waits for a reading that has not been sent.
     pub is_wanted: bool,
     /// The servers whose boards' watermarks are to be read with it, and those whose own are.
@@ -94,6 +99,13 @@ impl Circles {
             && number > self.passed
         {
             (self.passed, self.passed_by) = (number, circle.clone());
+            if !map.recoveries.keys().any(|evicted| map.is_replaying(*evicted)) {
+                self.before_tails = (map.version, circle.clone());
+            }
+            // An origin raises no word in a circle that it does not know of.
+            let (version, known) = &self.before_tails;
+            let may_be_shut = check.highest().max(map.globals.floor) > *version || circle != known;
+            self.doubts_tails = may_be_shut && upheld(Rule::HeedShutTail);
         }
         self.decided = self.decided.max(number);
         self.under_way.swap_remove(at);

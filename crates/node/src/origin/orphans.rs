@@ -2,13 +2,15 @@
 //!
 //! Once its tail is decided, that says what became of each: if its reply is there it
 //! was applied, and if not it never will be and may go to the new steward. Direct readers may miss one
-//! that was applied until the recovery is done, so its caller is told only then, or when its time is up.
+//! that was applied until the recovery is done, so its caller is told only then. If its time will be up sooner, this
+//! node raises the floor words to a map with the tail, which keeps readers from those tables.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hotshard_format::batch::{Entry, Stored};
-use hotshard_format::ids::{Incarnation, RequestId};
+use hotshard_format::ids::{Incarnation, MapVersion, RequestId};
 use hotshard_format::rules::{Rule, upheld};
+use hotshard_format::time::FINAL_AFTER;
 use hotshard_format::write::{Error, Outcome};
 use hotshard_map::Span;
 
@@ -21,6 +23,8 @@ pub struct Orphans {
     unknown: BTreeMap<Incarnation, Left>,
     /// The results that were found in each steward's tail.
     found: BTreeMap<Incarnation, Vec<Reply>>,
+    /// For each tail whose writes are short of time, a version of the map that has it.
+    shutting: BTreeMap<Incarnation, MapVersion>,
 }
 
 type Reply = (RequestId, Result<Outcome, Error>);
@@ -50,13 +54,37 @@ impl Origin {
         for (request, result) in found.into_iter().flat_map(|(_, results)| results) {
             self.written(ctx, request, result);
         }
+        self.shut_tails(ctx);
     }
 
-    /// Ends the writes whose time is up with the results that are known. They are final by now, like any that
-    /// ends as unknown, so no reader's lease can outlast them.
+    /// It waits for a write's last second, since readers may use the tables until about then.
+    fn shut_tails(&mut self, ctx: &mut Context) {
+        let Orphans { unknown, found, shutting } = &mut self.orphans;
+        shutting.retain(|steward, _| ctx.map.is_replaying(*steward));
+        for &steward in unknown.keys().chain(found.keys()) {
+            let sought = unknown.get(&steward).into_iter().flat_map(|left| &left.requests);
+            let known = found.get(&steward).into_iter().flatten().map(|(request, _)| request);
+            let mut jobs = sought.chain(known).filter_map(|it| self.jobs.get(split(*it).0));
+            if ctx.map.is_replaying(steward)
+                && upheld(Rule::ShutBeforeReport)
+                && !shutting.contains_key(&steward)
+                && jobs.any(|running| running.ends() <= ctx.now + FINAL_AFTER)
+            {
+                shutting.insert(steward, ctx.map.version);
+                ctx.to_shut = ctx.map.version;
+            }
+        }
+    }
+
+    /// Ends the writes whose time is up with the results that are known. No reader's lease outlasts them, but
+    /// an acknowledgement must hold whatever clocks do.
     pub(super) fn end_orphans(&mut self, ctx: &mut Context) {
         let mut due = Vec::new();
-        for results in self.orphans.found.values_mut() {
+        for (steward, results) in &mut self.orphans.found {
+            let is_shut = self.orphans.shutting.get(steward).is_some_and(|it| *it <= ctx.shut);
+            if !is_shut && upheld(Rule::ShutBeforeReport) {
+                continue;
+            }
             due.extend(results.extract_if(.., |(request, _)| {
                 self.jobs.get(split(*request).0).is_some_and(|running| running.ends() <= ctx.now)
             }));

@@ -22,7 +22,7 @@ use crate::ids::{
     records_with_ids_lost, steward_in_the_past,
 };
 use crate::reader::copies_of_lost_records;
-use crate::script::{SEGMENT, assert_reaches, at, crash, cut, on, plan, run_without};
+use crate::script::{SEGMENT, assert_reaches, at, by_tables, crash, cut, on, plan, run_without};
 use crate::watermarks::{
     late_word_of_a_catch_up, uneven_tables, uneven_tables_after_a_recovery,
     uneven_tables_after_moves,
@@ -33,8 +33,13 @@ use crate::{feed, last_index, repair};
 const SEEDS: u64 = 2000;
 
 fn assert_caught(rule: Rule, script: impl Fn(u64) -> Plan) {
-    // The frames behind a late write mostly show a freeze too. So the proof is tried, both ways, without them.
-    let hiding = matches!(rule, Rule::ProofForWrites).then_some(Rule::CutoffForAsker);
+    let hiding = match rule {
+        // The frames behind a late write mostly show a freeze too. So the proof is tried, both ways, without them.
+        Rule::ProofForWrites => Some(Rule::CutoffForAsker),
+        // These matter only when clocks fail to end a reader's lease.
+        Rule::ShutBeforeReport | Rule::HeedShutTail => Some(Rule::DirectLease),
+        _ => None,
+    };
     let sabotaged = |seed| run_without(hiding.into_iter().chain([rule]), &script(seed));
     let caught = (0..SEEDS).find_map(|seed| Some((seed, sabotaged(seed).failure?)));
     let (seed, failure) = caught.unwrap_or_else(|| panic!("nothing failed without {rule:?}"));
@@ -82,6 +87,18 @@ fn late_replay(seed: u64) -> Plan {
         [(0, Who::Subject, hold), (0, Who::Subject, cut(Hosts::COORDINATORS, Way::Both, 1500))];
     plan.scenes =
         vec![on(100, Cue::Swap, &[(0, Who::Subject, crash(100))]), on(100, Cue::Replay, &absence)];
+    plan
+}
+
+/// A dead steward's tail reaches one table only after its writes' time is up.
+fn replay_past_deadlines(seed: u64) -> Plan {
+    let mut plan = by_tables(plan(seed));
+    (plan.setup.policy, plan.setup.tuning.no_copies) = (Policy::Pooled, true);
+    plan.load = Load { keys: 4, span: 2500 * MILLI, hurried_percent: 0, ..plan.load };
+    plan.load.write_percent = 10;
+    let stuck = unpunished(cut(one_server(seed), Way::Out, 1400));
+    let death = [(0, Who::Subject, crash(3000))];
+    plan.scenes = vec![on(300, Cue::Swap, &death), on(300, Cue::Replay, &stuck)];
     plan
 }
 
@@ -231,6 +248,8 @@ rules! {
     deal_after_eviction: DealAfterEviction, steward_alone_with_a_circle;
     deal_after_retabling: DealAfterRetabling, table_lost_in_a_replay;
     report_when_done: ReportWhenDone, late_replay_of_a_pooled_shard;
+    shut_before_report: ShutBeforeReport, replay_past_deadlines;
+    heed_shut_tail: HeedShutTail, replay_past_deadlines;
     one_slot_for_copies: OneSlotForCopies, copies_of_lost_records;
     voucher_in_order: VoucherInOrder, lost_invalidation;
     flush_before_reshape: FlushBeforeReshape, themed(Theme::Calm);
