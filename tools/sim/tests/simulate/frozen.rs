@@ -352,6 +352,19 @@ fn frozen_nodes_serve_no_expired_key() {
     assert_reaches(&["expirations"], 60, frozen_past_expiry);
 }
 
+/// No witness shows such a freeze, and all wall clocks are right.
+#[test]
+fn short_freezes_shift_no_expiry() {
+    assert_reaches(&["expirations"], 12, |seed| {
+        let mut plan = plan(seed);
+        plan.load = Load { keys: 40, rate: 3000, span: SECOND, write_percent: 20, ..plan.load };
+        plan.load.expiring_percent = 100;
+        let stop = [(0, Who::Subject, Fault::Freeze(20 * MILLI))];
+        plan.scenes = (1..10).map(|nth| at(100 * nth, Who::Owner, &stop)).collect();
+        plan
+    });
+}
+
 /// The node is frozen with the whole pool, and they wake cut off from the rest. Only its wall clock shows
 /// the time.
 fn frozen_with_the_pool(mut plan: Plan, node: Host) -> Plan {
