@@ -189,7 +189,7 @@ impl World {
 
     fn step(&mut self, span: Nanos, vigil: &mut Vigil) -> Result<(), Failure> {
         let began = self.now();
-        // A server can come up, and have what only it holds copied, all within one step.
+        // A server can come up, and have what only it holds copied or cleaned, all within one step.
         while let left @ 1.. = began + span - self.now() {
             let version = self.map().version;
             self.run_for(left.min(MILLI))?;
