@@ -24,5 +24,6 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [promise-check-storage](promise-check-storage.md) | 2027-01-08 | Whether they hold with the inventory, twins and the ledger, and four wrong answers after `restore`. |
 | [breaking-the-fixes-for-silent-loss](breaking-the-fixes-for-silent-loss.md) | 2027-01-08 | Whether bequests, ids with a kind, missing values and readiness hold. |
 | [breaking-the-new-protocol](breaking-the-new-protocol.md) | 2027-01-08 | Whether finality, floors, watermarks, racks and late parts hold together. |
+| [breaking-the-bypass](breaking-the-bypass.md) | 2027-01-08 | Whether the bypass, results before a replay, and expiry after a short freeze hold. |
 | [breaking-the-reader](breaking-the-reader.md) | 2027-01-08 | Whether the promises hold with the reader and the batch path, on each route and through the library. |
 | [figures-release-2](figures-release-2.md) | 2027-01-08 | Release 0.2.0 against Valkey Cluster, with 40 bidders and with 10. |
