@@ -37,10 +37,10 @@ const OVERSHOOT_NANOS: u64 = 80_000;
 /// Waking for a frame costs more than serving it. So a server with more than a few connections that
 /// have just sent one rests between looks: for this part of the time between one connection's frames,
 /// and at most this long for each connection.
-const RESTS: u32 = 16;
-const REST_FOR_CONNECTION: Duration = Duration::from_micros(7);
+const RESTS: u32 = 5;
+const REST_FOR_CONNECTION: Duration = Duration::from_micros(20);
 const FEW_CONNECTIONS: usize = 16;
-const LONGEST_REST: Duration = Duration::from_micros(250);
+const LONGEST_REST: Duration = Duration::from_micros(750);
 /// With so few connections and so few verbs in a frame, callers wait for each reply, and the time to
 /// wake would be a good part of their wait. Fuller frames have gathered for far longer than that.
 const SPIN_CONNECTIONS: usize = 8;
