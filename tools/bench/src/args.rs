@@ -260,7 +260,7 @@ pub struct Shape {
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
     pub io_threads: u32,
     /// Cores that Valkey's processes share [default: one for each of their threads]. Through the
-    /// library with too few cores, those that the memory servers have to themselves [default: none]
+    /// library with too few cores, those that the memory servers have to themselves [default: up to a fifth]
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub server_cores: Option<u32>,
 }

@@ -83,7 +83,10 @@ pub fn spec(
         Role::Coordinator,
         ["--policy", &shape.policy, "--nodes", &stewards.to_string()],
     );
-    let apart = shape.server_cores.filter(|_| !cores.pinned && worker.is_some());
+    // Each round waits for its slowest server, so none should wait behind a node's turn.
+    let apart =
+        shape.server_cores.unwrap_or(shape.memory_servers.min(cores.all().len() as u32 / 5));
+    let apart = Some(apart).filter(|count| *count > 0 && !cores.pinned && worker.is_some());
     let apart = apart.map(|count| cores.set_apart(count)).transpose()?;
     let heavy = spec.nodes - few_stewards(shape).unwrap_or(shape.stewards as usize);
     let mut groups = Vec::new();
