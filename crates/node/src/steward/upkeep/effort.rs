@@ -20,9 +20,6 @@ use crate::steward::upkeep::share::Share;
 const PAGE: u64 = 50_000;
 const RECORD: u64 = 20_000;
 const BYTE: u64 = 30;
-/// All stewards clean at the same time. So that this is no burst, together they need go no faster than this many
-/// at the gentle pace.
-const GENTLE_STEWARDS: f64 = 8.0;
 /// The least multiples while replicas are missing and while puts wait.
 const REPAIRING: f64 = 2.0;
 const SHORTAGE: f64 = 16.0;
@@ -70,8 +67,6 @@ impl Pages {
 pub struct Effort {
     pacer: Pacer,
     stored: Option<u64>,
-    /// How many there would be if each had as many shards as this one.
-    stewards: f64,
     /// When the last pool round began, how long the one before took, and the time that this one makes up for.
     round: (Moment, Duration),
     since: Moment,
@@ -111,9 +106,9 @@ impl Effort {
         if ctx.map.globals.space.has_room() {
             self.share.follow(bytes as usize, ctx.now);
         }
-        self.stewards = ctx.map.shards.len() as f64 / shards.max(1) as f64;
+        let scale = ctx.map.shards.len() as f64 / shards.max(1) as f64;
         let segments = bytes as f64 / f64::from(ctx.map.settings.segment_bytes);
-        self.pacer.follow(&ctx.map.globals, segments * self.stewards, ctx.now);
+        self.pacer.follow(&ctx.map.globals, segments * scale, ctx.now);
     }
 
     /// Begins a round that is expected to move this many records and bytes here.
@@ -135,7 +130,7 @@ impl Effort {
         let all = (left + self.walking + self.moving).max(1) as f64;
         let needed = self.pacer.speed(left as f64 / all) * all / 1e9;
         let least = match (self.aim, ctx.map.globals.space.has_room()) {
-            (Aim::Space, true) => (GENTLE_STEWARDS / self.stewards).min(1.0),
+            (Aim::Space, true) => 1.0,
             (Aim::Repair, true) => self.pace_repair(ctx),
             (Aim::Forfeit, _) | (_, false) => SHORTAGE,
         };
