@@ -39,6 +39,7 @@ use self::stalled::Stalls;
 use self::write::Writing;
 use crate::channel::scheduler::Jobs;
 use crate::context::Context;
+use crate::pace::OVERLOAD;
 use crate::{Answer, Deadline, Done, Job, Lookups, Ticket};
 
 /// A request's id is its job's id and then, in this many bits, its part of the job.
@@ -86,6 +87,8 @@ pub struct Origin {
     admissions: [Admission; 4],
     quota: Quota,
     shedding: Shedding,
+    /// Until then, a live store that has waited here for long is refused.
+    overloaded_until: Moment,
     stalls: Stalls,
     /// No job's deadline comes before this.
     next_deadline: Moment,
@@ -302,6 +305,12 @@ impl Origin {
     /// Sends one part of a job, or puts it off.
     fn send(&mut self, ctx: &mut Context, request: RequestId) {
         let Some(running) = self.jobs.get_mut(split(request).0) else { return };
+        if ctx.now < self.overloaded_until
+            && running.work.class() == Class::Stores
+            && ctx.now - running.arrived > OVERLOAD.0
+        {
+            return self.written(ctx, request, Err(Error::TryAgain));
+        }
         let sent = match &mut running.work {
             Work::Lookups(lookups) => {
                 self.candidates.remove(&request);

@@ -15,6 +15,7 @@ use hotshard_wire::prefetch::prefetch_start;
 
 use super::{Class, Origin, Work, failed, split};
 use crate::context::Context;
+use crate::pace::OVERLOAD;
 use crate::{Deadline, Done, Job, Ticket};
 
 /// A write with less time left would be overdue at any steward.
@@ -107,7 +108,13 @@ impl Origin {
         result: Result<Outcome, Error>,
     ) {
         let id = split(request).0;
-        match (self.jobs.get(id).map(|running| &running.work), result) {
+        let work = self.jobs.get(id).map(|running| &running.work);
+        if matches!(result, Err(Error::TryAgain))
+            && matches!(work, Some(Work::Write(Writing { steward: Some(_), .. })))
+        {
+            self.overloaded_until = ctx.now + OVERLOAD.1;
+        }
+        match (work, result) {
             (Some(Work::Lookups(_)), result) => self.inspected(request, result),
             (Some(Work::Scan(_)), Ok(outcome)) => self.doubt_settled(ctx, request, outcome),
             (_, Ok(outcome)) => self.finish(id, |_| Done::Write(Ok(outcome))),

@@ -33,7 +33,7 @@ use super::work::{Kept, Queued, Task};
 use crate::channel::pool::Unreadable;
 use crate::context::Context;
 use crate::cutoff::Dates;
-use crate::pace::Every;
+use crate::pace::{Every, OVERLOAD};
 use crate::steward::RECHECK;
 use crate::steward::shard::{STRIDE, ShardState};
 
@@ -41,9 +41,6 @@ use crate::steward::shard::{STRIDE, ShardState};
 const PATIENCE: Duration = Duration::from_millis(250);
 /// So few that wait are no overload, and to refuse them would relieve nothing. They wait until they are overdue.
 const SHORT_LINE: usize = STRIDE;
-/// That wait in an overload, and how long one lasts after a refusal. A longer queue would carry no more, and its
-/// writes could not outlast this node's eviction and recovery.
-const OVERLOAD: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// A step for a write that goes through this many KiB needs a pass. Passes are out for only so many
 /// KiB at once, which bounds the records that are being read, and what a light step waits behind.
 const HEAVY: u16 = 16;
