@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hotshard_format::time::Moment;
 
-/// The longest that a write waits in one queue in an overload, and how long that lasts after a steward's refusal.
+/// The longest that a write waits in one queue in an overload, and how long that lasts after a refusal.
 /// A longer queue would carry no more, and its writes could not outlast their steward's eviction and recovery.
 pub const OVERLOAD: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 

@@ -181,7 +181,15 @@ impl Origin {
                     deadline,
                 );
             }
-            None => self.done.push((ticket, failed(ctx, work, Error::TryAgain))),
+            None => {
+                if open
+                    && work.class() == Class::Stores
+                    && !self.admissions[Class::Stores].held_back
+                {
+                    self.overloaded_until = ctx.now + OVERLOAD.1;
+                }
+                self.done.push((ticket, failed(ctx, work, Error::TryAgain)));
+            }
         }
     }
 
