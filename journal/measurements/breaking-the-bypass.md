@@ -21,7 +21,7 @@ Of 60 runs, 18 show a stale read without `HeedShutTail`, 2 without `ShutBeforeRe
 
 **It probably has a price.** Raising a word takes two round trips, and reading the replies one. In `overload-and-double-failure`, the runs with it had 18, 98, 0, 0, 61, 0 and 0 `UNKNOWN`.
 Four runs without it, taken in turns with the last four, had none, and earlier ones had some in one of six. These had three shared cores, and the host withheld 0.4 to 2.7 s of each.
-Swapping from the word that was last seen would save a round trip, and was not tried.
+Swapping from the word that was last seen would save a round trip, and was not tried. [A later timeline](../design/recovery/writes-that-outlast-a-failover.md#then-they-aged-at-their-origins) found another cause.
 
 All real runs were correct. In three runs each, `bids-through-a-death` spoiled 12 to 31 ms, and `bids-through-pauses` 2 to 5% of the bids, against its limit of 1%.
 

@@ -23,6 +23,23 @@ The origins' rule was taken out before it was committed.
 
 The least time to spare was 20 to 450 ms in the real runs that measured it, so a starved host can still use it up. Reading the tail while the lease runs out would gain about 150 ms more, and was not built.
 
+### Then they aged at their origins
+
+The scenario later gave 462 `UNKNOWN` in CI. We [suspected](../../measurements/breaking-the-bypass.md) the raising of floor words before a report, but a timeline of three runs showed that it took 2 to 18 ms.
+The tail was decided 0.73 to 0.98 s after the kill. The writes in danger had left their origins with only 0.8 to 1.5 s, so with the stewards' lines short, the wrong guess had become right.
+An origin judges its queue only when a write arrives, so a burst is admitted whole and then waits.
+
+| Change | `UNKNOWN` in each real run, beside a run of CI |
+|---|---|
+| None | 43, 0, 0, 0, 133, 138, 119 |
+| Stewards also shed the old writes of queues that have a turn | 12, 1 |
+| In place of that, for 1 s after a steward's refusal, an origin refuses a store that has waited 100 ms | 0, 0, 0, at the same time as the 138 and 119 |
+
+Those three runs had 13 to 154 ms to spare, and ended 0.65M to 0.93M operations against 0.96M and 1.06M. So the rule may cost throughput in an overload, which was not timed on a quiet host.
+Some writes still left late, so a refusal by the origin's own queue now begins that second too. That part was not measured alone.
+
+We thought of marking this limit as known to be missed, so that CI would pass over it. That would have loosened the test and hidden the cause, so the limit stands.
+
 ## On a slow disk
 
 A failover is a chain of entries, and one that leaves just before the next link costs a whole sync. Entries waited an eighth of a sync, which we think a busy recoverer missed at times.
