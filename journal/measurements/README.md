@@ -27,3 +27,4 @@ These entries hold the figures of whole builds, and the checks of the promises.
 | [breaking-the-bypass](breaking-the-bypass.md) | 2027-01-08 | Whether the bypass, results before a replay, and expiry after a short freeze hold. |
 | [breaking-the-reader](breaking-the-reader.md) | 2027-01-08 | Whether the promises hold with the reader and the batch path, on each route and through the library. |
 | [figures-release-2](figures-release-2.md) | 2027-01-08 | Release 0.2.0 against Valkey Cluster, with 40 bidders and with 10. |
+| [figures-with-the-reader](figures-with-the-reader.md) | 2027-01-08 | Short runs against 0.3.0 and Valkey Cluster with 40 bidders, and alone with 10. |

@@ -2,7 +2,7 @@
 
 Date: 2027-01-07
 
-The fixes since 0.2.0 were measured together, first at commit `ab4d038`. [Performance](../../docs/performance.md#the-present-version) has the method, and the runs of the later commit.
+The fixes since 0.2.0 were measured together, first at commit `ab4d038`. [The last section](#the-later-commit) has the method, and the runs of the later commit.
 
 The median lookup takes twice as long: about 5 ms against 2.4 ms at 1M lookups a second. With 40 bidders, 0.2.0 passed all three runs at 3M. Now two of three pass at 2M, and none at 3M.
 
@@ -17,3 +17,17 @@ Those of `d75bdb6` were 5.31, 8.51 and 16.3, so these fixes cost no more than ru
 
 At `49b7a26`, with the last fix in, frames between nodes are 8 bytes longer again, and a segment is footed before its first append. The medians at 1M were a p50 of 5.18 ms, a p99 of 8.26 ms and 16.2 ms for updates,
 against 2.45, 4.25 and 8.4 for 0.2.0. So these too cost no more than runs vary. Two of three runs passed at 1M, one at 2M and none at 3M, where 0.2.0 passed two.
+
+## The later commit
+
+These runs are of `hotshard bench auction --nodes 40 --memory-servers 12 --keys 5M --duration 10`, on one machine with 32 hyperthreads of an AMD EPYC.
+Commit `49b7a26` and 0.2.0 ran three times in turn. Times are in milliseconds, and a run passes with a p99 within 10.
+
+| Lookups a second | p50 of 0.2.0 | p50 of `49b7a26` | p99 of 0.2.0 | p99 of `49b7a26` |
+|---|---|---|---|---|
+| 1M | 2.70, 2.45, 2.37 | 5.82, 4.99, 5.18 | 6.08, 4.25, 3.94 | 10.49, 7.87, 8.26 |
+| 2M | 3.33, 2.75, 2.81 | 6.78, 5.73, 5.98 | 7.93, 5.05, 5.25 | 12.35, 9.73, 10.24 |
+| 3M | 4.38, 3.09, 3.10 | 8.26, 7.04, 7.20 | 10.75, 6.82, 6.37 | 15.04, 12.48, 12.80 |
+
+Writes wait for such a proof too. At 1M, the p99 of updates is 17.4, 15.7 and 16.2 ms, against 9.7, 8.4 and 8.2.
+In the first pair of runs the CPUs waited 42 and 25 s for the host, and in the others under 3 s.
