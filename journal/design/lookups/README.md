@@ -23,4 +23,4 @@ These decisions are about the path of a read, from the caller to the pool and ba
 | [floors-and-watermarks](floors-and-watermarks.md) | 2027-01-08 | How any table can be read with no clock and no steward, and why gates lost. |
 | [reader](reader.md) | 2027-01-08 | Lookups in two round trips, copies that need no coherence, and the choice of route. |
 | [cheaper-frames](cheaper-frames.md) | 2027-01-08 | What a frame costs a memory server, and when it should spin. |
-| [tuning-the-reader](tuning-the-reader.md) | 2027-01-08 | How the reader came to pass 3M with 40 bidders, and what holds it there. |
+| [tuning-the-reader](tuning-the-reader.md) | 2027-01-08 | How the reader came to pass 2M with 40 bidders, and what holds it there. |
