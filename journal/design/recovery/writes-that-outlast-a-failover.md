@@ -38,6 +38,10 @@ An origin judges its queue only when a write arrives, so a burst is admitted who
 Those three runs had 13 to 154 ms to spare, and ended 0.65M to 0.93M operations against 0.96M and 1.06M. So the rule may cost throughput in an overload, which was not timed on a quiet host.
 Some writes still left late, so a refusal by the origin's own queue now begins that second too. That part was not measured alone.
 
+**It is not cured.** With both parts, CI gave 2, and three runs on a shared host gave 2, 27 and 0. Three beside them, with the stewards' further shedding too, gave none.
+Writes still leave with 1.2 s, probably when nothing was refused in the second before. Taking the pool's standing queue as a sign too (10265504) gave 418, 0, 0, 97, 43 and 2 beside the simulator's tests, and was taken out.
+We have not shown whether those writes wait for admission or in the backlog. That is the next thing to measure.
+
 We thought of marking this limit as known to be missed, so that CI would pass over it. That would have loosened the test and hidden the cause, so the limit stands.
 
 ## On a slow disk

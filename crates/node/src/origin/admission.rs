@@ -21,7 +21,7 @@ const TOTAL: usize = 1 << 19;
 /// The weight that may wait for silent stewards, beside all that.
 const ASIDE: usize = 1 << 19;
 /// The longest wait for a start that a job is accepted for.
-pub const QUEUE: Duration = Duration::from_millis(250);
+const QUEUE: Duration = Duration::from_millis(250);
 
 /// Each class of jobs has its own [`Admission`], and they start in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -313,13 +313,10 @@ impl Origin {
     /// Sends one part of a job, or puts it off.
     fn send(&mut self, ctx: &mut Context, request: RequestId) {
         let Some(running) = self.jobs.get_mut(split(request).0) else { return };
-        let waited = ctx.now - running.arrived;
-        // A burst is admitted whole, so it can outgrow the pool's links before anything is refused.
-        let is_overloaded = ctx.now < self.overloaded_until
-            || waited > admission::QUEUE
-                && ctx.map.recoveries.is_empty()
-                && ctx.pool.backlog() >= OVERLOAD.0 / 4;
-        if is_overloaded && running.work.class() == Class::Stores && waited > OVERLOAD.0 {
+        if ctx.now < self.overloaded_until
+            && running.work.class() == Class::Stores
+            && ctx.now - running.arrived > OVERLOAD.0
+        {
             return self.written(ctx, request, Err(Error::TryAgain));
         }
         let sent = match &mut running.work {
